@@ -1,0 +1,49 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.catchup</groupId>
+    <artifactId>catchup-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>catchup-cli</artifactId>
+  <description>The catchup command</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-monitor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-kafka</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-rocksdb</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-lucene</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,37 @@
+package dev.catchup.core.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one audit round established for one view-shard.
+ *
+ * @param head the source head, read after the copy's snapshot was taken
+ * @param headTimeMillis the source agent's wall clock when it read {@code head}; for display only
+ * @param watermark the copy's claim; may exceed {@code head}
+ * @param verifiedPosition {@code Positions.NONE} if no position can be proven
+ * @param lagMillis how long before the snapshot the oldest entry above {@code verifiedPosition} was
+ *     committed; measured from {@code watermark} if there is no verified position; -1 if unknown
+ * @param lagEntryCount the number of entries above the same position; -1 if unknown
+ * @param isComplete whether {@code gaps} covers every key that is not correct through the lower of
+ *     {@code watermark} and {@code head}; only a complete result can show a repair
+ * @param trackerId identifies the source agent's table of gaps for this view-shard
+ * @param roundNumber increases with each snapshot that one tracker judges
+ * @param gaps the confirmed and the unconfirmed groups
+ * @param transientGapCount the gaps that closed before they were confirmed, in this tracker
+ * @param problem what prevents a healthy status even without a gap; a finding takes precedence
+ */
+public record AuditResult(
+    String historyId,
+    long head,
+    long headTimeMillis,
+    long watermark,
+    long verifiedPosition,
+    long lagMillis,
+    long lagEntryCount,
+    boolean isComplete,
+    long trackerId,
+    long roundNumber,
+    List<GapGroup> gaps,
+    long transientGapCount,
+    @Nullable Problem problem) {}

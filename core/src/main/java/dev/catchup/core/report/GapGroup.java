@@ -1,0 +1,27 @@
+package dev.catchup.core.report;
+
+/**
+ * Gaps of one kind in one view-shard: a single key, or a range of positions with a count.
+ *
+ * <p>A confirmed group is what a finding records. Within one {@link AuditResult#trackerId} its
+ * {@code id} is stable, and it is listed until each of its keys is correct through that key's
+ * position, whatever the watermark does.
+ *
+ * @param fromPosition the lowest position of a gap in the group
+ * @param toPosition the highest, inclusive
+ * @param validUntil the lowest position through which one of the keys is correct; {@code
+ *     Positions.NONE} if one is correct at no known position
+ * @param ageMillis when the evidence was read, the age of the oldest gap if {@code isConfirmed},
+ *     and otherwise of the youngest
+ * @param firstKey the key at {@code fromPosition}; the only one if {@code recordCount} is 1
+ */
+public record GapGroup(
+    long id,
+    GapKind kind,
+    long fromPosition,
+    long toPosition,
+    long recordCount,
+    long validUntil,
+    long ageMillis,
+    boolean isConfirmed,
+    GapKey firstKey) {}

@@ -1,0 +1,15 @@
+package dev.catchup.core.report;
+
+import dev.catchup.spi.KeyId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key that is not correct through the watermark.
+ *
+ * @param name the key as text; null until one of the stores has supplied it
+ * @param expectedPosition the position of the entry that the copy should reflect
+ * @param foundPosition the position that the stored record claims; {@code Positions.NONE} if the
+ *     copy holds no record, or one without a position
+ */
+public record GapKey(
+    KeyId id, @Nullable String name, GapKind kind, long expectedPosition, long foundPosition) {}

@@ -1,0 +1,34 @@
+package dev.catchup.core.report;
+
+/** Why the status of a view-shard is UNKNOWN. The API shows the name in lower case. */
+public enum Reason {
+  /** The monitor cannot show that its findings are current. */
+  NO_QUORUM,
+  NEVER_REPORTED,
+  /** The monitor cannot reach the copy agent. */
+  COPY_AGENT_UNREACHABLE,
+  /** The liveness signal of the copy fails. */
+  COPY_UNREACHABLE,
+  COPY_UNREADABLE,
+  /** The copy agent can reach none of the shard's source agents. */
+  SOURCE_AGENT_UNREACHABLE,
+  SOURCE_UNREACHABLE,
+  /** The source agent has not read the log as far as its present head. */
+  SOURCE_AGENT_BEHIND,
+  /** An agent is reading a store from the start. */
+  REBUILDING,
+  /** The two agents disagree on the hash seed or on the view's projection. */
+  CONFIGURATION_MISMATCH,
+  DISK_FULL,
+  /** An operator has paused auditing. */
+  PAUSED,
+  INTERNAL_ERROR,
+  /** The evidence is older than {@code max_verdict_age}, and no failure was seen. */
+  EVIDENCE_EXPIRED,
+  GAP_UNCONFIRMED,
+  SCRUB_OVERDUE,
+  WATERMARK_AHEAD_OF_SOURCE,
+  HISTORY_UNAVAILABLE,
+  UNDECODABLE_RECORD,
+  UNVERIFIED
+}

@@ -1,0 +1,17 @@
+package dev.catchup.spi;
+
+import java.util.List;
+
+/** Supports one kind of copy store; discovered with {@link java.util.ServiceLoader}. */
+public interface CopyConnector {
+  /** Returns the value of {@code connector} that selects this connector. */
+  String getName();
+
+  /**
+   * Reads every option that the connector supports, without contacting the store.
+   *
+   * @param fields the view's declared fields; empty if it holds whole documents
+   * @throws InvalidOptionException if an option is missing or invalid
+   */
+  Copy configure(Options options, List<Field> fields);
+}

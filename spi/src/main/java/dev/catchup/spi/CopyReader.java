@@ -1,0 +1,45 @@
+package dev.catchup.spi;
+
+import java.io.Closeable;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Follows the storage of one copy. Confined to one thread, except for {@link #scrubStorage}. */
+public interface CopyReader extends Closeable {
+  /**
+   * The result of one step of the scrub.
+   *
+   * @param readByteCount the bytes that this step read
+   * @param passByteCount the estimated size of a whole pass
+   * @param isPassComplete whether every byte that was stored when this pass began has now been
+   *     verified or replaced; the next step begins a new pass
+   */
+  record ScrubStep(long readByteCount, long passByteCount, boolean isPassComplete) {}
+
+  /**
+   * Passes to {@code sink} every row and watermark that changed since the previous call.
+   *
+   * <p>Each shard's changes end at a storage state that is at least as new as its watermark, and as
+   * the start of the call. If nothing changed, the call reads no rows.
+   *
+   * @throws IOException if the store cannot be read; a failed read is never an empty result. The
+   *     caller closes the reader and opens another
+   */
+  void readChanges(CopySink sink) throws IOException;
+
+  /**
+   * Verifies about {@code maxByteCount} more bytes of storage against their checksums. The first
+   * {@link #readChanges} that starts after this call returns reflects the damage that it found.
+   * Runs on a thread of its own, concurrently with the other methods except {@code close}.
+   */
+  ScrubStep scrubStorage(long maxByteCount) throws IOException;
+
+  /** Passes the record key of each stored row of {@code shard} to {@code consumer}. */
+  void listKeys(int shard, Consumer<byte[]> consumer) throws IOException;
+
+  /**
+   * Writes what {@link Copy#resumeReader} needs to continue after the last {@link #readChanges}.
+   */
+  default void writeCheckpoint(DataOutput output) throws IOException {}
+}

@@ -1,0 +1,35 @@
+package dev.catchup.spi;
+
+/**
+ * Receives what a {@link CopyReader} reads. A reader uses one of the three pairs of row methods.
+ *
+ * <p>{@code key} is the hash of the source record's key, {@code rowHash} is defined by {@link
+ * RowHasher}, and {@code position} is the source position that the row claims, or {@link
+ * Positions#NONE}. Deleting what does not exist has no effect.
+ */
+public interface CopySink {
+  /** Forgets the rows and the watermark of a shard. All that it holds follows in the same read. */
+  void resetShard(int shard);
+
+  /**
+   * Sets the highest position through which the copy claims to have applied every entry. A shard
+   * that keeps its watermark in the store but has none yet claims {@link Positions#BEFORE_FIRST}.
+   * If this is never called, the watermark is inferred from the rows.
+   */
+  void setWatermark(int shard, long position);
+
+  /** Replaces a record, in a store that cannot hold two rows for one key. */
+  void putRecord(int shard, KeyId key, long position, long rowHash);
+
+  void deleteRecord(int shard, KeyId key);
+
+  /** Replaces the row whose storage key hashes to {@code rowId}. */
+  void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash);
+
+  void deleteRow(int shard, KeyId rowId);
+
+  /** Adds a row, for a reader that itself knows the hash of each row that disappears. */
+  void addRow(int shard, KeyId key, long position, long rowHash);
+
+  void removeRow(int shard, KeyId key, long rowHash);
+}

@@ -1,0 +1,14 @@
+package dev.catchup.spi;
+
+/** Supports one kind of source store; discovered with {@link java.util.ServiceLoader}. */
+public interface SourceConnector {
+  /** Returns the value of {@code connector} that selects this connector. */
+  String getName();
+
+  /**
+   * Reads every option that the connector supports, without contacting the store.
+   *
+   * @throws InvalidOptionException if an option is missing or invalid
+   */
+  Source configure(Options options);
+}

@@ -1,0 +1,20 @@
+package dev.catchup.spi;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Follows the committed log of some shards. Instances are confined to one thread. */
+public interface SourceReader extends Closeable {
+  /**
+   * Reads each shard's head from the store, then passes the entries through that head to {@code
+   * sink}. The caller paces the calls; a reader must not load the store between them.
+   *
+   * <p>A failure of one shard goes to {@link SourceSink#markUnavailable} and must not delay the
+   * others. A shard that does not reach its head within {@code timeout} continues in the next call.
+   *
+   * @throws IOException if no shard can be read; the next call continues after the last delivered
+   *     entry
+   */
+  void readEntries(SourceSink sink, Duration timeout) throws IOException;
+}

@@ -1,0 +1,50 @@
+package dev.catchup.spi;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Receives what a {@link SourceReader} reads. */
+public interface SourceSink {
+  /**
+   * Discards all that is known of a shard. Its entries follow from the start of the log.
+   *
+   * @param firstPosition 0 if the entries that follow yield every live record; otherwise the
+   *     position below which the log was trimmed
+   */
+  void beginHistory(int shard, String historyId, long firstPosition);
+
+  /**
+   * Adds a committed entry. Positions never decrease within a history, and no entry is repeated.
+   *
+   * @param document a UTF-8 JSON object, or null for a delete
+   * @param commitTimeMillis the commit time by the source's wall clock
+   */
+  void appendEntry(
+      int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis);
+
+  /** Deletes every record of a shard at {@code position}. */
+  void deleteAllRecords(int shard, long position, long commitTimeMillis);
+
+  /**
+   * States that overwritten entries at or below {@code position} may not have been delivered, as
+   * after a snapshot or a compacted part of the log. Follows the last entry that is affected, and
+   * precedes the next {@link #markSynchronized}.
+   */
+  void markCompacted(int shard, long position);
+
+  /**
+   * States that every entry at or below {@code head} has been delivered.
+   *
+   * @param head the last committed position, as read from the store itself; {@link
+   *     Positions#BEFORE_FIRST} for an empty log. Entries above it may have been delivered too
+   * @param headRequestedNanos {@link System#nanoTime} from before {@code head} was requested
+   * @param resumeToken what the reader needs, beside {@code head}, to continue after a restart
+   */
+  void markSynchronized(int shard, long head, long headRequestedNanos, String resumeToken);
+
+  /** States that a shard cannot be read, until its next {@link #markSynchronized}. */
+  void markUnavailable(int shard, String detail);
+
+  /** States that the store may drop an overwritten entry once it is {@code minAge} old. */
+  void setCompactionAge(Duration minAge);
+}
