@@ -1,0 +1,110 @@
+package dev.catchup.projection;
+
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.InvalidOptionException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares one field of a projection. Each {@link InvalidOptionException} names the offending
+ * attribute: {@code type}, {@code from}, {@code analyzer}, {@code precision} or {@code epoch_unit}.
+ *
+ * @param name the name under which the copy stores the field
+ * @param from the dot-separated path of the value in the source document
+ * @param analyzer only for text; null selects {@code standard}
+ * @param precision only for timestamps, which are truncated to it; null selects nanoseconds
+ * @param epochUnit only for timestamps; null rejects timestamps that are numbers
+ */
+public record FieldDeclaration(
+    String name,
+    FieldType type,
+    String from,
+    @Nullable String analyzer,
+    @Nullable TimestampUnit precision,
+    @Nullable TimestampUnit epochUnit) {
+  private static final List<String> ATTRIBUTE_NAMES =
+      List.of("type", "from", "analyzer", "precision", "epoch_unit");
+
+  public FieldDeclaration {
+    Projection.splitPath("from", from);
+    requireType(name, "analyzer", analyzer, type, FieldType.TEXT);
+    requireType(name, "precision", precision, type, FieldType.TIMESTAMP);
+    requireType(name, "epoch_unit", epochUnit, type, FieldType.TIMESTAMP);
+    if (type == FieldType.TEXT && analyzer == null) {
+      analyzer = "standard";
+    }
+    if (type == FieldType.TIMESTAMP && precision == null) {
+      precision = TimestampUnit.NANOS;
+    }
+  }
+
+  /** Declares a field that has the same name in the source document, and default attributes. */
+  public FieldDeclaration(String name, FieldType type) {
+    this(name, type, name);
+  }
+
+  public FieldDeclaration(String name, FieldType type, String from) {
+    this(name, type, from, null, null, null);
+  }
+
+  /** Parses the attributes of a field as the configuration file spells them. */
+  public static FieldDeclaration parseAttributes(String name, Map<String, String> attributes) {
+    for (String attributeName : attributes.keySet()) {
+      if (!ATTRIBUTE_NAMES.contains(attributeName)) {
+        throw new InvalidOptionException(
+            attributeName,
+            "field '%s' has the unknown attribute '%s'; expected one of %s"
+                .formatted(name, attributeName, ATTRIBUTE_NAMES));
+      }
+    }
+    FieldType type = parseConstant(attributes, "type", FieldType.values());
+    if (type == null) {
+      throw new InvalidOptionException("type", "field '" + name + "' requires a type");
+    }
+    return new FieldDeclaration(
+        name,
+        type,
+        attributes.getOrDefault("from", name),
+        attributes.get("analyzer"),
+        parseConstant(attributes, "precision", TimestampUnit.values()),
+        parseConstant(attributes, "epoch_unit", TimestampUnit.values()));
+  }
+
+  static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static <E extends Enum<E>> @Nullable E parseConstant(
+      Map<String, String> attributes, String attributeName, E[] constants) {
+    String text = attributes.get(attributeName);
+    if (text == null) {
+      return null;
+    }
+    for (E constant : constants) {
+      if (constant.name().equalsIgnoreCase(text)) {
+        return constant;
+      }
+    }
+    List<String> names = Arrays.stream(constants).map(FieldDeclaration::formatConstant).toList();
+    throw new InvalidOptionException(
+        attributeName, "%s must be one of %s, but is '%s'".formatted(attributeName, names, text));
+  }
+
+  private static void requireType(
+      String name,
+      String attributeName,
+      @Nullable Object attributeValue,
+      FieldType actualType,
+      FieldType expectedType) {
+    if (attributeValue != null && actualType != expectedType) {
+      throw new InvalidOptionException(
+          attributeName,
+          "%s applies only to type %s, but field '%s' has type %s"
+              .formatted(
+                  attributeName, formatConstant(expectedType), name, formatConstant(actualType)));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.catchup.projection;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.InvalidOptionException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares what a view holds for each source document. Each {@link InvalidOptionException} names
+ * the offending key: {@code filter}, {@code rows} or {@code fields}.
+ *
+ * @param filter a CEL predicate over {@code doc}; null selects every document
+ * @param rows the path of an array that yields one row per element; null yields one row
+ * @param fields empty if the view holds whole documents
+ * @param nullEqualsAbsent whether a null value equals an absent one
+ */
+public record Projection(
+    @Nullable String filter,
+    @Nullable String rows,
+    List<FieldDeclaration> fields,
+    boolean nullEqualsAbsent) {
+  public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
+
+  /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
+  private static final int HASH_FORMAT_VERSION = 1;
+
+  public Projection {
+    fields = List.copyOf(fields);
+    if (rows != null) {
+      splitPath("rows", rows);
+      if (fields.isEmpty()) {
+        throw new InvalidOptionException("rows", "rows requires at least one entry in fields");
+      }
+    }
+    Set<String> fieldNames = new HashSet<>();
+    for (FieldDeclaration field : fields) {
+      if (!fieldNames.add(field.name())) {
+        throw new InvalidOptionException(
+            "fields", "field '" + field.name() + "' is declared more than once");
+      }
+    }
+  }
+
+  public Projection(@Nullable String filter, @Nullable String rows, List<FieldDeclaration> fields) {
+    this(filter, rows, fields, false);
+  }
+
+  /** Returns the fields as a copy connector sees them, in declaration order. */
+  public List<Field> getFields() {
+    return fields.stream().map(field -> new Field(field.name(), field.type())).toList();
+  }
+
+  /** Returns a value that is equal in two processes only if they compute the same row hashes. */
+  public long computeFingerprint(long seed) {
+    HashStream64 stream = Hashing.xxh3_64(seed).hashStream().putInt(HASH_FORMAT_VERSION);
+    putAttributes(stream, filter, rows, nullEqualsAbsent);
+    for (FieldDeclaration field :
+        fields.stream().sorted(Comparator.comparing(FieldDeclaration::name)).toList()) {
+      putAttributes(stream, field.name(), field.type(), field.from());
+      putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
+    }
+    return stream.getAsLong();
+  }
+
+  static List<String> splitPath(String optionName, String path) {
+    List<String> segments = List.of(path.split("\\.", -1));
+    if (segments.contains("")) {
+      throw new InvalidOptionException(
+          optionName,
+          "%s must be member names separated by dots, but is '%s'".formatted(optionName, path));
+    }
+    return segments;
+  }
+
+  private static void putAttributes(HashStream64 stream, @Nullable Object... attributes) {
+    for (Object attribute : attributes) {
+      stream.putString(Objects.toString(attribute, ""));
+    }
+  }
+}
