@@ -1,0 +1,170 @@
+package dev.catchup.protocol;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.v1.AuditResultProto;
+import dev.catchup.protocol.v1.GapGroupProto;
+import dev.catchup.protocol.v1.GapKeyProto;
+import dev.catchup.protocol.v1.KnownGapsProto;
+import dev.catchup.protocol.v1.ProblemProto;
+import dev.catchup.protocol.v1.ViewShardReportProto;
+import dev.catchup.spi.KeyId;
+
+/**
+ * Converts the records of {@code dev.catchup.core.report} to and from protobuf messages. Decoding
+ * throws {@link IllegalArgumentException} for an unknown kind or reason.
+ */
+public final class ReportCodec {
+  private ReportCodec() {}
+
+  public static ViewShardReportProto encodeViewShardReport(ViewShardReport report) {
+    ViewShardReportProto.Builder proto =
+        ViewShardReportProto.newBuilder()
+            .setView(report.view())
+            .setShard(report.shard())
+            .setResultAgeMillis(report.resultAgeMillis())
+            .setSourceAgent(report.sourceAgent())
+            .setFailureAgeMillis(report.failureAgeMillis())
+            .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis());
+    if (report.result() != null) {
+      proto.setResult(encodeAuditResult(report.result()));
+    }
+    if (report.failure() != null) {
+      proto.setFailure(encodeProblem(report.failure()));
+    }
+    if (report.scrubProblem() != null) {
+      proto.setScrubProblem(encodeProblem(report.scrubProblem()));
+    }
+    return proto.build();
+  }
+
+  public static ViewShardReport decodeViewShardReport(ViewShardReportProto proto) {
+    return new ViewShardReport(
+        proto.getView(),
+        proto.getShard(),
+        proto.hasResult() ? decodeAuditResult(proto.getResult()) : null,
+        proto.getResultAgeMillis(),
+        proto.getSourceAgent(),
+        proto.hasFailure() ? decodeProblem(proto.getFailure()) : null,
+        proto.getFailureAgeMillis(),
+        proto.getStorageCheckedAgeMillis(),
+        proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null);
+  }
+
+  public static AuditResultProto encodeAuditResult(AuditResult result) {
+    AuditResultProto.Builder proto =
+        AuditResultProto.newBuilder()
+            .setHistoryId(result.historyId())
+            .setHead(result.head())
+            .setHeadTimeMillis(result.headTimeMillis())
+            .setWatermark(result.watermark())
+            .setVerifiedPosition(result.verifiedPosition())
+            .setLagMillis(result.lagMillis())
+            .setLagEntryCount(result.lagEntryCount())
+            .setIsComplete(result.isComplete())
+            .setTrackerId(result.trackerId())
+            .setRoundNumber(result.roundNumber())
+            .setTransientGapCount(result.transientGapCount());
+    result.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
+    if (result.problem() != null) {
+      proto.setProblem(encodeProblem(result.problem()));
+    }
+    return proto.build();
+  }
+
+  public static AuditResult decodeAuditResult(AuditResultProto proto) {
+    return new AuditResult(
+        proto.getHistoryId(),
+        proto.getHead(),
+        proto.getHeadTimeMillis(),
+        proto.getWatermark(),
+        proto.getVerifiedPosition(),
+        proto.getLagMillis(),
+        proto.getLagEntryCount(),
+        proto.getIsComplete(),
+        proto.getTrackerId(),
+        proto.getRoundNumber(),
+        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),
+        proto.getTransientGapCount(),
+        proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
+  }
+
+  public static KnownGapsProto encodeKnownGaps(KnownGaps knownGaps) {
+    KnownGapsProto.Builder proto = KnownGapsProto.newBuilder().setHistoryId(knownGaps.historyId());
+    knownGaps.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
+    return proto.build();
+  }
+
+  public static KnownGaps decodeKnownGaps(KnownGapsProto proto) {
+    return new KnownGaps(
+        proto.getHistoryId(),
+        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList());
+  }
+
+  public static GapGroupProto encodeGapGroup(GapGroup group) {
+    return GapGroupProto.newBuilder()
+        .setId(group.id())
+        .setKind(group.kind().name())
+        .setFromPosition(group.fromPosition())
+        .setToPosition(group.toPosition())
+        .setRecordCount(group.recordCount())
+        .setValidUntil(group.validUntil())
+        .setAgeMillis(group.ageMillis())
+        .setIsConfirmed(group.isConfirmed())
+        .setFirstKey(encodeGapKey(group.firstKey()))
+        .build();
+  }
+
+  public static GapGroup decodeGapGroup(GapGroupProto proto) {
+    return new GapGroup(
+        proto.getId(),
+        GapKind.valueOf(proto.getKind()),
+        proto.getFromPosition(),
+        proto.getToPosition(),
+        proto.getRecordCount(),
+        proto.getValidUntil(),
+        proto.getAgeMillis(),
+        proto.getIsConfirmed(),
+        decodeGapKey(proto.getFirstKey()));
+  }
+
+  public static GapKeyProto encodeGapKey(GapKey key) {
+    GapKeyProto.Builder proto =
+        GapKeyProto.newBuilder()
+            .setIdHigh(key.id().high())
+            .setIdLow(key.id().low())
+            .setKind(key.kind().name())
+            .setExpectedPosition(key.expectedPosition())
+            .setFoundPosition(key.foundPosition());
+    if (key.name() != null) {
+      proto.setName(key.name());
+    }
+    return proto.build();
+  }
+
+  public static GapKey decodeGapKey(GapKeyProto proto) {
+    return new GapKey(
+        new KeyId(proto.getIdHigh(), proto.getIdLow()),
+        proto.hasName() ? proto.getName() : null,
+        GapKind.valueOf(proto.getKind()),
+        proto.getExpectedPosition(),
+        proto.getFoundPosition());
+  }
+
+  public static ProblemProto encodeProblem(Problem problem) {
+    return ProblemProto.newBuilder()
+        .setReason(problem.reason().name())
+        .setDetail(problem.detail())
+        .build();
+  }
+
+  public static Problem decodeProblem(ProblemProto proto) {
+    return new Problem(Reason.valueOf(proto.getReason()), proto.getDetail());
+  }
+}
