@@ -1,0 +1,54 @@
+package dev.catchup.config;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The whole cluster, as every node sees it. Each list is in the order of the file. */
+public record ClusterConfig(
+    String name,
+    long hashSeed,
+    AuditConfig audit,
+    List<MonitorConfig> monitors,
+    SourceConfig source,
+    List<ViewConfig> views,
+    List<AgentConfig> agents) {
+  public ClusterConfig {
+    monitors = List.copyOf(monitors);
+    views = List.copyOf(views);
+    agents = List.copyOf(agents);
+  }
+
+  public Optional<MonitorConfig> findMonitor(String monitorName) {
+    return monitors.stream().filter(monitor -> monitor.name().equals(monitorName)).findFirst();
+  }
+
+  public Optional<ViewConfig> findView(String viewName) {
+    return views.stream().filter(view -> view.name().equals(viewName)).findFirst();
+  }
+
+  public Optional<AgentConfig> findAgent(String agentName) {
+    return agents.stream().filter(agent -> agent.name().equals(agentName)).findFirst();
+  }
+
+  public List<AgentConfig> listSourceAgents() {
+    return agents.stream().filter(AgentConfig::isSource).toList();
+  }
+
+  public List<AgentConfig> listCopyAgents() {
+    return agents.stream().filter(agent -> !agent.copies().isEmpty()).toList();
+  }
+
+  /** Returns the owner of each shard of a view; a shard without an owner has no entry. */
+  public Map<Integer, AgentConfig> computeOwners(String viewName) {
+    Map<Integer, AgentConfig> ownersByShard = new HashMap<>();
+    for (AgentConfig agent : agents) {
+      agent.copies().stream()
+          .filter(copy -> copy.view().equals(viewName))
+          .flatMap(copy -> copy.shards().stream())
+          .forEach(shard -> ownersByShard.put(shard, agent));
+    }
+    return ownersByShard;
+  }
+}

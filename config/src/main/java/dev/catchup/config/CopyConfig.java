@@ -1,0 +1,20 @@
+package dev.catchup.config;
+
+import dev.catchup.spi.Copy;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One store that holds shards of a view.
+ *
+ * @param healthUrl the liveness signal; present whenever {@link Copy#needsLivenessSignal} holds
+ * @param signature equal in two configurations if and only if the connector and its options are;
+ *     reveals no option value
+ */
+public record CopyConfig(
+    String view,
+    ShardSet shards,
+    String connector,
+    @Nullable URI healthUrl,
+    Copy copy,
+    String signature) {}

@@ -1,0 +1,13 @@
+package dev.catchup.config;
+
+import dev.catchup.spi.Source;
+
+/**
+ * The store whose log every view follows.
+ *
+ * @param agentsPerShard at most the number of source agents, unless there is none
+ * @param signature equal in two configurations if and only if the connector and its options are;
+ *     reveals no option value
+ */
+public record SourceConfig(
+    String connector, int shardCount, int agentsPerShard, Source source, String signature) {}

@@ -1,0 +1,37 @@
+package dev.catchup.config;
+
+import dev.catchup.projection.Projection;
+import java.time.Duration;
+
+/**
+ * One replica, index or derived view of the source.
+ *
+ * @param shards the shards that the view is expected to have, with or without an owner
+ * @param maxLag the lag above which the status is LAGGING
+ * @param gapTimeout the age at which a gap becomes a finding without other evidence
+ * @param scrubPeriod the time within which every stored byte is verified again
+ */
+public record ViewConfig(
+    String name,
+    ShardSet shards,
+    Projection projection,
+    WatermarkMode watermark,
+    Duration maxLag,
+    Duration gapTimeout,
+    Duration scrubPeriod) {
+  public static final Duration DEFAULT_MAX_LAG = Duration.ofSeconds(5);
+  public static final Duration DEFAULT_GAP_TIMEOUT = Duration.ofSeconds(45);
+  public static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
+
+  /** Returns a view of whole documents with the default of every setting. */
+  public static ViewConfig createDefault(String name, ShardSet shards) {
+    return new ViewConfig(
+        name,
+        shards,
+        Projection.WHOLE_DOCUMENT,
+        WatermarkMode.MAX_APPLIED,
+        DEFAULT_MAX_LAG,
+        DEFAULT_GAP_TIMEOUT,
+        DEFAULT_SCRUB_PERIOD);
+  }
+}
