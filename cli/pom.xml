@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.catchup</groupId>
+      <artifactId>catchup-config</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
       <artifactId>catchup-agent</artifactId>
     </dependency>
     <dependency>
@@ -45,5 +49,26 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>jul-to-slf4j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

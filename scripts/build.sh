@@ -1,0 +1,50 @@
+#!/usr/bin/env bash
+# Usage: build.sh MODULE...
+# Fills MODULE/target/lib unless it is newer than every source. Requires JAVA_HOME.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# Maven empties target/lib before it copies, so an interrupted build leaves no stamp file.
+readonly STAMP_FILE=target/lib/build.stamp
+readonly LOG_FILE=.cache/build.log
+
+# A deleted source changes the modification time of its directory, which is compared too.
+is_module_current() {
+  local stamp_file=$1/$STAMP_FILE
+  [[ -f $stamp_file && -z $(find . \
+    \( -name target -o -name test -o -name node_modules -o -name '.?*' \) -prune -o \
+    \( -name pom.xml -o -path '*/src/main/*' \) -newer "$stamp_file" -print -quit) ]]
+}
+
+are_modules_current() {
+  local module
+  for module in "$@"; do
+    is_module_current "$module" || return 1
+  done
+}
+
+build_modules() {
+  local module
+  echo "catchup: building; the first build downloads dependencies and takes a few minutes" >&2
+  # Dated before the build, so that a source edited during the build causes another one.
+  touch .cache/build.start
+  if ! ./mvnw --batch-mode --threads 1C -DskipTests --also-make \
+    --projects "$(IFS=,; echo "$*")" package >"$LOG_FILE" 2>&1 </dev/null; then
+    tail -n 30 "$LOG_FILE" >&2
+    echo "catchup: the build failed; the full log is $PWD/$LOG_FILE" >&2
+    return 1
+  fi
+  for module in "$@"; do
+    touch -r .cache/build.start "$module/$STAMP_FILE"
+  done
+}
+
+if are_modules_current "$@"; then
+  exit 0
+elif [[ -n ${CATCHUP_BUILD_LOCKED:-} ]]; then
+  build_modules "$@"
+else
+  mkdir -p .cache
+  CATCHUP_BUILD_LOCKED=true exec "$JAVA_HOME/bin/java" scripts/RunWithLock.java .cache/build.lock \
+    scripts/build.sh "$@"
+fi

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Runs the linters and every test. Further arguments go to Maven, such as: -pl core -am
+# The Maven wrapper downloads Maven and all that the tests need, including the Kafka broker.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# shellcheck source=scripts/jdk.sh
+source scripts/jdk.sh
+select_jdk
+
+# The tests of one module can start several servers, so each build thread gets four cores.
+thread_count=$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))
+exec ./mvnw --batch-mode --no-transfer-progress --threads "$thread_count" -Plint verify "$@"
