@@ -1,0 +1,8 @@
+package dev.catchup.testbed.common.scenario;
+
+/** The peers that a partitioned node cannot reach. */
+public enum PartitionScope implements Named {
+  ALL,
+  SOURCES,
+  MONITORS
+}
