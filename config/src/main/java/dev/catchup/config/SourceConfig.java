@@ -5,7 +5,7 @@ import dev.catchup.spi.Source;
 /**
  * The store whose log every view follows.
  *
- * @param agentsPerShard at most the number of source agents, unless there is none
+ * @param agentsPerShard at most the number of source agents
  * @param signature equal in two configurations if and only if the connector and its options are;
  *     reveals no option value
  */

@@ -1,0 +1,148 @@
+package dev.catchup.config;
+
+import dev.catchup.config.StoreParser.ConfiguredStore;
+import dev.catchup.spi.Source;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Loads and validates the cluster configuration file, without contacting any store. */
+public final class ConfigLoader {
+  private static final int MAX_SHARD_COUNT = 1_000_000;
+  private static final int DEFAULT_AGENTS_PER_SHARD = 2;
+  private static final String DEFAULT_DATA_DIRECTORY = "data";
+
+  /** Top-level keys with this prefix are ignored, so that they can define YAML anchors. */
+  private static final String EXTENSION_PREFIX = "x-";
+
+  private final YamlMapping root;
+  private final Predicate<String> isLocalAgent;
+  private final StoreParser storeParser = new StoreParser();
+
+  private ConfigLoader(YamlMapping root, Predicate<String> isLocalAgent) {
+    this.root = root;
+    this.isLocalAgent = isLocalAgent;
+  }
+
+  /**
+   * Loads {@code file}, and requires the secrets of every agent.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static ClusterConfig load(Path file) {
+    return load(file, _ -> true);
+  }
+
+  /**
+   * Loads {@code file} on a host that has only its own secrets.
+   *
+   * @param isLocalAgent selects, by name, the agents whose stores this process opens. Any other
+   *     store that refers to an unavailable secret fails only when it is opened
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static ClusterConfig load(Path file, Predicate<String> isLocalAgent) {
+    YamlMapping root = YamlFile.parseFile(file).asMapping();
+    root.entries().keySet().removeIf(key -> key.startsWith(EXTENSION_PREFIX));
+    root.rejectUnknownKeys(
+        List.of(
+            "cluster",
+            "hash_seed",
+            "data_directory",
+            "audit",
+            "monitors",
+            "source",
+            "views",
+            "agents"));
+    return new ConfigLoader(root, isLocalAgent).parseCluster();
+  }
+
+  private ClusterConfig parseCluster() {
+    String name = root.getValue("cluster").parseScalar(Scalars::parseName);
+    YamlMapping source =
+        root.getValue("source").asMapping("connector", "shards", "agents_per_shard", "options");
+    int shardCount =
+        source.findScalar("shards", text -> Scalars.parseCount(text, MAX_SHARD_COUNT)).orElse(1);
+    Map<String, ViewConfig> views =
+        ViewParser.parseViews(root.getValue("views"), ShardSet.ofCount(shardCount));
+    NodeParser nodeParser = new NodeParser(parseDataDirectory());
+    List<MonitorConfig> monitors = parseMonitors(nodeParser);
+    CopyParser copyParser = new CopyParser(views, storeParser);
+    List<AgentConfig> agents =
+        root.getValue("agents").asList().stream()
+            .map(agent -> nodeParser.parseAgent(agent, copyParser, isLocalAgent))
+            .toList();
+    return new ClusterConfig(
+        name,
+        root.findScalar("hash_seed", Scalars::parseLong).orElse(TextDigests.deriveHashSeed(name)),
+        root.findValue("audit").map(ConfigLoader::parseAudit).orElse(AuditConfig.DEFAULT),
+        monitors,
+        parseSource(source, shardCount, agents),
+        List.copyOf(views.values()),
+        agents);
+  }
+
+  private Path parseDataDirectory() {
+    return root.findValue("data_directory")
+        .map(YamlNode::asPath)
+        .orElse(root.node().resolvePath(DEFAULT_DATA_DIRECTORY));
+  }
+
+  private List<MonitorConfig> parseMonitors(NodeParser nodeParser) {
+    if (!root.entries().containsKey("monitors")) {
+      return List.of(nodeParser.createDefaultMonitor());
+    }
+    List<YamlNode> monitors = root.getListOrEmpty("monitors");
+    if (monitors.isEmpty()) {
+      throw root.createError("monitors", "expected at least one monitor");
+    }
+    return monitors.stream().map(nodeParser::parseMonitor).toList();
+  }
+
+  private SourceConfig parseSource(YamlMapping source, int shardCount, List<AgentConfig> agents) {
+    List<String> sourceAgentNames =
+        agents.stream().filter(AgentConfig::isSource).map(AgentConfig::name).toList();
+    if (sourceAgentNames.isEmpty()) {
+      throw root.createError("agents", "expected at least one agent with 'source: true'");
+    }
+    int agentsPerShard =
+        source
+            .findScalar("agents_per_shard", text -> Scalars.parseCount(text, Integer.MAX_VALUE))
+            .orElse(DEFAULT_AGENTS_PER_SHARD);
+    ConfiguredStore<Source> configured =
+        storeParser.parseSource(source, sourceAgentNames.stream().anyMatch(isLocalAgent));
+    return new SourceConfig(
+        configured.connector(),
+        shardCount,
+        Math.min(agentsPerShard, sourceAgentNames.size()),
+        configured.store(),
+        configured.signature());
+  }
+
+  private static AuditConfig parseAudit(YamlNode node) {
+    YamlMapping mapping =
+        node.asMapping(
+            "round_interval", "max_verdict_age", "history_retention", "history_max_size");
+    AuditConfig audit =
+        new AuditConfig(
+            mapping
+                .findScalar("round_interval", Scalars::parsePositiveDuration)
+                .orElse(AuditConfig.DEFAULT.roundInterval()),
+            mapping
+                .findScalar("max_verdict_age", Scalars::parsePositiveDuration)
+                .orElse(AuditConfig.DEFAULT.maxVerdictAge()),
+            mapping
+                .findScalar("history_retention", Scalars::parsePositiveDuration)
+                .orElse(AuditConfig.DEFAULT.historyRetention()),
+            mapping
+                .findScalar("history_max_size", Scalars::parseByteCount)
+                .orElse(AuditConfig.DEFAULT.historyMaxByteCount()));
+    if (audit.maxVerdictAge().compareTo(audit.roundInterval()) <= 0) {
+      throw mapping.createError(
+          "max_verdict_age",
+          "max_verdict_age (%sms) must exceed round_interval (%sms)"
+              .formatted(audit.maxVerdictAge().toMillis(), audit.roundInterval().toMillis()));
+    }
+    return audit;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.catchup.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers each new valid version of a configuration file, and logs and ignores an invalid one.
+ * Polls, because file notifications miss a replaced symbolic link and network file systems.
+ */
+public final class ConfigWatcher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConfigWatcher.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final Path file;
+  private final Predicate<String> isLocalAgent;
+  private final ClusterConfig initialConfig;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("config-watcher").daemon().factory());
+  private Map<String, Object> loadedAttributes;
+  private Map<String, Object> polledAttributes;
+
+  /**
+   * Loads the first version, with the arguments of {@link ConfigLoader#load(Path, Predicate)}.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public ConfigWatcher(Path file, Predicate<String> isLocalAgent) {
+    this.file = file;
+    this.isLocalAgent = isLocalAgent;
+    // Read before the content, so that a change during the load causes a reload.
+    loadedAttributes = readAttributes(file);
+    polledAttributes = loadedAttributes;
+    initialConfig = ConfigLoader.load(file, isLocalAgent);
+  }
+
+  public ClusterConfig getInitialConfig() {
+    return initialConfig;
+  }
+
+  /** Calls {@code consumer} on one background thread, for each version after the first. */
+  public void startPolling(Consumer<ClusterConfig> consumer) {
+    long intervalMillis = POLL_INTERVAL.toMillis();
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> pollFile(consumer), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Waits for a call of the consumer that is in progress. */
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  /** Loads a changed file once two polls agree, because a half-written file can be valid. */
+  void pollFile(Consumer<ClusterConfig> consumer) {
+    Map<String, Object> attributes = readAttributes(file);
+    boolean isStable = attributes.equals(polledAttributes);
+    polledAttributes = attributes;
+    if (!isStable || attributes.equals(loadedAttributes)) {
+      return;
+    }
+    loadedAttributes = attributes;
+    try {
+      ClusterConfig config = ConfigLoader.load(file, isLocalAgent);
+      if (attributes.equals(readAttributes(file))) {
+        consumer.accept(config);
+        LOGGER.info("Reloaded {}", file);
+      }
+    } catch (ConfigException e) {
+      LOGGER.error("Keeping the previous configuration: {}", e.getMessage());
+    } catch (RuntimeException e) {
+      LOGGER.error("Cannot apply the configuration in {}", file, e);
+    }
+  }
+
+  private static Map<String, Object> readAttributes(Path file) {
+    try {
+      return Files.readAttributes(file, "lastModifiedTime,size,fileKey");
+    } catch (IOException e) {
+      // Differs from every readable version, so the next load reports the cause.
+      return Map.of();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.catchup.config;
+
+import dev.catchup.config.StoreParser.ConfiguredStore;
+import dev.catchup.spi.Copy;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses the {@code copies} of every agent, and rejects a view-shard that has two owners. */
+final class CopyParser {
+  private record Ownership(ShardSet shards, String agentName, int lineNumber) {}
+
+  private final Map<String, ViewConfig> views;
+  private final StoreParser storeParser;
+  private final Map<String, List<Ownership>> ownershipsByView = new HashMap<>();
+
+  CopyParser(Map<String, ViewConfig> views, StoreParser storeParser) {
+    this.views = views;
+    this.storeParser = storeParser;
+  }
+
+  CopyConfig parseCopy(YamlNode node, String agentName, boolean requiresSecrets) {
+    YamlMapping copy = node.asMapping("view", "shards", "connector", "health_url", "options");
+    ViewConfig view = copy.getValue("view").parseScalar(this::getView);
+    ShardSet shards = ShardSetParser.parseShards(copy, view.shards(), "view '" + view.name() + "'");
+    registerOwnership(copy, view.name(), new Ownership(shards, agentName, node.lineNumber()));
+    ConfiguredStore<Copy> configured =
+        storeParser.parseCopy(copy, view.projection().getFields(), requiresSecrets);
+    URI healthUrl = copy.findScalar("health_url", Scalars::parseHttpUrl).orElse(null);
+    if (healthUrl == null && configured.store().needsLivenessSignal()) {
+      throw node.createError(
+          "connector '%s' requires 'health_url', because its store stays readable when its server is dead"
+              .formatted(configured.connector()));
+    }
+    return new CopyConfig(
+        view.name(),
+        shards,
+        configured.connector(),
+        healthUrl,
+        configured.store(),
+        configured.signature());
+  }
+
+  private ViewConfig getView(String name) {
+    ViewConfig view = views.get(name);
+    if (view == null) {
+      throw new IllegalArgumentException(
+          Suggestions.describeUnknownName("view", name, views.keySet()));
+    }
+    return view;
+  }
+
+  private void registerOwnership(YamlMapping copy, String viewName, Ownership ownership) {
+    List<Ownership> ownerships = ownershipsByView.computeIfAbsent(viewName, _ -> new ArrayList<>());
+    for (Ownership other : ownerships) {
+      ShardSet sharedShards = other.shards().intersect(ownership.shards());
+      if (!sharedShards.isEmpty()) {
+        throw copy.createError(
+            "shards",
+            "shards %s of view '%s' already belong to agent '%s' (line %s)"
+                .formatted(sharedShards, viewName, other.agentName(), other.lineNumber()));
+      }
+    }
+    ownerships.add(ownership);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.catchup.config;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Parses monitors and agents, and rejects a name or an address that two nodes share. */
+final class NodeParser {
+  private static final String DEFAULT_MONITOR_NAME = "monitor";
+  private static final Address DEFAULT_HTTP_ADDRESS = new Address("127.0.0.1", 7420);
+  private static final Address DEFAULT_RAFT_ADDRESS = new Address("127.0.0.1", 7421);
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+
+  private final Path dataDirectory;
+  private final Map<String, String> usersByName = new HashMap<>();
+  private final Map<String, String> usersByAddress = new HashMap<>();
+
+  NodeParser(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+  }
+
+  MonitorConfig createDefaultMonitor() {
+    String user = "the default monitor";
+    usersByName.put(DEFAULT_MONITOR_NAME, user);
+    usersByAddress.put(DEFAULT_HTTP_ADDRESS.toString(), user);
+    usersByAddress.put(DEFAULT_RAFT_ADDRESS.toString(), user);
+    return new MonitorConfig(
+        DEFAULT_MONITOR_NAME,
+        DEFAULT_HTTP_ADDRESS,
+        DEFAULT_HTTP_ADDRESS,
+        DEFAULT_RAFT_ADDRESS,
+        DEFAULT_RAFT_ADDRESS,
+        dataDirectory.resolve(DEFAULT_MONITOR_NAME));
+  }
+
+  MonitorConfig parseMonitor(YamlNode node) {
+    YamlMapping monitor =
+        node.asMapping(
+            "name",
+            "http_address",
+            "http_listen_address",
+            "raft_address",
+            "raft_listen_address",
+            "data_directory");
+    String name = registerName(monitor.getValue("name"));
+    Address httpAddress = registerAddress(monitor.getValue("http_address"));
+    Address raftAddress = registerAddress(monitor.getValue("raft_address"));
+    return new MonitorConfig(
+        name,
+        httpAddress,
+        monitor.findScalar("http_listen_address", Address::parse).orElse(httpAddress),
+        raftAddress,
+        monitor.findScalar("raft_listen_address", Address::parse).orElse(raftAddress),
+        resolveDataDirectory(monitor, name));
+  }
+
+  AgentConfig parseAgent(YamlNode node, CopyParser copyParser, Predicate<String> isLocalAgent) {
+    YamlMapping agent =
+        node.asMapping(
+            "name",
+            "address",
+            "listen_address",
+            "data_directory",
+            "source",
+            "scrub_max_rate",
+            "copies");
+    String name = registerName(agent.getValue("name"));
+    Address address = registerAddress(agent.getValue("address"));
+    List<CopyConfig> copies =
+        agent.getListOrEmpty("copies").stream()
+            .map(copy -> copyParser.parseCopy(copy, name, isLocalAgent.test(name)))
+            .toList();
+    return new AgentConfig(
+        name,
+        address,
+        agent.findScalar("listen_address", Address::parse).orElse(address),
+        resolveDataDirectory(agent, name),
+        agent.findScalar("source", Scalars::parseBoolean).orElse(false),
+        agent
+            .findScalar("scrub_max_rate", Scalars::parseByteCount)
+            .orElse(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND),
+        copies);
+  }
+
+  private Path resolveDataDirectory(YamlMapping mapping, String nodeName) {
+    return mapping
+        .findValue("data_directory")
+        .map(YamlNode::asPath)
+        .orElseGet(() -> dataDirectory.resolve(nodeName));
+  }
+
+  private String registerName(YamlNode node) {
+    String name = node.parseScalar(Scalars::parseName);
+    // The name is also a directory name, and some file systems ignore letter case.
+    registerValue(usersByName, Scalars.normalizeText(name), node);
+    return name;
+  }
+
+  private Address registerAddress(YamlNode node) {
+    Address address = node.parseScalar(Address::parse);
+    if (WILDCARD_HOSTS.contains(address.host())) {
+      throw node.createError(
+          "other nodes cannot connect to " + address + "; it is valid only as a listen address");
+    }
+    registerValue(usersByAddress, address.toString(), node);
+    return address;
+  }
+
+  private static void registerValue(Map<String, String> usersByValue, String value, YamlNode node) {
+    String previousUser =
+        usersByValue.putIfAbsent(value, node.keyPath() + " (line " + node.lineNumber() + ")");
+    if (previousUser != null) {
+      throw node.createError("'" + node.asString() + "' is already used by " + previousUser);
+    }
+  }
+}

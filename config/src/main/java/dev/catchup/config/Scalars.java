@@ -1,0 +1,137 @@
+package dev.catchup.config;
+
+import java.math.BigDecimal;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses scalar values. Each method throws {@link IllegalArgumentException} with the cause. */
+final class Scalars {
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.-]{0,127}");
+  private static final Pattern QUANTITY =
+      Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]+)");
+  private static final BigDecimal MAX_QUANTITY = BigDecimal.valueOf(1L << 60);
+
+  private static final Map<String, Long> NANOS_BY_UNIT =
+      Map.of(
+          "ms", Duration.ofMillis(1).toNanos(),
+          "s", Duration.ofSeconds(1).toNanos(),
+          "m", Duration.ofMinutes(1).toNanos(),
+          "h", Duration.ofHours(1).toNanos(),
+          "d", Duration.ofDays(1).toNanos());
+  private static final Map<String, Long> BYTES_BY_UNIT =
+      Map.of(
+          "b", 1L,
+          "kib", 1L << 10,
+          "mib", 1L << 20,
+          "gib", 1L << 30,
+          "tib", 1L << 40,
+          "kb", 1_000L,
+          "mb", 1_000_000L,
+          "gb", 1_000_000_000L,
+          "tb", 1_000_000_000_000L);
+
+  private Scalars() {}
+
+  /** Accepts only names that are safe as a directory name and as a segment of a URL. */
+  static String parseName(String text) {
+    if (!NAME.matcher(text).matches()) {
+      throw createMismatch(
+          "a name of at most 128 letters, digits, '-', '_' and '.' that starts with a letter or"
+              + " digit",
+          text);
+    }
+    return text;
+  }
+
+  static long parseLong(String text) {
+    try {
+      return Long.parseLong(text.strip().replace("_", ""));
+    } catch (NumberFormatException e) {
+      throw createMismatch("a 64-bit decimal integer", text);
+    }
+  }
+
+  static int parseCount(String text, int maxCount) {
+    long count = parseLong(text);
+    if (count < 1 || count > maxCount) {
+      throw createMismatch("an integer from 1 to " + maxCount, text);
+    }
+    return (int) count;
+  }
+
+  static boolean parseBoolean(String text) {
+    return switch (normalizeText(text)) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
+      default -> throw createMismatch("true or false", text);
+    };
+  }
+
+  static Duration parseDuration(String text) {
+    return Duration.ofNanos(
+        parseQuantity(text, NANOS_BY_UNIT, "a duration with a unit, such as 500ms, 5s, 2m or 1h"));
+  }
+
+  static Duration parsePositiveDuration(String text) {
+    Duration duration = parseDuration(text);
+    if (duration.toMillis() < 1) {
+      throw createMismatch("a duration of at least 1ms", text);
+    }
+    return duration;
+  }
+
+  static long parseByteCount(String text) {
+    long byteCount = parseQuantity(text, BYTES_BY_UNIT, "a size with a unit, such as 512MiB");
+    if (byteCount < 1) {
+      throw createMismatch("a size of at least 1B", text);
+    }
+    return byteCount;
+  }
+
+  static <E extends Enum<E>> E parseConstant(String text, E[] constants) {
+    List<String> names =
+        Arrays.stream(constants).map(value -> normalizeText(value.name())).toList();
+    int index = names.indexOf(normalizeText(text).replace('-', '_'));
+    if (index < 0) {
+      throw new IllegalArgumentException(Suggestions.describeUnknownName("value", text, names));
+    }
+    return constants[index];
+  }
+
+  static URI parseHttpUrl(String text) {
+    URI url = URI.create(text.strip());
+    if (url.getHost() == null
+        || !List.of("http", "https").contains(normalizeText(String.valueOf(url.getScheme())))) {
+      throw createMismatch("a URL such as http://127.0.0.1:8000/health", text);
+    }
+    return url;
+  }
+
+  static String normalizeText(String text) {
+    return text.strip().toLowerCase(Locale.ROOT);
+  }
+
+  static IllegalArgumentException createMismatch(String expectedValue, String text) {
+    return new IllegalArgumentException("expected " + expectedValue + ", but found '" + text + "'");
+  }
+
+  private static long parseQuantity(
+      String text, Map<String, Long> factorsByUnit, String expectedValue) {
+    Matcher matcher = QUANTITY.matcher(normalizeText(text));
+    Long factor = matcher.matches() ? factorsByUnit.get(matcher.group(2)) : null;
+    if (factor == null) {
+      throw createMismatch(expectedValue, text);
+    }
+    BigDecimal quantity = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(factor));
+    if (quantity.compareTo(MAX_QUANTITY) > 0) {
+      throw new IllegalArgumentException("'" + text + "' is too large");
+    }
+    return quantity.longValue();
+  }
+}

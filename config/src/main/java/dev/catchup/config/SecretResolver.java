@@ -1,0 +1,75 @@
+package dev.catchup.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Replaces <code>${env:NAME}</code> and <code>${file:PATH}</code> in the options of a connector.
+ */
+final class SecretResolver {
+  /** A reference names a variable or a file that this process cannot read. */
+  static final class UnavailableSecretException extends ConfigException {
+    private UnavailableSecretException(YamlNode node, String cause) {
+      super(node.file(), node.lineNumber(), node.formatCause(cause));
+    }
+  }
+
+  private static final Pattern REFERENCE = Pattern.compile("(\\$?)(\\$\\{(\\w+):([^}]*)})");
+
+  private final List<String> secrets = new ArrayList<>();
+
+  /** Returns the text of {@code node}. A doubled dollar sign escapes a reference. */
+  String resolveReferences(YamlNode node) {
+    return REFERENCE
+        .matcher(node.asString())
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match.group(1).isEmpty()
+                        ? readSecret(node, match.group(3), match.group(4))
+                        : match.group(2)));
+  }
+
+  /** Removes every secret that was resolved so far from an error message. */
+  String redactSecrets(String message) {
+    return secrets.stream()
+        .map(String::strip)
+        .filter(secret -> !secret.isEmpty())
+        .reduce(message, (text, secret) -> text.replace(secret, "<secret>"));
+  }
+
+  private String readSecret(YamlNode node, String scheme, String name) {
+    String secret =
+        switch (scheme) {
+          case "env" -> readVariable(node, name);
+          case "file" -> readFile(node, node.resolvePath(name));
+          default ->
+              throw node.createError(
+                  Suggestions.describeUnknownName("reference", scheme, List.of("env", "file")));
+        };
+    secrets.add(secret);
+    return secret;
+  }
+
+  private static String readVariable(YamlNode node, String name) {
+    String value = System.getenv(name);
+    if (value == null) {
+      throw new UnavailableSecretException(node, "environment variable '" + name + "' is not set");
+    }
+    return value;
+  }
+
+  private static String readFile(YamlNode node, Path file) {
+    try {
+      return Files.readString(file).replaceAll("\\A\uFEFF|[\\r\\n]+\\z", "");
+    } catch (IOException e) {
+      throw new UnavailableSecretException(
+          node, "cannot read " + file + ": " + YamlFile.describeReadFailure(e));
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.catchup.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Digests that are equal on every node. */
+final class TextDigests {
+  private TextDigests() {}
+
+  /** Returns the hexadecimal SHA-256 of {@code texts}, each of which is prefixed by its length. */
+  static String digestTexts(List<String> texts) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      texts.forEach(text -> digest.update((text.length() + ":" + text).getBytes(UTF_8)));
+      return HexFormat.of().formatHex(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM must provide SHA-256", e);
+    }
+  }
+
+  static long deriveHashSeed(String clusterName) {
+    return HexFormat.fromHexDigitsToLong(digestTexts(List.of(clusterName)), 0, 16);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.catchup.config;
+
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.InvalidOptionException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses the {@code views} section. */
+final class ViewParser {
+  private ViewParser() {}
+
+  /** Returns the views by name, in the order of the file. */
+  static Map<String, ViewConfig> parseViews(YamlNode section, ShardSet sourceShards) {
+    Map<String, ViewConfig> views = new LinkedHashMap<>();
+    section
+        .asMapping()
+        .entries()
+        .forEach((name, node) -> views.put(name, parseView(name, node, sourceShards)));
+    return views;
+  }
+
+  private static ViewConfig parseView(String name, YamlNode node, ShardSet sourceShards) {
+    try {
+      Scalars.parseName(name);
+    } catch (IllegalArgumentException e) {
+      throw node.createError(String.valueOf(e.getMessage()));
+    }
+    YamlMapping view =
+        node.asMapping(
+            "shards", "projection", "watermark", "max_lag", "gap_timeout", "scrub_period");
+    return new ViewConfig(
+        name,
+        ShardSetParser.parseShards(view, sourceShards, "the source"),
+        view.findValue("projection")
+            .map(ViewParser::parseProjection)
+            .orElse(Projection.WHOLE_DOCUMENT),
+        view.findScalar("watermark", text -> Scalars.parseConstant(text, WatermarkMode.values()))
+            .orElse(WatermarkMode.MAX_APPLIED),
+        view.findScalar("max_lag", Scalars::parsePositiveDuration)
+            .orElse(ViewConfig.DEFAULT_MAX_LAG),
+        view.findScalar("gap_timeout", Scalars::parsePositiveDuration)
+            .orElse(ViewConfig.DEFAULT_GAP_TIMEOUT),
+        view.findScalar("scrub_period", Scalars::parsePositiveDuration)
+            .orElse(ViewConfig.DEFAULT_SCRUB_PERIOD));
+  }
+
+  private static Projection parseProjection(YamlNode node) {
+    YamlMapping projection = node.asMapping("filter", "rows", "fields", "null_equals_absent");
+    List<FieldDeclaration> fields = new ArrayList<>();
+    projection
+        .getMappingOrEmpty("fields")
+        .entries()
+        .forEach((name, field) -> fields.add(parseField(name, field)));
+    try {
+      return new Projection(
+          projection.findScalar("filter", String::strip).orElse(null),
+          projection.findScalar("rows", String::strip).orElse(null),
+          fields,
+          projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false));
+    } catch (InvalidOptionException e) {
+      throw projection.createError(e.getOptionName(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A single value abbreviates a mapping that has only {@code type}. */
+  private static FieldDeclaration parseField(String name, YamlNode node) {
+    YamlMapping field =
+        node.isMapping() ? node.asMapping() : new YamlMapping(node, Map.of("type", node));
+    Map<String, String> attributes = new LinkedHashMap<>();
+    field.entries().forEach((key, value) -> attributes.put(key, value.asString()));
+    try {
+      return FieldDeclaration.parseAttributes(name, attributes);
+    } catch (InvalidOptionException e) {
+      throw field.createError(e.getOptionName(), String.valueOf(e.getMessage()));
+    }
+  }
+}

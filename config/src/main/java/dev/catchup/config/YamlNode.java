@@ -1,0 +1,129 @@
+package dev.catchup.config;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
+
+/**
+ * One value of the file. A conversion that fails throws a {@link ConfigException} with its
+ * location.
+ *
+ * @param keyPath the keys that lead to the value, such as {@code agents[2].address}
+ * @param lineNumber the line of the value's key, or of the value itself in a list
+ */
+record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
+  ConfigException createError(String cause) {
+    return new ConfigException(file, lineNumber, formatCause(cause));
+  }
+
+  String formatCause(String cause) {
+    return keyPath.isEmpty() ? cause : keyPath + ": " + cause;
+  }
+
+  boolean isNull() {
+    return node.getTag().equals(Tag.NULL);
+  }
+
+  boolean isMapping() {
+    return node instanceof MappingNode;
+  }
+
+  /** Returns a scalar as it is written, so {@code 1.10} and {@code no} keep their spelling. */
+  String asString() {
+    if (node instanceof ScalarNode scalar && !isNull()) {
+      return scalar.getValue();
+    }
+    throw createTypeError("a single value");
+  }
+
+  /** Converts a scalar with a {@code parser} that throws {@link IllegalArgumentException}. */
+  <T> T parseScalar(Function<String, T> parser) {
+    String text = asString();
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  Path asPath() {
+    return parseScalar(this::resolvePath);
+  }
+
+  /** Resolves {@code path} against the directory of the file. */
+  Path resolvePath(String path) {
+    if (path.isBlank()) {
+      throw new IllegalArgumentException("expected a path, but found an empty string");
+    }
+    return file.toAbsolutePath().resolveSibling(path).normalize();
+  }
+
+  List<YamlNode> asList() {
+    if (!(node instanceof SequenceNode sequence)) {
+      throw createTypeError("a list");
+    }
+    List<YamlNode> elements = new ArrayList<>();
+    for (Node element : sequence.getValue()) {
+      elements.add(createChild(keyPath + "[" + elements.size() + "]", element, element));
+    }
+    return elements;
+  }
+
+  /** Treats a value that is not a list as a list of one element. */
+  List<YamlNode> asListOrElement() {
+    return node instanceof SequenceNode ? asList() : List.of(this);
+  }
+
+  /** Treats null as an empty mapping. */
+  YamlMapping asMapping() {
+    Map<String, YamlNode> entries = new LinkedHashMap<>();
+    if (node instanceof MappingNode mapping) {
+      mapping.getValue().forEach(tuple -> addEntry(entries, tuple));
+    } else if (!isNull()) {
+      throw createTypeError("a mapping of keys to values");
+    }
+    return new YamlMapping(this, entries);
+  }
+
+  /** Returns a mapping that has no keys other than {@code knownKeys}. */
+  YamlMapping asMapping(String... knownKeys) {
+    YamlMapping mapping = asMapping();
+    mapping.rejectUnknownKeys(List.of(knownKeys));
+    return mapping;
+  }
+
+  private void addEntry(Map<String, YamlNode> entries, NodeTuple tuple) {
+    Node keyNode = tuple.getKeyNode();
+    String key = createChild(keyPath, keyNode, keyNode).asString();
+    YamlNode value =
+        createChild(keyPath.isEmpty() ? key : keyPath + "." + key, keyNode, tuple.getValueNode());
+    YamlNode previous = entries.putIfAbsent(key, value);
+    if (previous != null) {
+      throw value.createError("duplicate key; it is first set on line " + previous.lineNumber);
+    }
+  }
+
+  private YamlNode createChild(String childKeyPath, Node locationNode, Node valueNode) {
+    return new YamlNode(
+        file, childKeyPath, YamlFile.getLineNumber(locationNode.getStartMark()), valueNode);
+  }
+
+  private ConfigException createTypeError(String expectedType) {
+    String actualType =
+        switch (node) {
+          case MappingNode _ -> "a mapping";
+          case SequenceNode _ -> "a list";
+          default -> isNull() ? "no value" : "a single value";
+        };
+    return createError("expected " + expectedType + ", but found " + actualType);
+  }
+}
