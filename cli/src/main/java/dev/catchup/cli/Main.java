@@ -1,0 +1,84 @@
+package dev.catchup.cli;
+
+import dev.catchup.cli.client.FindingsCommand;
+import dev.catchup.cli.client.StatusCommand;
+import dev.catchup.cli.server.CheckConfigCommand;
+import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.cli.terminal.TerminalText;
+import dev.catchup.config.ConfigException;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code catchup} command. */
+@Command(
+    name = "catchup",
+    description = "Tells whether each replica, index and derived view has truly caught up.",
+    footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
+    subcommands = {StatusCommand.class, FindingsCommand.class, CheckConfigCommand.class})
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    int exitCode = ExitCodes.ERROR;
+    try {
+      exitCode = createCommandLine().execute(arguments);
+    } catch (Error e) {
+      // The JVM would exit with 1, which means "lagging".
+      printStackTrace(e, new PrintWriter(System.err, true, System.err.charset()));
+    }
+    System.exit(exitCode);
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    printError(error, command);
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      command.usage(command.getErr());
+    }
+    return ExitCodes.ERROR;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command) {
+    if (error instanceof CommandException || error instanceof ConfigException) {
+      printError(error, command);
+    } else {
+      printStackTrace(error, command.getErr());
+    }
+    return ExitCodes.ERROR;
+  }
+
+  private static void printError(Exception error, CommandLine command) {
+    String message = String.valueOf(error.getMessage());
+    command.getErr().println("catchup: " + TerminalText.escapeControlCharacters(message));
+  }
+
+  private static void printStackTrace(Throwable error, PrintWriter writer) {
+    writer.print("catchup: internal error: ");
+    error.printStackTrace(writer);
+    writer.flush();
+  }
+}

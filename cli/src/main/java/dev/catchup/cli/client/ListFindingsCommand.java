@@ -1,0 +1,79 @@
+package dev.catchup.cli.client;
+
+import dev.catchup.cli.terminal.TerminalText;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** Prints findings as a table. */
+@Command(name = "list", description = "Lists findings.")
+final class ListFindingsCommand implements Runnable {
+  enum StateFilter {
+    OPEN,
+    CLOSED,
+    ALL
+  }
+
+  private static final List<String> HEADER =
+      List.of(
+          "ID",
+          "VIEW",
+          "SHARD",
+          "STATE",
+          "KIND",
+          "POSITIONS",
+          "RECORDS",
+          "FIRST_SEEN",
+          "FIRST_KEY");
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Mixin QueryOptions options = new QueryOptions();
+
+  @Option(names = "--state", paramLabel = "STATE", description = "open (default), closed or all.")
+  StateFilter state = StateFilter.OPEN;
+
+  @Override
+  public void run() {
+    String stateName = state.name().toLowerCase(Locale.ROOT);
+    Map<String, String> parameters = options.createParameters();
+    parameters.put("state", stateName);
+    JsonNode response =
+        options
+            .createClient()
+            .fetchJson(
+                new MonitorClient.Request("/api/v1/findings", parameters, "findings", _ -> true));
+    PrintWriter writer = spec.commandLine().getOut();
+    JsonNode findings = response.path("findings");
+    if (options.isJson) {
+      QueryOptions.printJson(writer, response);
+    } else if (findings.isEmpty()) {
+      writer.println(state == StateFilter.ALL ? "No findings." : "No " + stateName + " findings.");
+    } else {
+      List<List<String>> rows = new ArrayList<>(List.of(HEADER));
+      findings.forEach(finding -> rows.add(formatRow(finding)));
+      TerminalText.printTable(writer, rows);
+    }
+  }
+
+  private static List<String> formatRow(JsonNode finding) {
+    return List.of(
+        finding.path("id").asString(),
+        finding.path("view").asString(),
+        finding.path("shard").asString(),
+        finding.path("state").asString(),
+        finding.path("kind").asString(),
+        VerdictText.formatPositions(finding),
+        TerminalText.formatNumber(finding.path("record_count").asLong()),
+        finding.path("first_seen").asString(),
+        finding.path("first_key").stringValue("-"));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.catchup.cli.client;
+
+import static dev.catchup.cli.terminal.TerminalText.formatCount;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Describes a verdict of the HTTP API in sentences. The caller escapes control characters. */
+final class VerdictText {
+  private static final int MAX_LISTED_RANGE_COUNT = 5;
+
+  private VerdictText() {}
+
+  static Status getStatus(JsonNode verdict) {
+    return Status.valueOf(verdict.path("status").asString());
+  }
+
+  static String describeStatus(JsonNode verdict) {
+    Status status = getStatus(verdict);
+    String subject =
+        verdict.path("view").asString()
+            + " shard "
+            + verdict.path("shard").asInt()
+            + formatIfPresent(verdict, "host", host -> " on " + host.asString());
+    String predicate =
+        switch (status) {
+          case CAUGHT_UP -> "is caught up";
+          case LAGGING ->
+              "is "
+                  + formatSeconds(verdict.path("lag_seconds"))
+                  + " behind; no entry below its watermark is missing";
+          case MISSING -> "has wrong or absent records below its watermark";
+          case UNKNOWN -> "cannot be verified: " + describeReason(verdict);
+        };
+    return status + ": " + subject + " " + predicate + ".";
+  }
+
+  /** Returns one sentence for each finding and gap, and one for the positions. */
+  static List<String> describeEvidence(JsonNode verdict) {
+    List<String> lines = new ArrayList<>();
+    addRanges(
+        lines,
+        verdict.path("findings"),
+        "finding",
+        finding -> "Finding " + finding.path("id").asString());
+    addRanges(lines, verdict.path("unconfirmed_gaps"), "unconfirmed gap", _ -> "Unconfirmed gap");
+    lines.add(describePositions(verdict));
+    return lines;
+  }
+
+  /** Returns the position, or the first and the last one, of a finding or a gap. */
+  static String formatPositions(JsonNode range) {
+    String first = range.path("from_position").asString();
+    String last = range.path("to_position").asString();
+    return first.equals(last) ? first : first + " to " + last;
+  }
+
+  private static String describeReason(JsonNode verdict) {
+    return verdict.path("reason").asString("no reason given")
+        + formatIfPresent(verdict, "reason_age_seconds", age -> " for " + formatSeconds(age))
+        + formatIfPresent(verdict, "reason_detail", detail -> " (" + detail.asString() + ")");
+  }
+
+  private static void addRanges(
+      List<String> lines, JsonNode ranges, String noun, Function<JsonNode, String> labeler) {
+    ranges
+        .valueStream()
+        .limit(MAX_LISTED_RANGE_COUNT)
+        .forEach(range -> lines.add(labeler.apply(range) + ": " + describeRange(range) + "."));
+    if (ranges.size() > MAX_LISTED_RANGE_COUNT) {
+      lines.add(formatCount(ranges.size() - MAX_LISTED_RANGE_COUNT, "more " + noun) + ".");
+    }
+  }
+
+  private static String describeRange(JsonNode range) {
+    long recordCount = range.path("record_count").asLong();
+    boolean isSinglePosition = range.path("from_position").equals(range.path("to_position"));
+    String keyLabel = recordCount == 1 ? "key" : "first key";
+    return formatCount(recordCount, range.path("kind").asString() + " record")
+        + (isSinglePosition ? " at position " : " at positions ")
+        + formatPositions(range)
+        + formatIfPresent(range, "first_key", key -> ", " + keyLabel + " '" + key.asString() + "'");
+  }
+
+  private static String describePositions(JsonNode verdict) {
+    if (!verdict.hasNonNull("source")) {
+      return "No audit has completed.";
+    }
+    String verifiedPosition =
+        verdict.hasNonNull("verified_position")
+            ? "Verified to position " + verdict.path("verified_position").asLong()
+            : "No position is verified";
+    return verifiedPosition
+        + formatIfPresent(verdict, "watermark", watermark -> "; watermark " + watermark.asLong())
+        + "; the source was at "
+        + verdict.path("source").path("position").asLong()
+        + formatIfPresent(verdict, "age_seconds", age -> ", " + formatSeconds(age) + " ago")
+        + ".";
+  }
+
+  private static String formatIfPresent(
+      JsonNode parent, String member, Function<JsonNode, String> formatter) {
+    JsonNode value = parent.path(member);
+    return value.asString("").isEmpty() ? "" : formatter.apply(value);
+  }
+
+  private static String formatSeconds(JsonNode seconds) {
+    return String.format(Locale.ROOT, "%.1f s", seconds.asDouble());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.catchup.cli.server;
+
+import static dev.catchup.cli.terminal.TerminalText.formatCount;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigLoader;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.ViewConfig;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Validates a configuration file with the parser that the servers use. */
+@Command(
+    name = "check-config",
+    description = "Validates a configuration file, without contacting any node or store.")
+public final class CheckConfigCommand implements Runnable {
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Option(names = "--config", paramLabel = "FILE", required = true, description = "The file.")
+  Path file = Path.of("");
+
+  @Override
+  public void run() {
+    ClusterConfig config = ConfigLoader.load(file);
+    PrintWriter writer = spec.commandLine().getOut();
+    writer.printf(
+        "Cluster '%s' is valid: %s, %s, %s, %s, %s.%n",
+        config.name(),
+        formatCount(config.source().shardCount(), "shard"),
+        formatCount(config.views().size(), "view"),
+        formatCount(
+            config.views().stream().mapToLong(view -> view.shards().size()).sum(), "view-shard"),
+        formatCount(config.monitors().size(), "monitor"),
+        formatCount(config.agents().size(), "agent"));
+    for (ViewConfig view : config.views()) {
+      Set<Integer> ownedShards = config.computeOwners(view.name()).keySet();
+      ShardSet unownedShards =
+          ShardSet.of(
+              view.shards().streamShards().filter(shard -> !ownedShards.contains(shard)).toArray());
+      if (!unownedShards.isEmpty()) {
+        writer.printf(
+            "Warning: no agent owns shards %s of view '%s', so their status will be UNKNOWN.%n",
+            unownedShards, view.name());
+      }
+    }
+  }
+}

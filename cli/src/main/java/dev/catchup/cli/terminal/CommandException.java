@@ -1,0 +1,12 @@
+package dev.catchup.cli.terminal;
+
+/** Ends a command with a one-line message and {@link ExitCodes#ERROR}. */
+public final class CommandException extends RuntimeException {
+  public CommandException(String message) {
+    super(message);
+  }
+
+  public CommandException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

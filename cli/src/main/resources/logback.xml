@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<configuration>
+  <!-- Applies the levels below to java.util.logging, which gRPC and Lucene use. -->
+  <contextListener class="ch.qos.logback.classic.jul.LevelChangePropagator">
+    <resetJUL>true</resetJUL>
+  </contextListener>
+
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- A message can hold users' text, which must not forge a line or control a terminal. -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSXXX", UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cc}', ' '}%n</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="dev.catchup" level="${CATCHUP_LOG_LEVEL:-INFO}"/>
+
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
