@@ -34,4 +34,21 @@ public record AuditResult(
     long roundNumber,
     List<GapGroup> gaps,
     long transientGapCount,
-    @Nullable Problem problem) {}
+    @Nullable Problem problem) {
+  public AuditResult withGaps(List<GapGroup> newGaps) {
+    return new AuditResult(
+        historyId,
+        head,
+        headTimeMillis,
+        watermark,
+        verifiedPosition,
+        lagMillis,
+        lagEntryCount,
+        isComplete,
+        trackerId,
+        roundNumber,
+        newGaps,
+        transientGapCount,
+        problem);
+  }
+}

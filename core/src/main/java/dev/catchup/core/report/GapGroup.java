@@ -24,4 +24,29 @@ public record GapGroup(
     long validUntil,
     long ageMillis,
     boolean isConfirmed,
-    GapKey firstKey) {}
+    GapKey firstKey) {
+  public GapGroup withAge(long newAgeMillis) {
+    return new GapGroup(
+        id,
+        kind,
+        fromPosition,
+        toPosition,
+        recordCount,
+        validUntil,
+        newAgeMillis,
+        isConfirmed,
+        firstKey);
+  }
+
+  public GapGroup withKeyName(String name) {
+    GapKey key =
+        new GapKey(
+            firstKey.id(),
+            name,
+            firstKey.kind(),
+            firstKey.expectedPosition(),
+            firstKey.foundPosition());
+    return new GapGroup(
+        id, kind, fromPosition, toPosition, recordCount, validUntil, ageMillis, isConfirmed, key);
+  }
+}

@@ -1,0 +1,242 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapRules;
+import dev.catchup.core.gap.GapTracker;
+import dev.catchup.core.gap.TrackedKey;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.CopyMessage.SessionStart;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage;
+import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The source's side of the audit rounds of one view-shard. Not thread-safe. */
+public final class AuditSession {
+  /** A round whose judgement is outstanding. */
+  private record Round(
+      Snapshot snapshot, RoundContext context, CopyModel model, Narrowing narrowing) {}
+
+  private final SourceShard source;
+  private final ViewPolicy policy;
+  private final GapLimits limits;
+  private final LongSupplier trackerIdSupplier;
+  private final LagMeter lagMeter;
+  private final WatermarkInference inference;
+  private GapTracker tracker;
+  private @Nullable SessionStart start;
+  private @Nullable CopyModel model;
+  private @Nullable Round round;
+  private long sequence;
+  private long lastWatermark = Positions.BEFORE_FIRST;
+  private long undecidedCount;
+
+  /** Creates a session; {@code trackerIdSupplier} must never repeat a value in the cluster. */
+  public AuditSession(
+      SourceShard source, ViewPolicy policy, GapLimits limits, LongSupplier trackerIdSupplier) {
+    this.source = source;
+    this.policy = policy;
+    this.limits = limits;
+    this.trackerIdSupplier = trackerIdSupplier;
+    lagMeter = new LagMeter(source);
+    inference = new WatermarkInference(source, policy.projection());
+    tracker = createTracker();
+  }
+
+  public ViewPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Returns the position after which this copy needs the history. */
+  public long getLastWatermark() {
+    return lastWatermark;
+  }
+
+  public Stream<TrackedKey> streamGapKeys() {
+    return tracker.streamKeys();
+  }
+
+  /** Returns the session's share of the limits. It must not be used afterwards. */
+  public void releaseLimits() {
+    tracker.releaseLimits();
+  }
+
+  /** Opens a round. The history floor must not exceed {@code context.head()}. */
+  public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context, long nowNanos) {
+    SessionStart newStart = snapshot.start();
+    if (newStart != null && isNewer(newStart, snapshot.sequence())) {
+      startSession(newStart, snapshot.watermark(), context.head(), nowNanos);
+    } else if (snapshot.sequence() != sequence + 1 || round != null) {
+      return new Restart();
+    }
+    CopyModel current = model;
+    if (current == null || !current.isUsable()) {
+      return new Restart();
+    }
+    sequence = snapshot.sequence();
+    if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
+      tracker.acceptKnownGaps(snapshot.knownGaps().gaps(), context.arrivalNanos());
+    }
+    current.applyFrontier(snapshot.frontier(), context.head());
+    current.advanceCursor(Math.min(getWatermark(snapshot.watermark()), context.head()));
+    for (StoredRecord override : snapshot.overrides()) {
+      current.setHeldRecord(override, true);
+      inferWatermark(override);
+    }
+    Round opened =
+        new Round(snapshot, context, current, new Narrowing(current, this::inferWatermark));
+    if (isModelProven(opened)) {
+      return judgeRound(opened, nowNanos);
+    }
+    round = opened;
+    return opened.narrowing().createQuery(1);
+  }
+
+  public SourceMessage acceptAnswer(Answer answer, long nowNanos) {
+    Round current = round;
+    if (current == null || answer.sequence() != sequence + 1 || !current.model().isUsable()) {
+      return new Restart();
+    }
+    sequence = answer.sequence();
+    Narrowing narrowing = current.narrowing();
+    narrowing.applyAnswer(answer);
+    if (isModelProven(current)) {
+      return judgeRound(current, nowNanos);
+    }
+    long usedCount = undecidedCount + narrowing.getCorrectionCount();
+    long recordBudget = tracker.reserveRoom(usedCount, answer.recordBudget());
+    if (recordBudget > 0) {
+      return narrowing.createQuery(recordBudget);
+    }
+    if (answer.recordBudget() > 0) {
+      reportRemainingMismatches(narrowing.getRootMismatches(), current.context().head());
+    }
+    return judgeRound(current, nowNanos);
+  }
+
+  /** Rejects a start that was delayed past a later message, since its snapshot is outdated. */
+  private boolean isNewer(SessionStart newStart, long newSequence) {
+    return start == null || start.instanceId() != newStart.instanceId() || newSequence > sequence;
+  }
+
+  private void startSession(SessionStart newStart, long watermark, long head, long nowNanos) {
+    if (start != null && start.instanceId() != newStart.instanceId()) {
+      // The snapshots of two instances have no known order, so one tracker must not judge both.
+      GapTracker previous = tracker;
+      tracker = createTracker();
+      tracker.acceptKnownGaps(previous.listGroups(nowNanos, this::findKeyName), nowNanos);
+      previous.releaseLimits();
+    }
+    start = newStart;
+    round = null;
+    undecidedCount = 0;
+    if (newStart.isWatermarkInferred() && isThisHistory(newStart.historyId())) {
+      inference.raiseWatermark(watermark);
+    }
+    model = new CopyModel(source, policy.projection(), Math.min(getWatermark(watermark), head));
+  }
+
+  private Judgement judgeRound(Round current, long nowNanos) {
+    round = null;
+    RoundContext context = current.context();
+    long claimedWatermark = getWatermark(current.snapshot().watermark());
+    long watermark = Math.min(claimedWatermark, context.head());
+    boolean isModelProven = isModelProven(current);
+    CopyModel judged = current.model();
+    DeviationJudge judge = new DeviationJudge(source, policy.projection(), watermark, context);
+    Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
+
+    tracker.beginRound(context.arrivalNanos(), watermark, isModelProven);
+    assessment.assessDeviations();
+    boolean isComplete =
+        tracker.finishRound(key -> judged.findValidUntil(judged.getState(key), true), nowNanos);
+    undecidedCount = judge.getUndecidedCount();
+    lastWatermark = watermark;
+
+    long verified =
+        source.getFirstPosition() > 0
+            ? Positions.NONE
+            : assessment.findVerifiedPosition(context.head());
+    inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
+    LagMeter.Lag lag =
+        lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
+    AuditResult result =
+        new AuditResult(
+            source.getHistoryId(),
+            context.head(),
+            context.headTimeMillis(),
+            getWatermark(claimedWatermark),
+            verified,
+            lag.millis(),
+            lag.entryCount(),
+            isComplete,
+            tracker.getId(),
+            tracker.getRoundNumber(),
+            tracker.listGroups(context.arrivalNanos(), this::findKeyName),
+            tracker.getTransientGapCount(),
+            findProblem(claimedWatermark, context.head(), judge));
+    return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
+  }
+
+  private @Nullable Problem findProblem(long watermark, long head, DeviationJudge judge) {
+    if (watermark <= head || isWatermarkInferred()) {
+      return judge.getProblem();
+    }
+    return new Problem(
+        Reason.WATERMARK_AHEAD_OF_SOURCE,
+        "the copy claims position %d, but the source head is %d".formatted(watermark, head));
+  }
+
+  private void reportRemainingMismatches(List<Narrowing.Mismatch> mismatches, long head) {
+    if (!mismatches.isEmpty()) {
+      tracker.observeUntrackedRange(
+          Math.min(mismatches.getFirst().range().position(), head),
+          Math.min(mismatches.getLast().range().getLastPosition(), head),
+          mismatches.stream().mapToLong(Narrowing.Mismatch::minDifferenceCount).sum());
+    }
+  }
+
+  private void inferWatermark(StoredRecord record) {
+    if (isWatermarkInferred()) {
+      inference.observeRecord(record);
+    }
+  }
+
+  private long getWatermark(long storedWatermark) {
+    return isWatermarkInferred() ? inference.getWatermark() : storedWatermark;
+  }
+
+  private boolean isWatermarkInferred() {
+    return start != null && start.isWatermarkInferred();
+  }
+
+  private boolean isThisHistory(String historyId) {
+    return historyId.equals(source.getHistoryId());
+  }
+
+  private @Nullable String findKeyName(KeyId key) {
+    byte[] bytes = source.findKeyBytes(key);
+    return bytes == null ? null : KeyNames.formatKey(bytes);
+  }
+
+  private GapTracker createTracker() {
+    GapRules rules = new GapRules(policy.isWatermarkContiguous(), policy.gapTimeout());
+    return new GapTracker(trackerIdSupplier.getAsLong(), rules, limits);
+  }
+
+  private static boolean isModelProven(Round round) {
+    return round.model().getDigests().computeRoot().equals(round.snapshot().root());
+  }
+}

@@ -1,0 +1,231 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.RecordVisitor;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the source believes one copy holds: the source's own state as of a cursor, except for some
+ * deviating keys. Equal root digests prove the belief.
+ *
+ * <p>The cursor only moves forward, so a round costs time in proportion to the copy's progress, not
+ * to its lag.
+ */
+final class CopyModel {
+  private final SourceShard source;
+  private final ChangeHistory history;
+  private final int projection;
+  private final BucketDigests digests = new BucketDigests();
+  private Map<KeyId, Deviation> deviations = new HashMap<>();
+  private int peakDeviationCount;
+  private long cursor;
+  private long nextEntry;
+
+  /** Models a copy that is exact as of {@code position}, or as of the floor if that is higher. */
+  CopyModel(SourceShard source, int projection, long position) {
+    this.source = source;
+    this.projection = projection;
+    history = source.getHistory();
+    cursor = Math.max(position, source.getHistoryFloor());
+    nextEntry = history.findIndexAbove(cursor);
+    source.scanRecordsAsOf(cursor, projection, digests);
+  }
+
+  /** Returns false once the history no longer reaches back to the cursor. */
+  boolean isUsable() {
+    return cursor >= source.getHistoryFloor();
+  }
+
+  BucketDigests getDigests() {
+    return digests;
+  }
+
+  Collection<Deviation> getDeviations() {
+    return deviations.values();
+  }
+
+  /** Assumes that the copy holds the entries at the ascending positions of {@code frontier}. */
+  void applyFrontier(List<Long> frontier, long head) {
+    for (long position : frontier) {
+      if (position > head) {
+        break;
+      }
+      if (position > cursor) {
+        advanceCursor(position - 1);
+        while (hasEntryThrough(position)) {
+          passEntry(true);
+        }
+        cursor = position;
+      } else if (position > source.getHistoryFloor()) {
+        applyLateEntries(position);
+      }
+    }
+  }
+
+  /** Moves the cursor over entries that the copy is not known to hold. */
+  void advanceCursor(long position) {
+    while (hasEntryThrough(position)) {
+      passEntry(false);
+    }
+    cursor = Math.max(cursor, position);
+  }
+
+  /** Records what the copy holds for a key; returns whether the model had something else. */
+  boolean setHeldRecord(StoredRecord record, boolean isStated) {
+    Deviation deviation = getState(record.key());
+    boolean isChanged = !deviation.holdsVersion(record.position(), record.fingerprint());
+    deviation.isStated = isStated;
+    if (isChanged) {
+      setHeldVersion(deviation, record.position(), record.fingerprint());
+    }
+    return isChanged;
+  }
+
+  /** Assumes from now on that the copy holds the cursor's version of a deviating key. */
+  void removeDeviation(Deviation deviation) {
+    SourceVersion version = deviation.cursorVersion;
+    setHeldVersion(deviation, version.position(), version.fingerprint());
+  }
+
+  /** Returns the deviation of a key, or a detached one that holds the cursor's version. */
+  Deviation getState(KeyId key) {
+    Deviation deviation = deviations.get(key);
+    if (deviation != null) {
+      return deviation;
+    }
+    SourceVersion latest = source.getLatestVersion(key, projection);
+    return new Deviation(key, source.findVersionAsOf(latest, projection, cursor));
+  }
+
+  long findValidUntil(Deviation deviation, boolean isExhaustive) {
+    deviation.updateValidUntil(source, projection, cursor, isExhaustive);
+    return deviation.validUntil;
+  }
+
+  /**
+   * Returns the highest position through which every key is correct.
+   *
+   * @param limit the lower of the head and of every deviation's {@code validUntil}
+   */
+  long findVerifiedPosition(long limit) {
+    long verified = limit;
+    // An entry above the cursor does not end the verified prefix if it changes nothing in this
+    // view, or if the copy already holds a later version.
+    while (hasEntryThrough(verified)) {
+      long position = history.getPosition(nextEntry);
+      cursor = position;
+      while (hasEntryThrough(position)) {
+        Deviation deviation = passEntry(false);
+        if (deviation != null) {
+          verified = Math.min(verified, findValidUntil(deviation, false));
+        }
+      }
+    }
+    return verified;
+  }
+
+  void scanRecords(RecordVisitor visitor) {
+    source.scanRecordsAsOf(cursor, projection, visitor);
+    for (Deviation deviation : deviations.values()) {
+      long high = deviation.key.high();
+      long low = deviation.key.low();
+      SourceVersion version = deviation.cursorVersion;
+      if (version.fingerprint() != ABSENT) {
+        visitor.removeRecord(high, low, version.position(), version.fingerprint());
+      }
+      if (deviation.heldFingerprint != ABSENT) {
+        visitor.addRecord(high, low, deviation.heldPosition, deviation.heldFingerprint);
+      }
+    }
+  }
+
+  /** Replaces the table after a flood: a hash map never shrinks, and iterates over its capacity. */
+  void releaseUnusedMemory() {
+    peakDeviationCount = Math.max(peakDeviationCount, deviations.size());
+    if (deviations.size() < peakDeviationCount / 16) {
+      deviations = new HashMap<>(deviations);
+      peakDeviationCount = deviations.size();
+    }
+  }
+
+  private boolean hasEntryThrough(long position) {
+    return nextEntry < history.getEndIndex() && history.getPosition(nextEntry) <= position;
+  }
+
+  /** Moves over the next entry; returns the deviation of its key, if one remains. */
+  private @Nullable Deviation passEntry(boolean isInFrontier) {
+    long entry = nextEntry++;
+    KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+    SourceVersion version = source.getEntryVersion(entry, projection);
+    boolean isHeld = isInFrontier && version.fingerprint() != ABSENT;
+    Deviation deviation = deviations.get(key);
+    if (deviation == null) {
+      SourceVersion replaced = source.getReplacedVersion(entry, projection);
+      if (isHeld) {
+        replaceRecord(
+            key,
+            replaced.position(),
+            replaced.fingerprint(),
+            version.position(),
+            version.fingerprint());
+        return null;
+      }
+      deviation = new Deviation(key, replaced);
+      deviations.put(key, deviation);
+    }
+    deviation.passVersion(version);
+    if (isHeld) {
+      removeDeviation(deviation);
+    } else if (deviation.holdsCursorVersion()) {
+      deviations.remove(key);
+    } else {
+      return deviation;
+    }
+    return null;
+  }
+
+  /** Applies the entries at a position that the cursor passed before a slow worker did. */
+  private void applyLateEntries(long position) {
+    long entry = history.findIndexAbove(position - 1);
+    for (; entry < nextEntry && history.getPosition(entry) == position; entry++) {
+      long fingerprint = history.getFingerprint(entry, projection);
+      Deviation deviation =
+          getState(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
+      if (fingerprint != ABSENT
+          && (deviation.heldFingerprint == ABSENT || deviation.heldPosition < position)) {
+        deviation.isStated = false;
+        setHeldVersion(deviation, position, fingerprint);
+      }
+    }
+  }
+
+  private void setHeldVersion(Deviation deviation, long position, long fingerprint) {
+    replaceRecord(
+        deviation.key, deviation.heldPosition, deviation.heldFingerprint, position, fingerprint);
+    deviation.setHeldVersion(
+        fingerprint == ABSENT ? Positions.BEFORE_FIRST : position, fingerprint);
+    if (deviation.holdsCursorVersion()) {
+      deviations.remove(deviation.key);
+    } else {
+      deviations.put(deviation.key, deviation);
+    }
+  }
+
+  private void replaceRecord(
+      KeyId key, long oldPosition, long oldFingerprint, long position, long fingerprint) {
+    digests.replaceRecord(
+        key.high(), key.low(), oldPosition, oldFingerprint, position, fingerprint);
+  }
+}

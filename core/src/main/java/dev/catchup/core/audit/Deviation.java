@@ -1,0 +1,119 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+
+/** A key for which the copy holds something other than the version at the model's cursor. */
+final class Deviation {
+  /**
+   * Bounds the search above the cursor, where a hot key of a lagging copy has millions of versions.
+   * Stopping early can only understate {@code validUntil}.
+   */
+  private static final int MAX_QUICK_STEP_COUNT = 1024;
+
+  final KeyId key;
+  SourceVersion cursorVersion;
+  long heldPosition;
+  long heldFingerprint;
+
+  /** Whether the copy itself named what is held, as opposed to the frontier implying it. */
+  boolean isStated;
+
+  /** The highest position at which the source had the held content, or {@link Positions#NONE}. */
+  long validUntil = Positions.NONE;
+
+  /** Whether an entry wrote that content, as opposed to the key not existing yet. */
+  boolean isWrittenVersion;
+
+  /** The oldest version that the search could reach; meaningful if nothing matched. */
+  SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
+
+  /** {@code validUntil} accounts for the versions through this position; they may be trimmed. */
+  private long searchedThrough = Positions.NONE;
+
+  /** Creates the deviation of a copy that holds {@code version}. */
+  Deviation(KeyId key, SourceVersion version) {
+    this.key = key;
+    cursorVersion = version;
+    heldPosition = version.position();
+    heldFingerprint = version.fingerprint();
+  }
+
+  boolean holdsVersion(long position, long fingerprint) {
+    return heldFingerprint == fingerprint
+        && (fingerprint == Fingerprints.ABSENT || heldPosition == position);
+  }
+
+  boolean holdsCursorVersion() {
+    return holdsVersion(cursorVersion.position(), cursorVersion.fingerprint());
+  }
+
+  void setHeldVersion(long position, long fingerprint) {
+    if (fingerprint != heldFingerprint) {
+      validUntil = Positions.NONE;
+      searchedThrough = Positions.NONE;
+    }
+    heldPosition = position;
+    heldFingerprint = fingerprint;
+  }
+
+  /** Moves the cursor over an entry of this key that the copy is not known to hold. */
+  void passVersion(SourceVersion version) {
+    boolean endsValidity =
+        cursorVersion.fingerprint() == heldFingerprint && version.fingerprint() != heldFingerprint;
+    if (endsValidity && searchedThrough < version.position()) {
+      validUntil = version.position() - 1;
+      isWrittenVersion = cursorVersion.isWritten();
+      searchedThrough = version.position();
+    }
+    cursorVersion = version;
+    isStated = false;
+  }
+
+  /**
+   * Brings {@code validUntil} up to date with the versions of the key, newest first.
+   *
+   * @param isExhaustive whether to search every version above {@code cursor}
+   */
+  void updateValidUntil(SourceShard source, int projection, long cursor, boolean isExhaustive) {
+    SourceVersion latest = source.getLatestVersion(key, projection);
+    SourceVersion version = latest;
+    long versionEnd = Positions.MAX;
+    boolean hasSkipped = false;
+    for (int stepCount = 0; version.fingerprint() != heldFingerprint; stepCount++) {
+      if (version.position() <= searchedThrough || !source.hasPreviousVersion(version)) {
+        finishWithoutMatch(source, projection, version, hasSkipped ? cursorVersion : latest);
+        return;
+      }
+      if (!isExhaustive && stepCount >= MAX_QUICK_STEP_COUNT && version.position() > cursor) {
+        hasSkipped = true;
+        versionEnd = cursor;
+        version = cursorVersion;
+      } else {
+        versionEnd = version.position() - 1;
+        version = source.getReplacedVersion(version.entryIndex(), projection);
+      }
+    }
+    validUntil = versionEnd;
+    isWrittenVersion = version.isWritten();
+    // The end of the latest version, or of the last one before skipped versions, is not final.
+    boolean isFinal = versionEnd != Positions.MAX && !hasSkipped;
+    searchedThrough = isFinal ? latest.position() : Positions.NONE;
+  }
+
+  private void finishWithoutMatch(
+      SourceShard source, int projection, SourceVersion lastVersion, SourceVersion newestSearched) {
+    if (searchedThrough == Positions.NONE) {
+      validUntil = Positions.NONE;
+      oldestVersion = lastVersion;
+    }
+    searchedThrough = Math.max(searchedThrough, newestSearched.position());
+    boolean isPartial = searchedThrough < source.getLatestVersion(key, projection).position();
+    if (validUntil == Positions.NONE && isPartial) {
+      updateValidUntil(source, projection, Positions.MAX, true);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.gap.GapEvidence;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, for one round, whether a key that is not correct through the watermark is a gap. */
+final class DeviationJudge {
+  /** A copy this close to the head does not read compacted log, whatever the store allows. */
+  private static final Duration MIN_COMPACTION_AGE = Duration.ofSeconds(5);
+
+  private final SourceShard source;
+  private final int projection;
+  private final long watermark;
+  private final long head;
+  private final boolean isReadingCompactedLog;
+  private @Nullable Problem problem;
+  private long undecidedCount;
+
+  /** Creates a judge; {@code watermark} is at most the head. */
+  DeviationJudge(SourceShard source, int projection, long watermark, RoundContext context) {
+    this.source = source;
+    this.projection = projection;
+    this.watermark = watermark;
+    head = context.head();
+    isReadingCompactedLog = isReadingCompactedLog(source, watermark, context);
+    if (source.getFirstPosition() > 0) {
+      problem =
+          new Problem(
+              Reason.HISTORY_UNAVAILABLE,
+              "the source log was trimmed below position %d, so older records cannot be checked"
+                  .formatted(source.getFirstPosition()));
+    }
+  }
+
+  /** Returns why some key could not be judged. */
+  @Nullable Problem getProblem() {
+    return problem;
+  }
+
+  long getUndecidedCount() {
+    return undecidedCount;
+  }
+
+  /** Returns null if the deviation is lag, or cannot be judged. */
+  @Nullable GapEvidence findGap(Deviation deviation) {
+    boolean isMatched = deviation.validUntil != Positions.NONE;
+    if (!isMatched && isBeyondHistory(deviation)) {
+      markUndecided(
+          Reason.HISTORY_UNAVAILABLE,
+          () ->
+              "the copy is at position %d, but the source agent's history starts after position %d"
+                  .formatted(watermark, source.getHistoryFloor()));
+      return null;
+    }
+    SourceVersion latest = source.getLatestVersion(deviation.key, projection);
+    SourceVersion expected = findExpectedVersion(deviation, latest, isMatched);
+    if (expected.fingerprint() == Fingerprints.UNDECODABLE) {
+      markUndecided(
+          Reason.UNDECODABLE_RECORD,
+          () ->
+              "the source record at position %d does not fit the view's projection"
+                  .formatted(expected.position()));
+      return null;
+    }
+    boolean hasLaterWrite = latest.position() > watermark;
+    boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
+    boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
+    if (isReadingCompactedLog && hasLaterWrite && isMissedWrite) {
+      return null;
+    }
+    return new GapEvidence(
+        deviation.key,
+        classifyGap(deviation, expected, isMatched || isOlderVersion),
+        expected.isWritten()
+            ? expected.position()
+            : Math.clamp(deviation.heldPosition, 0, Math.max(head, 0)),
+        deviation.heldFingerprint == ABSENT || deviation.heldPosition < 0
+            ? Positions.NONE
+            : deviation.heldPosition,
+        deviation.validUntil,
+        deviation.isStated,
+        isOlderVersion,
+        hasLaterWrite,
+        latest.isWritten() ? source.getCommitNanos(latest.entryIndex()) : null);
+  }
+
+  /** Wrong content is blamed on the entry that the record claims, even above the watermark. */
+  private SourceVersion findExpectedVersion(
+      Deviation deviation, SourceVersion latest, boolean isMatched) {
+    long position = isMatched ? watermark : Math.max(watermark, deviation.heldPosition);
+    return source.findVersionAsOf(
+        position > watermark ? latest : deviation.cursorVersion, projection, position);
+  }
+
+  /** Returns whether the held content may be that of a version which the history has dropped. */
+  private boolean isBeyondHistory(Deviation deviation) {
+    SourceVersion oldest = deviation.oldestVersion;
+    if (oldest.isWritten()) {
+      return oldest.position() > watermark;
+    }
+    boolean isFromTrimmedLog =
+        source.getFirstPosition() > 0 && deviation.heldPosition < source.getFirstPosition();
+    return source.getHistoryFloor() > watermark || isFromTrimmedLog;
+  }
+
+  private static boolean isOlderThanHistory(Deviation deviation) {
+    return deviation.heldFingerprint != ABSENT
+        && deviation.heldPosition >= 0
+        && deviation.heldPosition < deviation.oldestVersion.position();
+  }
+
+  private static GapKind classifyGap(Deviation deviation, SourceVersion expected, boolean isOld) {
+    if (deviation.heldFingerprint == ABSENT) {
+      return GapKind.ABSENT;
+    }
+    if (expected.fingerprint() == ABSENT) {
+      return GapKind.UNEXPECTED;
+    }
+    if (isOld) {
+      return GapKind.STALE;
+    }
+    return Fingerprints.countRows(deviation.heldFingerprint)
+            > Fingerprints.countRows(expected.fingerprint())
+        ? GapKind.DUPLICATE
+        : GapKind.CORRUPT;
+  }
+
+  private void markUndecided(Reason reason, Supplier<String> detail) {
+    undecidedCount++;
+    if (problem == null) {
+      problem = new Problem(reason, detail.get());
+    }
+  }
+
+  private static boolean isReadingCompactedLog(
+      SourceShard source, long watermark, RoundContext context) {
+    Duration compactionAge = context.compactionAge();
+    ChangeHistory history = source.getHistory();
+    long entry = history.findIndexAbove(watermark);
+    if (compactionAge == null || entry == history.getEndIndex()) {
+      return false;
+    }
+    // What the copy may have missed is older than the watermark, so date the log from there.
+    long readEntry = Math.max(entry - 1, history.getFirstIndex());
+    Duration unreadAge = Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(entry));
+    Duration readAge =
+        Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(readEntry));
+    return unreadAge.compareTo(MIN_COMPACTION_AGE) > 0 && readAge.compareTo(compactionAge) > 0;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.Positions;
+import java.util.concurrent.TimeUnit;
+
+/** Measures the lag of one copy, also once the entry that it waits for has left the history. */
+final class LagMeter {
+  /** How long ago the oldest entry above a position was committed, and how many there are. */
+  record Lag(long millis, long entryCount) {}
+
+  private final SourceShard source;
+  private long measuredPosition = Positions.NONE;
+  private long oldestEntry;
+  private long oldestCommitNanos;
+
+  LagMeter(SourceShard source) {
+    this.source = source;
+  }
+
+  /** Understates the lag behind a position that was never measured within the history. */
+  Lag measureLag(long position, RoundContext context) {
+    ChangeHistory history = source.getHistory();
+    long endEntry = history.findIndexAbove(context.head());
+    boolean isInHistory = position >= source.getHistoryFloor();
+    if (isInHistory || position != measuredPosition) {
+      long entry = isInHistory ? history.findIndexAbove(position) : history.getFirstIndex() - 1;
+      if (entry >= endEntry || entry < 0) {
+        return new Lag(0, 0);
+      }
+      measuredPosition = position;
+      oldestEntry = entry;
+      oldestCommitNanos = source.getCommitNanos(entry);
+    }
+    long nanos = Math.max(0, context.snapshotNanos() - oldestCommitNanos);
+    return new Lag(TimeUnit.NANOSECONDS.toMillis(nanos), endEntry - oldestEntry);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Digest;
+import dev.catchup.core.digest.RangeSummary;
+import dev.catchup.core.digest.RecordRange;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.spi.KeyId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Corrects a model by descending through mismatched ranges, against one snapshot of the copy. */
+final class Narrowing {
+  /**
+   * A range whose digests differ.
+   *
+   * @param recordCount the higher of the two sides' counts
+   * @param minDifferenceCount at least this many records differ
+   */
+  record Mismatch(RecordRange range, long recordCount, long minDifferenceCount) {}
+
+  /** A range of at most this many records is listed, which costs less than another round trip. */
+  private static final int MAX_LISTED_RECORD_COUNT = 256;
+
+  private static final int MAX_QUERIED_KEY_COUNT = 256;
+
+  private final CopyModel model;
+  private final Consumer<StoredRecord> statedRecordConsumer;
+  private final Deque<Mismatch> pendingMismatches = new ArrayDeque<>();
+  private List<Mismatch> rootMismatches = List.of();
+  private Query query = new Query(true, List.of(), List.of(), List.of());
+  private long correctionCount;
+
+  /** Creates a narrowing; {@code statedRecordConsumer} gets each record that corrects the model. */
+  Narrowing(CopyModel model, Consumer<StoredRecord> statedRecordConsumer) {
+    this.model = model;
+    this.statedRecordConsumer = statedRecordConsumer;
+  }
+
+  /** Returns the number of keys for which the model was wrong. */
+  long getCorrectionCount() {
+    return correctionCount;
+  }
+
+  /** Returns the mismatched buckets of the whole shard, in ascending order. */
+  List<Mismatch> getRootMismatches() {
+    return rootMismatches;
+  }
+
+  /** Chooses what to ask next, deepest ranges first. */
+  Query createQuery(long recordBudget) {
+    List<RecordRange> splitRanges = new ArrayList<>();
+    List<RecordRange> listedRanges = new ArrayList<>();
+    long remainingBudget = recordBudget;
+    while (remainingBudget > 0 && !pendingMismatches.isEmpty()) {
+      Mismatch mismatch = pendingMismatches.pop();
+      if (mismatch.recordCount() <= MAX_LISTED_RECORD_COUNT || !mismatch.range().canSplit()) {
+        listedRanges.add(mismatch.range());
+        remainingBudget -= mismatch.recordCount();
+      } else {
+        splitRanges.add(mismatch.range());
+        remainingBudget -= RecordRange.BUCKET_COUNT;
+      }
+    }
+    // If the round ends before the roots match, only what the copy has stated can be a finding.
+    List<KeyId> keys =
+        model.getDeviations().stream()
+            .filter(deviation -> !deviation.isStated)
+            .limit(recordBudget == 0 ? 0 : MAX_QUERIED_KEY_COUNT)
+            .map(deviation -> deviation.key)
+            .toList();
+    boolean isRoot = splitRanges.isEmpty() && listedRanges.isEmpty();
+    query = new Query(isRoot, splitRanges, listedRanges, keys);
+    return query;
+  }
+
+  void applyAnswer(Answer answer) {
+    int expectedDigestCount = query.isRoot() ? 1 : query.splitRanges().size();
+    if (answer.digests().size() != expectedDigestCount) {
+      throw new IllegalArgumentException(
+          "expected %d digests, found %d".formatted(expectedDigestCount, answer.digests().size()));
+    }
+    RangeSummary summary = new RangeSummary(query.splitRanges(), query.listedRanges());
+    if (summary.hasRanges()) {
+      model.scanRecords(summary);
+    }
+    applyRecords(answer.records(), summary.getRecords());
+    if (query.isRoot()) {
+      BucketDigests expected =
+          model.getDigests().copyWidened(answer.digests().getFirst().getRange().positionBits());
+      BucketDigests found =
+          answer.digests().getFirst().copyWidened(expected.getRange().positionBits());
+      rootMismatches = findMismatches(expected, found);
+      pendingMismatches.addAll(rootMismatches);
+    }
+    for (int index = summary.getDigests().size() - 1; index >= 0; index--) {
+      findMismatches(summary.getDigests().get(index), answer.digests().get(index))
+          .reversed()
+          .forEach(pendingMismatches::push);
+    }
+  }
+
+  private void applyRecords(List<StoredRecord> found, Map<KeyId, StoredRecord> expected) {
+    for (StoredRecord record : found) {
+      if (!record.equals(expected.remove(record.key())) && model.setHeldRecord(record, true)) {
+        correctionCount++;
+        statedRecordConsumer.accept(record);
+      }
+    }
+    // The copy may hold these keys under another position; that range then mismatches too.
+    for (KeyId key : expected.keySet()) {
+      model.setHeldRecord(StoredRecord.createAbsent(key), false);
+      correctionCount++;
+    }
+  }
+
+  private static List<Mismatch> findMismatches(BucketDigests expected, BucketDigests found) {
+    List<Mismatch> mismatches = new ArrayList<>();
+    for (int index = 0; index < RecordRange.BUCKET_COUNT; index++) {
+      Digest left = expected.getDigest(index);
+      Digest right = found.getDigest(index);
+      if (!left.equals(right)) {
+        mismatches.add(
+            new Mismatch(
+                expected.getRange().getBucket(index),
+                Math.max(left.count(), right.count()),
+                Math.max(1, Math.abs(left.count() - right.count()))));
+      }
+    }
+    return mismatches;
+  }
+}

@@ -1,0 +1,274 @@
+package dev.catchup.core.copy;
+
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+import static dev.catchup.core.index.KeyTable.NO_SLOT;
+
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.digest.RecordVisitor;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyTable;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one view-shard stores, as (position, fingerprint) per key. Not thread-safe.
+ *
+ * <p>The first change of a key after {@link #takeSnapshot} saves its old version in an undo log.
+ * That log pins the snapshot for narrowing while storage moves on, and makes the digest cost one
+ * update per changed key and round, however often the key is written.
+ */
+public final class CopyIndex {
+  /** Receives the net change of one key between two snapshots. */
+  interface ChangeConsumer {
+    void acceptChange(long keyHigh, long keyLow, long oldPosition, long position, long fingerprint);
+  }
+
+  /** The position shifted left; the low bit is set while the key is in the undo log. */
+  private static final int POSITION = 0;
+
+  private static final int FINGERPRINT = 1;
+
+  private static final int ROW_KEY_HIGH = 0;
+  private static final int ROW_KEY_LOW = 1;
+  private static final int ROW_TERM = 2;
+
+  private static final int UNDO_STRIDE = 4;
+  private static final int MAX_UNDO_LENGTH = UNDO_STRIDE << 19;
+  private static final long[] EMPTY_UNDO_LOG = {};
+
+  private final KeyTable records = new KeyTable(2);
+  private final KeyTable rows = new KeyTable(3);
+  private BucketDigests digests = new BucketDigests();
+  private long[] undoLog = EMPTY_UNDO_LOG;
+  private int undoLength;
+  private boolean hasSnapshot;
+
+  public void clear() {
+    hasSnapshot = false;
+    undoLength = 0;
+    records.clear();
+    rows.clear();
+  }
+
+  public void putRecord(KeyId key, long position, long rowHash) {
+    long slot = beginChange(key.high(), key.low());
+    finishChange(slot, normalizePosition(position), Fingerprints.computeRowTerm(rowHash));
+  }
+
+  public void deleteRecord(KeyId key) {
+    finishChange(beginChange(key.high(), key.low()), Positions.BEFORE_FIRST, ABSENT);
+  }
+
+  public void putRow(KeyId rowId, KeyId key, long position, long rowHash) {
+    long slot = rows.findOrInsertSlot(rowId.high(), rowId.low());
+    subtractRow(slot);
+    rows.setColumn(slot, ROW_KEY_HIGH, key.high());
+    rows.setColumn(slot, ROW_KEY_LOW, key.low());
+    rows.setColumn(slot, ROW_TERM, Fingerprints.computeRowTerm(rowHash));
+    addRow(key, position, rowHash);
+  }
+
+  public void deleteRow(KeyId rowId) {
+    long slot = rows.findSlot(rowId.high(), rowId.low());
+    if (slot != NO_SLOT) {
+      subtractRow(slot);
+      rows.removeSlot(slot);
+    }
+  }
+
+  /** Adds a row. A record of several rows claims the position of the one written last. */
+  public void addRow(KeyId key, long position, long rowHash) {
+    long slot = beginChange(key.high(), key.low());
+    long fingerprint = getFingerprint(slot) + Fingerprints.computeRowTerm(rowHash);
+    finishChange(slot, normalizePosition(position), fingerprint);
+  }
+
+  public void removeRow(KeyId key, long rowHash) {
+    subtractTerm(key.high(), key.low(), Fingerprints.computeRowTerm(rowHash));
+  }
+
+  /** Returns false before the first snapshot, after {@link #clear}, and after too many changes. */
+  boolean hasSnapshot() {
+    return hasSnapshot;
+  }
+
+  /** Returns the digests of the snapshot. */
+  BucketDigests getDigests() {
+    return digests;
+  }
+
+  /** Pins the present state. Reports the changes only if there was a snapshot before. */
+  void takeSnapshot(ChangeConsumer consumer) {
+    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
+      long high = undoLog[offset];
+      long low = undoLog[offset + 1];
+      long oldPosition = undoLog[offset + 2];
+      long oldFingerprint = undoLog[offset + 3];
+      long slot = records.findSlot(high, low);
+      long position = getPosition(slot);
+      long fingerprint = getFingerprint(slot);
+      settleSlot(slot);
+      if (position != oldPosition || fingerprint != oldFingerprint) {
+        digests.replaceRecord(high, low, oldPosition, oldFingerprint, position, fingerprint);
+        consumer.acceptChange(high, low, oldPosition, position, fingerprint);
+      }
+    }
+    if (undoLength < undoLog.length / 8) {
+      undoLog = Arrays.copyOf(undoLog, undoLog.length / 2);
+    }
+    undoLength = 0;
+    if (!hasSnapshot) {
+      hasSnapshot = true;
+      digests = new BucketDigests();
+      scanSnapshot(digests);
+    }
+  }
+
+  void scanSnapshot(RecordVisitor visitor) {
+    for (long slot = records.findNextSlot(0);
+        slot != NO_SLOT;
+        slot = records.findNextSlot(slot + 1)) {
+      if (!isChanged(slot)) {
+        visitor.addRecord(
+            records.getKeyHigh(slot),
+            records.getKeyLow(slot),
+            getPosition(slot),
+            getFingerprint(slot));
+      }
+    }
+    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
+      if (undoLog[offset + 3] != ABSENT) {
+        visitor.addRecord(
+            undoLog[offset], undoLog[offset + 1], undoLog[offset + 2], undoLog[offset + 3]);
+      }
+    }
+  }
+
+  /** Returns what the snapshot holds for each of {@code keys}, absent records included. */
+  Map<KeyId, StoredRecord> findSnapshotRecords(List<KeyId> keys) {
+    Map<KeyId, StoredRecord> found = new HashMap<>();
+    for (KeyId key : keys) {
+      long slot = records.findSlot(key.high(), key.low());
+      found.put(
+          key,
+          slot == NO_SLOT
+              ? StoredRecord.createAbsent(key)
+              : new StoredRecord(key, getPosition(slot), getFingerprint(slot)));
+    }
+    for (int offset = 0; offset < undoLength && !keys.isEmpty(); offset += UNDO_STRIDE) {
+      KeyId key = new KeyId(undoLog[offset], undoLog[offset + 1]);
+      found.replace(key, new StoredRecord(key, undoLog[offset + 2], undoLog[offset + 3]));
+    }
+    return found;
+  }
+
+  /** Gives records of the snapshot the positions that the source has for their content. */
+  void adoptPositions(List<StoredRecord> adoptions) {
+    if (adoptions.isEmpty()) {
+      return;
+    }
+    Map<KeyId, StoredRecord> changed = new HashMap<>();
+    for (StoredRecord adoption : adoptions) {
+      long slot = records.findSlot(adoption.key().high(), adoption.key().low());
+      if (slot != NO_SLOT && isChanged(slot)) {
+        changed.put(adoption.key(), adoption);
+      } else if (slot != NO_SLOT) {
+        moveRecord(adoption, getPosition(slot), getFingerprint(slot));
+        records.setColumn(slot, POSITION, adoption.position() << 1);
+      }
+    }
+    for (int offset = 0; offset < undoLength && !changed.isEmpty(); offset += UNDO_STRIDE) {
+      StoredRecord adoption = changed.remove(new KeyId(undoLog[offset], undoLog[offset + 1]));
+      if (adoption != null && undoLog[offset + 3] != ABSENT) {
+        moveRecord(adoption, undoLog[offset + 2], undoLog[offset + 3]);
+        undoLog[offset + 2] = adoption.position();
+      }
+    }
+  }
+
+  /** Keeps the stored fingerprint: the source may move a record, but never define its content. */
+  private void moveRecord(StoredRecord adoption, long oldPosition, long fingerprint) {
+    KeyId key = adoption.key();
+    digests.replaceRecord(
+        key.high(), key.low(), oldPosition, fingerprint, adoption.position(), fingerprint);
+  }
+
+  private void subtractRow(long rowSlot) {
+    long term = rows.getColumn(rowSlot, ROW_TERM);
+    if (term != 0) {
+      subtractTerm(
+          rows.getColumn(rowSlot, ROW_KEY_HIGH), rows.getColumn(rowSlot, ROW_KEY_LOW), term);
+    }
+  }
+
+  private void subtractTerm(long keyHigh, long keyLow, long term) {
+    long slot = beginChange(keyHigh, keyLow);
+    finishChange(slot, getPosition(slot), getFingerprint(slot) - term);
+  }
+
+  private long beginChange(long keyHigh, long keyLow) {
+    if (undoLength == MAX_UNDO_LENGTH) {
+      abandonSnapshot();
+    }
+    long slot = records.findOrInsertSlot(keyHigh, keyLow);
+    if (hasSnapshot && !isChanged(slot)) {
+      if (undoLength + UNDO_STRIDE > undoLog.length) {
+        undoLog = Arrays.copyOf(undoLog, Math.max(2 * undoLog.length, 4 * UNDO_STRIDE));
+      }
+      long fingerprint = getFingerprint(slot);
+      undoLog[undoLength++] = keyHigh;
+      undoLog[undoLength++] = keyLow;
+      undoLog[undoLength++] = fingerprint == ABSENT ? Positions.BEFORE_FIRST : getPosition(slot);
+      undoLog[undoLength++] = fingerprint;
+    }
+    return slot;
+  }
+
+  private void finishChange(long slot, long position, long fingerprint) {
+    long storedPosition = fingerprint == ABSENT ? Positions.BEFORE_FIRST : position;
+    records.setColumn(slot, POSITION, storedPosition << 1 | 1);
+    records.setColumn(slot, FINGERPRINT, fingerprint);
+    if (!hasSnapshot) {
+      settleSlot(slot);
+    }
+  }
+
+  /** Takes a key out of the undo log. An absent record stays in the table only until then. */
+  private void settleSlot(long slot) {
+    if (getFingerprint(slot) == ABSENT) {
+      records.removeSlot(slot);
+    } else {
+      records.setColumn(slot, POSITION, getPosition(slot) << 1);
+    }
+  }
+
+  private void abandonSnapshot() {
+    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
+      settleSlot(records.findSlot(undoLog[offset], undoLog[offset + 1]));
+    }
+    hasSnapshot = false;
+    undoLog = EMPTY_UNDO_LOG;
+    undoLength = 0;
+  }
+
+  private static long normalizePosition(long position) {
+    return position < 0 || position > Positions.MAX ? Positions.BEFORE_FIRST : position;
+  }
+
+  private long getPosition(long slot) {
+    return records.getColumn(slot, POSITION) >> 1;
+  }
+
+  private long getFingerprint(long slot) {
+    return records.getColumn(slot, FINGERPRINT);
+  }
+
+  private boolean isChanged(long slot) {
+    return (records.getColumn(slot, POSITION) & 1) != 0;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.catchup.core.copy;
+
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.digest.RangeSummary;
+import dev.catchup.core.digest.RecordVisitor;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.CopyMessage.SessionStart;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copy's side of the audit rounds of one view-shard. Not thread-safe.
+ *
+ * <p>A round that does not end in {@link #acceptJudgement} makes the next one start a new session.
+ */
+public final class CopySession {
+  private final CopyIndex index = new CopyIndex();
+  private final long instanceId;
+  private long sequence;
+  private boolean isJudged;
+  private long storedWatermark = Positions.NONE;
+  private long inferredWatermark = Positions.BEFORE_FIRST;
+  private String historyId = "";
+  private long historyFloor = Positions.BEFORE_FIRST;
+
+  /** Creates a session; {@code instanceId} must differ from that of any earlier one. */
+  public CopySession(long instanceId) {
+    this.instanceId = instanceId;
+  }
+
+  public CopyIndex getIndex() {
+    return index;
+  }
+
+  public void setWatermark(long position) {
+    isJudged &= !isWatermarkInferred();
+    storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
+  }
+
+  /** Forgets the records and the stored watermark, before a rescan. */
+  public void reset() {
+    index.clear();
+    storedWatermark = Positions.NONE;
+  }
+
+  /** Returns whether the next round starts a new session. */
+  public boolean isStarting() {
+    return !isJudged || !index.hasSnapshot();
+  }
+
+  /** Makes the next round start a new session, as one with another source agent must. */
+  public void endSession() {
+    isJudged = false;
+  }
+
+  /** Opens a round. The index must be at a state that is at least as new as the watermark. */
+  public Snapshot takeSnapshot(@Nullable KnownGaps knownGaps) {
+    long watermark = isWatermarkInferred() ? inferredWatermark : storedWatermark;
+    LongStream.Builder frontier = LongStream.builder();
+    List<StoredRecord> overrides = new ArrayList<>();
+    SessionStart start = null;
+    if (isStarting()) {
+      start = new SessionStart(instanceId, isWatermarkInferred(), historyId);
+      index.takeSnapshot((high, low, oldPosition, position, fingerprint) -> {});
+      if (!isWatermarkInferred()) {
+        index.scanSnapshot(new FrontierCollector(watermark, frontier));
+      }
+    } else {
+      index.takeSnapshot(
+          (high, low, oldPosition, position, fingerprint) -> {
+            if (isOrdinaryWrite(oldPosition, position, fingerprint)) {
+              frontier.add(position);
+            } else {
+              overrides.add(new StoredRecord(new KeyId(high, low), position, fingerprint));
+            }
+          });
+    }
+    isJudged = false;
+    return new Snapshot(
+        ++sequence,
+        start,
+        watermark,
+        frontier.build().sorted().distinct().boxed().toList(),
+        overrides,
+        index.getDigests().computeRoot(),
+        knownGaps);
+  }
+
+  /** Returns empty if the snapshot of this round is no longer pinned. */
+  public Optional<Answer> answerQuery(Query query, int recordBudget) {
+    if (!index.hasSnapshot()) {
+      return Optional.empty();
+    }
+    RangeSummary summary = new RangeSummary(query.splitRanges(), query.listedRanges());
+    if (summary.hasRanges()) {
+      index.scanSnapshot(summary);
+    }
+    Map<KeyId, StoredRecord> records = summary.getRecords();
+    records.putAll(index.findSnapshotRecords(query.keys()));
+    List<BucketDigests> digests =
+        query.isRoot() ? List.of(index.getDigests().copyWidened(0)) : summary.getDigests();
+    return Optional.of(
+        new Answer(++sequence, digests, List.copyOf(records.values()), recordBudget));
+  }
+
+  public void acceptJudgement(Judgement judgement) {
+    if (index.hasSnapshot()) {
+      index.adoptPositions(judgement.adoptions());
+      isJudged = true;
+    }
+    historyFloor = judgement.historyFloor();
+    historyId = judgement.result().historyId();
+    inferredWatermark = judgement.result().watermark();
+  }
+
+  /** Returns whether the source can tell the key and the content from the position alone. */
+  private boolean isOrdinaryWrite(long oldPosition, long position, long fingerprint) {
+    return fingerprint != Fingerprints.ABSENT
+        && position > Math.max(oldPosition, historyFloor)
+        && !isWatermarkInferred();
+  }
+
+  private boolean isWatermarkInferred() {
+    return storedWatermark == Positions.NONE;
+  }
+
+  private record FrontierCollector(long watermark, LongStream.Builder frontier)
+      implements RecordVisitor {
+    @Override
+    public void addRecord(long keyHigh, long keyLow, long position, long fingerprint) {
+      if (position > watermark) {
+        frontier.add(position);
+      }
+    }
+
+    @Override
+    public void removeRecord(long keyHigh, long keyLow, long position, long fingerprint) {
+      throw new IllegalStateException("a snapshot scan only adds records");
+    }
+  }
+}

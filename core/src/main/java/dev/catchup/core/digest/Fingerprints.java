@@ -1,0 +1,30 @@
+package dev.catchup.core.digest;
+
+/**
+ * The 64-bit summary of what a view holds for one key: the sum of one term per row.
+ *
+ * <p>A fingerprint excludes the position, so right content under another position is recognized.
+ * Its low byte counts the rows, which tells a duplicate from other damage.
+ */
+public final class Fingerprints {
+  /** The view holds no row for the key. */
+  public static final long ABSENT = 0;
+
+  /** The source document could not be projected, so no stored record can be judged against it. */
+  public static final long UNDECODABLE = 0x100;
+
+  private static final long ROW_COUNT_MASK = 0xff;
+
+  private Fingerprints() {}
+
+  /** Returns the term that a row adds to the fingerprint of its record. */
+  public static long computeRowTerm(long rowHash) {
+    // Row hashes are sums of field hashes. Mixing keeps fields from being exchanged between rows.
+    return (Digest.HASHER.hashLongToLong(rowHash) & ~ROW_COUNT_MASK) | 1;
+  }
+
+  /** Returns the number of rows, modulo 256. */
+  public static int countRows(long fingerprint) {
+    return (int) (fingerprint & ROW_COUNT_MASK);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.catchup.core.gap;
+
+/** One key that a tracker follows from round to round. */
+final class Gap {
+  /** The latest evidence; frozen once the gap is confirmed, so that its position is stable. */
+  GapEvidence evidence;
+
+  long validUntil;
+  long firstSeenNanos;
+  long lastSeenRound;
+  final long firstSeenRound;
+
+  /** Whether the previous complete round found the key correct at this gap's position. */
+  final boolean wasVerified;
+
+  boolean isConfirmed;
+
+  /** Meaningful once the gap is confirmed. */
+  long groupId;
+
+  Gap(GapEvidence evidence, long round, long firstSeenNanos, boolean wasVerified) {
+    this.evidence = evidence;
+    this.firstSeenNanos = firstSeenNanos;
+    this.wasVerified = wasVerified;
+    validUntil = evidence.validUntil();
+    firstSeenRound = round;
+    lastSeenRound = round;
+  }
+
+  long getPosition() {
+    return evidence.position();
+  }
+
+  TrackedKey toTrackedKey() {
+    return new TrackedKey(evidence, isConfirmed, groupId);
+  }
+
+  void confirm(long newGroupId) {
+    isConfirmed = true;
+    groupId = newGroupId;
+  }
+}

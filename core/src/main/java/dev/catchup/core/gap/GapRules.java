@@ -1,0 +1,33 @@
+package dev.catchup.core.gap;
+
+import java.time.Duration;
+
+/** When a gap becomes a finding: on evidence if possible, and otherwise after a timeout. */
+public record GapRules(boolean isWatermarkContiguous, Duration gapTimeout) {
+  /**
+   * Decides on a gap that the present round has seen.
+   *
+   * @param readAfterNanos a time before which the present snapshot was certainly not taken
+   */
+  boolean isConfirmable(Gap gap, long readAfterNanos) {
+    boolean isSecondRead = gap.lastSeenRound > gap.firstSeenRound;
+    return isSecondRead
+        && (cannotBeInFlight(gap, readAfterNanos)
+            || hasTimedOut(gap.firstSeenNanos, readAfterNanos));
+  }
+
+  private boolean cannotBeInFlight(Gap gap, long nowNanos) {
+    GapEvidence evidence = gap.evidence;
+    boolean isReplay = gap.wasVerified && evidence.isOlderVersion();
+    if (evidence.hasLaterWrite() || isReplay) {
+      return false;
+    }
+    Long lastWriteNanos = evidence.lastWriteNanos();
+    boolean isAtRest = lastWriteNanos == null || hasTimedOut(lastWriteNanos, nowNanos);
+    return isWatermarkContiguous || (gap.wasVerified && isAtRest);
+  }
+
+  private boolean hasTimedOut(long startNanos, long nowNanos) {
+    return nowNanos - startNanos >= gapTimeout.toNanos();
+  }
+}

@@ -1,0 +1,244 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the gaps of one view-shard from round to round: their ages, their confirmation, and their
+ * repair. A round is {@link #beginRound}, any number of observations, and {@link #finishRound}. Not
+ * thread-safe.
+ */
+public final class GapTracker {
+  /** Damage that exceeds the key limit, and is known only by its extent. */
+  private record UntrackedRange(
+      long groupId, long fromPosition, long toPosition, long recordCount) {}
+
+  private final long id;
+  private final GapRules rules;
+  private final SharedLimit.Share keyAllowance;
+  private final GapGrouping grouping;
+  private Map<KeyId, Gap> gaps = new HashMap<>();
+  private @Nullable InheritedGaps inheritedGaps;
+  private @Nullable UntrackedRange untrackedRange;
+  private long untrackedRangeRound;
+  private long roundNumber;
+  private long roundNanos;
+  private long previousReplyNanos;
+  private long watermark;
+  private boolean isModelProven;
+  private boolean hasUnjudgedFinding;
+  private long verifiedWatermark = Positions.NONE;
+  private long transientGapCount;
+
+  public GapTracker(long id, GapRules rules, GapLimits limits) {
+    this.id = id;
+    this.rules = rules;
+    keyAllowance = limits.keyLimit().new Share();
+    grouping = new GapGrouping(id, limits.groupLimit());
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public long getRoundNumber() {
+    return roundNumber;
+  }
+
+  public long getTransientGapCount() {
+    return transientGapCount;
+  }
+
+  public boolean isTracked(KeyId key) {
+    return gaps.containsKey(key);
+  }
+
+  public void releaseLimits() {
+    keyAllowance.reduceAllowance(0);
+    grouping.releaseLimit();
+  }
+
+  /** Reserves room for up to {@code count} gaps beyond {@code usedCount}; returns how many fit. */
+  public long reserveRoom(long usedCount, long count) {
+    long occupied = gaps.size() + usedCount;
+    return Math.clamp(keyAllowance.requestAllowance(occupied + count) - occupied, 0, count);
+  }
+
+  /** Takes over ages and confirmations, for the gaps that are found until a round is complete. */
+  public void acceptKnownGaps(List<GapGroup> groups, long nowNanos) {
+    if (!groups.isEmpty()) {
+      inheritedGaps = new InheritedGaps(groups, nowNanos);
+    }
+  }
+
+  /**
+   * Begins a round.
+   *
+   * @param arrivalNanos when the snapshot arrived; gaps are dated from then
+   * @param isProven whether the root digests matched, so that an unobserved key is correct
+   */
+  public void beginRound(long arrivalNanos, long roundWatermark, boolean isProven) {
+    roundNumber++;
+    roundNanos = arrivalNanos;
+    watermark = roundWatermark;
+    isModelProven = isProven;
+    hasUnjudgedFinding = false;
+  }
+
+  /** Returns false if there is no room for the gap. */
+  public boolean observeGap(GapEvidence evidence) {
+    Gap gap = gaps.get(evidence.key());
+    if (gap == null && reserveRoom(0, 1) == 0) {
+      return false;
+    }
+    if (gap == null || isSuperseded(gap, evidence)) {
+      boolean wasVerified = gap == null && evidence.position() <= verifiedWatermark;
+      gaps.put(evidence.key(), new Gap(evidence, roundNumber, roundNanos, wasVerified));
+      return true;
+    }
+    gap.lastSeenRound = roundNumber;
+    if (gap.isConfirmed) {
+      gap.validUntil = evidence.validUntil();
+    } else {
+      gap.evidence = evidence;
+    }
+    return true;
+  }
+
+  /** Records a key that is not correct through the watermark, yet is not known to be a gap. */
+  public void observeExcusedKey(KeyId key, long validUntil) {
+    // A finding of an earlier tracker must not close merely because this one does not list it.
+    hasUnjudgedFinding |= inheritedGaps != null && inheritedGaps.mayBeConfirmed(key, validUntil);
+  }
+
+  /** Records damage for which there is no room, before or during a round. */
+  public void observeUntrackedRange(long fromPosition, long toPosition, long recordCount) {
+    UntrackedRange old = untrackedRange;
+    untrackedRange =
+        old == null
+            ? new UntrackedRange(grouping.createGroupId(), fromPosition, toPosition, recordCount)
+            : new UntrackedRange(
+                old.groupId(),
+                Math.min(old.fromPosition(), fromPosition),
+                Math.max(old.toPosition(), toPosition),
+                recordCount);
+    untrackedRangeRound = roundNumber;
+  }
+
+  /**
+   * Closes repaired gaps and confirms others.
+   *
+   * @param validUntilFunction returns the highest position through which a key is correct
+   * @param nowNanos the time of the reply, before which the copy cannot take its next snapshot
+   * @return whether the groups account for every gap
+   */
+  public boolean finishRound(ToLongFunction<KeyId> validUntilFunction, long nowNanos) {
+    List<Gap> confirmable = new ArrayList<>();
+    for (Iterator<Gap> iterator = gaps.values().iterator(); iterator.hasNext(); ) {
+      Gap gap = iterator.next();
+      if (gap.lastSeenRound != roundNumber && isRepaired(gap, validUntilFunction)) {
+        transientGapCount += gap.isConfirmed ? 0 : 1;
+        iterator.remove();
+      } else if (gap.lastSeenRound == roundNumber && !gap.isConfirmed && isReadyToConfirm(gap)) {
+        confirmable.add(gap);
+      }
+    }
+    grouping.confirmGaps(confirmable);
+    previousReplyNanos = nowNanos;
+    keyAllowance.reduceAllowance(gaps.size());
+    if (gaps.isEmpty()) {
+      gaps = new HashMap<>(); // Releases the table of a flood.
+    }
+    if (isModelProven && untrackedRangeRound != roundNumber && isUntrackedRangeResolved()) {
+      untrackedRange = null;
+    }
+    boolean isComplete = isModelProven && untrackedRange == null && !hasUnjudgedFinding;
+    if (isComplete) {
+      verifiedWatermark = watermark;
+      inheritedGaps = null;
+    }
+    return isComplete;
+  }
+
+  /** Lists the groups by position, with ages as of {@code nowNanos}. */
+  public List<GapGroup> listGroups(long nowNanos, Function<KeyId, @Nullable String> keyNames) {
+    List<GapGroup> groups = grouping.listGroups(gaps.values(), nowNanos, keyNames);
+    UntrackedRange range = untrackedRange;
+    if (range != null) {
+      // The range is a finding once any of the damage is; that also supplies its kind and age.
+      groups.stream()
+          .filter(GapGroup::isConfirmed)
+          .findFirst()
+          .map(sample -> createRangeGroup(range, sample))
+          .ifPresent(groups::add);
+    }
+    return groups;
+  }
+
+  /** Lists every tracked key, in no particular order. */
+  public Stream<TrackedKey> streamKeys() {
+    return gaps.values().stream().map(Gap::toTrackedKey);
+  }
+
+  /** Returns whether the copy has moved the key forward, which ends a gap's age or its finding. */
+  private boolean isSuperseded(Gap gap, GapEvidence evidence) {
+    return gap.isConfirmed
+        ? evidence.validUntil() >= gap.getPosition() && (isModelProven || evidence.isStated())
+        : evidence.validUntil() > gap.validUntil;
+  }
+
+  /** Decides on a gap that this round did not observe. */
+  private boolean isRepaired(Gap gap, ToLongFunction<KeyId> validUntilFunction) {
+    // At the key limit the roots cannot match until repaired gaps make room. The untracked range
+    // then keeps the view-shard's findings open.
+    if (!isModelProven && untrackedRange == null) {
+      return false;
+    }
+    if (!gap.isConfirmed) {
+      return true;
+    }
+    // A rewound watermark hides a gap without repairing it.
+    gap.validUntil = validUntilFunction.applyAsLong(gap.evidence.key());
+    return gap.validUntil >= gap.getPosition();
+  }
+
+  private boolean isReadyToConfirm(Gap gap) {
+    boolean isCertain = isModelProven || gap.evidence.isStated();
+    if (inheritedGaps != null) {
+      inheritedGaps.applyTo(gap, isCertain);
+    }
+    return isCertain && !gap.isConfirmed && rules.isConfirmable(gap, previousReplyNanos);
+  }
+
+  /** Returns whether every remaining gap of the untracked range is in a confirmed group. */
+  private boolean isUntrackedRangeResolved() {
+    UntrackedRange range = untrackedRange;
+    return range == null
+        || (watermark >= range.toPosition()
+            && gaps.values().stream()
+                .noneMatch(gap -> !gap.isConfirmed && gap.validUntil < range.toPosition()));
+  }
+
+  private static GapGroup createRangeGroup(UntrackedRange range, GapGroup sample) {
+    return new GapGroup(
+        range.groupId(),
+        sample.kind(),
+        range.fromPosition(),
+        range.toPosition(),
+        Math.max(2, range.recordCount()),
+        Positions.NONE,
+        sample.ageMillis(),
+        true,
+        sample.firstKey());
+  }
+}

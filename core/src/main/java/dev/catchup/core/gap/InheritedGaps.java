@@ -1,0 +1,62 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.spi.KeyId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The gaps that an earlier tracker found, so that a failover resets no age and no finding. */
+final class InheritedGaps {
+  private final Map<KeyId, GapGroup> groupsByKey = new HashMap<>();
+  private final List<GapGroup> rangeGroups = new ArrayList<>();
+  private final long receivedNanos;
+
+  InheritedGaps(List<GapGroup> groups, long receivedNanos) {
+    this.receivedNanos = receivedNanos;
+    for (GapGroup group : groups) {
+      if (group.recordCount() == 1) {
+        groupsByKey.merge(group.firstKey().id(), group, (a, b) -> a.isConfirmed() ? a : b);
+      } else {
+        rangeGroups.add(group);
+      }
+    }
+  }
+
+  /** Gives an unconfirmed gap the age, and the confirmation, of the group that it continues. */
+  void applyTo(Gap gap, boolean canConfirm) {
+    GapGroup single = groupsByKey.get(gap.evidence.key());
+    // A key that has moved forward since then is a new gap.
+    if (single != null
+        && gap.validUntil
+            <= (single.isConfirmed() ? single.toPosition() - 1 : single.validUntil())) {
+      inheritGroup(gap, single, canConfirm);
+    }
+    for (GapGroup range : rangeGroups) {
+      if (range.kind() == gap.evidence.kind()
+          && range.fromPosition() <= gap.getPosition()
+          && gap.getPosition() <= range.toPosition()) {
+        inheritGroup(gap, range, canConfirm);
+      }
+    }
+  }
+
+  /** Returns whether a key that is correct through {@code validUntil} may belong to a finding. */
+  boolean mayBeConfirmed(KeyId key, long validUntil) {
+    return Stream.concat(Stream.ofNullable(groupsByKey.get(key)), rangeGroups.stream())
+        .anyMatch(group -> group.isConfirmed() && validUntil < group.toPosition());
+  }
+
+  private void inheritGroup(Gap gap, GapGroup group, boolean canConfirm) {
+    long firstSeenNanos = receivedNanos - TimeUnit.MILLISECONDS.toNanos(group.ageMillis());
+    if (firstSeenNanos - gap.firstSeenNanos < 0) {
+      gap.firstSeenNanos = firstSeenNanos;
+    }
+    if (group.isConfirmed() && canConfirm && !gap.isConfirmed) {
+      gap.confirm(group.id());
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.catchup.core.round;
+
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Digest;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.KnownGaps;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a copy agent sends to a source agent about one view-shard. */
+public sealed interface CopyMessage {
+  /** Increases by one with each message, so the receiver notices a lost or delayed one. */
+  long sequence();
+
+  /**
+   * Opens an audit round by describing how a storage snapshot differs from the previous one.
+   *
+   * <p>{@code frontier} is only a hint: where it misleads, the roots differ and narrowing follows.
+   *
+   * @param start set if the source must not rely on a previous snapshot. The frontier then holds
+   *     every position above the watermark
+   * @param frontier the positions of newly held records, ascending
+   * @param overrides what is held for keys whose change no position describes
+   * @param root the digest of the whole snapshot
+   */
+  record Snapshot(
+      long sequence,
+      @Nullable SessionStart start,
+      long watermark,
+      List<Long> frontier,
+      List<StoredRecord> overrides,
+      Digest root,
+      @Nullable KnownGaps knownGaps)
+      implements CopyMessage {}
+
+  /**
+   * Answers a {@link SourceMessage.Query} from the snapshot that opened the round.
+   *
+   * @param digests of the whole shard if the query asked for that, else of its split ranges
+   * @param records the records of the listed ranges, and what is held for the queried keys
+   * @param recordBudget how many records the next query may list; 0 ends the round
+   */
+  record Answer(
+      long sequence, List<BucketDigests> digests, List<StoredRecord> records, int recordBudget)
+      implements CopyMessage {}
+
+  /**
+   * The parameters of a session.
+   *
+   * @param instanceId distinguishes the sequences of a restarted copy agent
+   * @param isWatermarkInferred the copy stores no watermark; the snapshot carries the last one that
+   *     a source agent inferred, in the history {@code historyId}
+   */
+  record SessionStart(long instanceId, boolean isWatermarkInferred, String historyId) {}
+}

@@ -1,0 +1,38 @@
+package dev.catchup.core.round;
+
+import dev.catchup.core.digest.RecordRange;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Problem;
+import dev.catchup.spi.KeyId;
+import java.util.List;
+
+/** A source agent's reply to a {@link CopyMessage}. */
+public sealed interface SourceMessage {
+  /**
+   * Ends the round.
+   *
+   * @param adoptions records with the right content, and the position that the source has for it
+   * @param historyFloor the source cannot interpret a frontier position at or below this one
+   */
+  record Judgement(AuditResult result, List<StoredRecord> adoptions, long historyFloor)
+      implements SourceMessage {}
+
+  /**
+   * Asks for the next level of narrowing.
+   *
+   * @param isRoot asks for the bucket digests of the whole shard; there are then no ranges
+   */
+  record Query(
+      boolean isRoot,
+      List<RecordRange> splitRanges,
+      List<RecordRange> listedRanges,
+      List<KeyId> keys)
+      implements SourceMessage {}
+
+  /** The source no longer has the previous snapshot, and needs a new session. */
+  record Restart() implements SourceMessage {}
+
+  /** The source cannot judge now, and has ignored the message. */
+  record Refusal(Problem problem) implements SourceMessage {}
+}

@@ -1,0 +1,188 @@
+package dev.catchup.core.source;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The recent entries of one shard, each with the version that it replaced.
+ *
+ * <p>Entries are numbered consecutively; those from {@link #getFirstIndex} up to {@link
+ * #getEndIndex} are retained.
+ */
+public final class ChangeHistory {
+  /** The entry index of a version that no retained entry wrote. */
+  public static final long NO_ENTRY = -1;
+
+  private static final int KEY_HIGH = 0;
+  private static final int KEY_LOW = 1;
+  private static final int POSITION = 2;
+  private static final int COMMIT_NANOS = 3;
+  private static final int PREVIOUS_POSITION = 4;
+  private static final int PREVIOUS_INDEX = 5;
+
+  /** Per projection, the entry's fingerprint and then the previous one. */
+  private static final int FINGERPRINTS = 6;
+
+  private record Chunk(MemorySegment memory, boolean isPooled) {}
+
+  private final ChunkPool pool;
+  private final int entryWordCount;
+  private final int chunkShift;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private long firstChunkNumber;
+  private long firstIndex;
+  private long endIndex;
+
+  ChangeHistory(ChunkPool pool, int projectionCount) {
+    this.pool = pool;
+    entryWordCount = FINGERPRINTS + 2 * projectionCount;
+    long entriesPerChunk = pool.getChunkByteCount() / Long.BYTES / entryWordCount;
+    chunkShift = Long.numberOfTrailingZeros(Long.highestOneBit(entriesPerChunk));
+  }
+
+  /** Returns the size of a chunk for {@code entryCount} entries, which is a power of two. */
+  public static long computeChunkByteCount(int projectionCount, int entryCount) {
+    return (FINGERPRINTS + 2L * projectionCount) * Long.BYTES * entryCount;
+  }
+
+  public long getFirstIndex() {
+    return firstIndex;
+  }
+
+  public long getEndIndex() {
+    return endIndex;
+  }
+
+  public long getKeyHigh(long index) {
+    return getWord(index, KEY_HIGH);
+  }
+
+  public long getKeyLow(long index) {
+    return getWord(index, KEY_LOW);
+  }
+
+  public long getPosition(long index) {
+    return getWord(index, POSITION);
+  }
+
+  public long getCommitNanos(long index) {
+    return getWord(index, COMMIT_NANOS);
+  }
+
+  public long getFingerprint(long index, int projection) {
+    return getWord(index, FINGERPRINTS + 2 * projection);
+  }
+
+  public long getPreviousPosition(long index) {
+    return getWord(index, PREVIOUS_POSITION);
+  }
+
+  public long getPreviousIndex(long index) {
+    return getWord(index, PREVIOUS_INDEX);
+  }
+
+  public long getPreviousFingerprint(long index, int projection) {
+    return getWord(index, FINGERPRINTS + 2 * projection + 1);
+  }
+
+  /** Returns the index of the first retained entry above {@code position}, or the end index. */
+  public long findIndexAbove(long position) {
+    long low = firstIndex;
+    long high = endIndex;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (getPosition(middle) <= position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Makes room for one entry; returns false if the oldest chunk must be dropped for that. */
+  boolean reserveEntry() {
+    if (endIndex >>> chunkShift < firstChunkNumber + chunks.size()) {
+      return true;
+    }
+    Optional<MemorySegment> memory = pool.acquireChunk();
+    if (memory.isPresent()) {
+      chunks.add(new Chunk(memory.get(), true));
+    } else if (chunks.size() < 2) {
+      // An exhausted pool shortens the history, but must not stop the shard.
+      chunks.add(new Chunk(Arena.ofAuto().allocate(pool.getChunkByteCount(), Long.BYTES), false));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Requires a successful {@link #reserveEntry}. Returns the index of the new entry. */
+  long appendEntry(
+      long keyHigh,
+      long keyLow,
+      long position,
+      long commitNanos,
+      long previousPosition,
+      long previousIndex) {
+    long index = endIndex++;
+    setWord(index, KEY_HIGH, keyHigh);
+    setWord(index, KEY_LOW, keyLow);
+    setWord(index, POSITION, position);
+    setWord(index, COMMIT_NANOS, commitNanos);
+    setWord(index, PREVIOUS_POSITION, previousPosition);
+    setWord(index, PREVIOUS_INDEX, previousIndex);
+    return index;
+  }
+
+  void setFingerprint(long index, int projection, long fingerprint) {
+    setWord(index, FINGERPRINTS + 2 * projection, fingerprint);
+  }
+
+  void setPreviousFingerprint(long index, int projection, long fingerprint) {
+    setWord(index, FINGERPRINTS + 2 * projection + 1, fingerprint);
+  }
+
+  /** Returns the index that follows the oldest chunk. */
+  long getOldestChunkEnd() {
+    return (firstChunkNumber + 1) << chunkShift;
+  }
+
+  void dropEntriesBefore(long index) {
+    firstIndex = index;
+    releaseChunks((int) ((index >>> chunkShift) - firstChunkNumber));
+  }
+
+  /** Returns all memory to the pool. The history must not be used afterwards. */
+  void releaseMemory() {
+    releaseChunks(chunks.size());
+  }
+
+  private void releaseChunks(int chunkCount) {
+    List<Chunk> released = chunks.subList(0, chunkCount);
+    released.stream().filter(Chunk::isPooled).map(Chunk::memory).forEach(pool::releaseChunk);
+    released.clear();
+    firstChunkNumber += chunkCount;
+  }
+
+  private long getWord(long index, int word) {
+    return getChunk(index).getAtIndex(JAVA_LONG, getWordOffset(index) + word);
+  }
+
+  private void setWord(long index, int word, long value) {
+    getChunk(index).setAtIndex(JAVA_LONG, getWordOffset(index) + word, value);
+  }
+
+  private MemorySegment getChunk(long index) {
+    return chunks.get((int) ((index >>> chunkShift) - firstChunkNumber)).memory();
+  }
+
+  private long getWordOffset(long index) {
+    return (index & ((1L << chunkShift) - 1)) * entryWordCount;
+  }
+}

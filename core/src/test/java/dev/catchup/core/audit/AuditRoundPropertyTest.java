@@ -1,0 +1,175 @@
+package dev.catchup.core.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.gap.TrackedKey;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.constraints.LongRange;
+
+/** Holds the audit round against {@link Oracle}. A failure prints the seed of its pipeline. */
+class AuditRoundPropertyTest {
+  private static final int ROUND_COUNT = 40;
+
+  @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
+  void matchesOracleWithoutFaults(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    RandomPipeline pipeline = new RandomPipeline(seed);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      advancePipeline(pipeline, round);
+      int queryCountBefore = pipeline.fixture.queryCount;
+      AuditResult result = runCheckedRound(pipeline);
+      if (pipeline.isWatermarkContiguous) {
+        assertThat(result.gaps()).as("lag reported as a gap").isEmpty();
+      }
+      if (round > 0 && !pipeline.hasSharedPositions && !pipeline.skipsUnchangedWrites) {
+        assertThat(pipeline.fixture.queryCount)
+            .as("a healthy copy was narrowed")
+            .isEqualTo(queryCountBefore);
+      }
+    }
+  }
+
+  @Property(tries = 1500, seed = "2", shrinking = ShrinkingMode.OFF)
+  void matchesOracleUnderFaults(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    RandomPipeline pipeline = new RandomPipeline(seed);
+    pipeline.skipProbability = 0.004;
+    pipeline.storesPositions = pipeline.random.nextInt(5) > 0;
+    pipeline.fixture.recordBudget = pipeline.random.nextBoolean() ? 1 : 100_000;
+    // Storage moves on while the snapshot is narrowed.
+    pipeline.fixture.beforeAnswer = pipeline::applyEntries;
+    AuditResult result = null;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      advancePipeline(pipeline, round);
+      while (pipeline.random.nextInt(4) == 0) {
+        pipeline.injectFault();
+      }
+      switch (pipeline.random.nextInt(30)) {
+        case 0 -> pipeline.fixture.replaceSession(result);
+        case 1 -> pipeline.fixture.copy.takeSnapshot(null); // The request is lost.
+        case 2 ->
+            pipeline.fixture.sendSnapshot(
+                pipeline.fixture.copy.takeSnapshot(null)); // The reply is lost.
+        case 3 -> pipeline.fixture.advanceTime(Duration.ofMinutes(1));
+        default -> {}
+      }
+      result = runCheckedRound(pipeline);
+    }
+  }
+
+  @Property(tries = 500, seed = "3", shrinking = ShrinkingMode.OFF)
+  void staysSoundWithShortHistory(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    RandomPipeline pipeline = new RandomPipeline(seed);
+    pipeline.skipProbability = 0.004;
+    AuditFixture fixture = pipeline.fixture;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      advancePipeline(pipeline, round);
+      if (pipeline.random.nextInt(4) == 0) {
+        pipeline.injectFault();
+      }
+      fixture.copy.setWatermark(pipeline.watermark);
+      long maxPosition = pipeline.random.nextInt(8) == 0 ? fixture.head : pipeline.watermark;
+      fixture.source.trimHistory(fixture.nowNanos + 1, maxPosition);
+      Map<KeyId, Long> validUntil = computeValidUntil(pipeline);
+      long watermark = Math.min(pipeline.watermark, fixture.head);
+
+      AuditResult result = fixture.runRound();
+
+      assertThat(result.verifiedPosition())
+          .isLessThanOrEqualTo(findLowest(validUntil, fixture.head));
+      assertGapsAreIncorrect(pipeline, validUntil, watermark);
+      if (result.problem() == null) {
+        assertThat(listGapKeys(fixture)).containsAll(findKeysBelow(validUntil, watermark));
+      }
+    }
+  }
+
+  @Property(tries = 300, seed = "4", shrinking = ShrinkingMode.OFF)
+  void infersWatermarkWithoutOvertakingCopy(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    RandomPipeline pipeline = new RandomPipeline(seed);
+    pipeline.storesPositions = false;
+    AuditFixture fixture = pipeline.fixture;
+    long lastWatermark = Positions.BEFORE_FIRST;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      pipeline.commitEntries(pipeline.random.nextInt(60));
+      if (pipeline.random.nextInt(4) == 0) {
+        pipeline.applyAllEntries();
+      }
+
+      AuditResult result = fixture.runRound();
+
+      assertThat(result.verifiedPosition())
+          .isEqualTo(findLowest(computeValidUntil(pipeline), fixture.head));
+      assertThat(result.watermark())
+          .isBetween(Math.max(lastWatermark, pipeline.watermark), fixture.head);
+      assertThat(result.gaps()).isEmpty();
+      lastWatermark = result.watermark();
+    }
+  }
+
+  private static void advancePipeline(RandomPipeline pipeline, int round) {
+    pipeline.commitEntries(pipeline.random.nextInt(round == 0 ? 3000 : 60));
+    pipeline.applyEntries();
+  }
+
+  private static AuditResult runCheckedRound(RandomPipeline pipeline) {
+    AuditFixture fixture = pipeline.fixture;
+    fixture.copy.setWatermark(pipeline.watermark);
+    Map<KeyId, Long> validUntil = computeValidUntil(pipeline);
+    long watermark = Math.min(pipeline.watermark, fixture.head);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.isComplete()).isTrue();
+    assertThat(result.verifiedPosition()).isEqualTo(findLowest(validUntil, fixture.head));
+    assertThat(listGapKeys(fixture)).containsAll(findKeysBelow(validUntil, watermark));
+    assertGapsAreIncorrect(pipeline, validUntil, watermark);
+    return result;
+  }
+
+  /** A confirmed gap outlives a rewind, so it is held against its own position too. */
+  private static void assertGapsAreIncorrect(
+      RandomPipeline pipeline, Map<KeyId, Long> validUntil, long watermark) {
+    for (TrackedKey gap : pipeline.fixture.session.streamGapKeys().toList()) {
+      long position =
+          gap.isConfirmed() ? Math.max(watermark, gap.evidence().position()) : watermark;
+      assertThat(validUntil.getOrDefault(gap.evidence().key(), Positions.MAX))
+          .as("%s", gap)
+          .isLessThan(position);
+    }
+  }
+
+  private static Map<KeyId, Long> computeValidUntil(RandomPipeline pipeline) {
+    Map<KeyId, Long> validUntil = new HashMap<>();
+    pipeline
+        .oracle
+        .computeValidUntil(pipeline.rowsByKey, pipeline.fixture.head)
+        .forEach((key, position) -> validUntil.put(AuditFixture.hashKey(key), position));
+    return validUntil;
+  }
+
+  private static long findLowest(Map<KeyId, Long> validUntil, long head) {
+    return validUntil.values().stream().reduce(head, Math::min);
+  }
+
+  private static List<KeyId> findKeysBelow(Map<KeyId, Long> validUntil, long watermark) {
+    return validUntil.keySet().stream().filter(key -> validUntil.get(key) < watermark).toList();
+  }
+
+  private static Set<KeyId> listGapKeys(AuditFixture fixture) {
+    return fixture
+        .session
+        .streamGapKeys()
+        .map(gap -> gap.evidence().key())
+        .collect(Collectors.toSet());
+  }
+}

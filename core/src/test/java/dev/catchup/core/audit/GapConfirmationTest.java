@@ -1,0 +1,251 @@
+package dev.catchup.core.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage.Restart;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GapConfirmationTest {
+  private static final int RECORD_COUNT = 100;
+
+  @Test
+  void confirmsSkipUnderContiguousWatermarkOnSecondRead() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.skipWrite(500, 1);
+
+    assertThat(listConfirmed(fixture.runRound())).isEmpty();
+    AuditResult result = fixture.runRound();
+
+    assertThat(listConfirmed(result))
+        .extracting(
+            GapGroup::kind,
+            GapGroup::fromPosition,
+            GapGroup::toPosition,
+            gap -> gap.firstKey().name())
+        .containsExactly(tuple(GapKind.ABSENT, 100L, 100L, "key-500"));
+    assertThat(result.verifiedPosition()).isEqualTo(99);
+    assertThat(result.lagMillis()).isEqualTo(2000);
+  }
+
+  @Test
+  void confirmsSkipUnderMaxAppliedWatermarkOnlyAfterTimeout() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, 77);
+
+    assertThat(listConfirmed(fixture.runRounds(46))).isEmpty();
+    assertThat(listConfirmed(fixture.runRound()))
+        .extracting(GapGroup::kind)
+        .containsExactly(GapKind.STALE);
+  }
+
+  @Test
+  void countsGapThatClosesBeforeConfirmation() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, 77);
+    fixture.runRounds(10);
+    fixture.putRecord(5, fixture.head, 77);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.transientGapCount()).isEqualTo(1);
+  }
+
+  @Test
+  void confirmsEachKindOfDamageAtRestWithoutTimeout() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.advanceTime(Duration.ofMinutes(1));
+    fixture.deleteRecord(10);
+    fixture.putRecord(20, 20, -1);
+    fixture.copy.getIndex().addRow(AuditFixture.hashKey(30), 30, 30);
+    fixture.putRecord(999, 40, 1);
+
+    assertThat(listConfirmed(fixture.runRounds(2)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(
+            tuple(GapKind.ABSENT, 10L),
+            tuple(GapKind.CORRUPT, 20L),
+            tuple(GapKind.DUPLICATE, 30L),
+            tuple(GapKind.UNEXPECTED, 40L));
+  }
+
+  @Test
+  void waitsForTimeoutDuringReplay() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.replicateWrite(5, 77);
+    fixture.runRound();
+    fixture.putRecord(5, 5, 5);
+
+    assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
+  }
+
+  @Test
+  void neverConfirmsHotKeyThatTrails() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, 1000);
+    for (int value = 1001; value < 1100; value++) {
+      fixture.putRecord(5, fixture.head, value - 1);
+      fixture.skipWrite(5, value);
+      assertThat(fixture.runRound().gaps()).singleElement().matches(gap -> gap.ageMillis() == 0);
+    }
+  }
+
+  @Test
+  void confirmsHotKeyWhoseEveryWriteIsDropped() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    AuditResult result = null;
+    for (int value = 1000; value < 1048; value++) {
+      fixture.commitEntry(fixture.head + 1, 5, value);
+      fixture.copy.setWatermark(fixture.head - 1);
+      assertThat(result == null ? List.of() : listConfirmed(result)).isEmpty();
+      result = fixture.runRound();
+    }
+    assertThat(listConfirmed(result)).hasSize(1);
+  }
+
+  @Test
+  void keepsConfirmedGapThroughWatermarkRewind() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.skipWrite(500, 1);
+    long groupId = fixture.runRounds(2).gaps().getFirst().id();
+    fixture.copy.setWatermark(10);
+
+    assertThat(listConfirmed(fixture.runRounds(2)))
+        .extracting(GapGroup::id)
+        .containsExactly(groupId);
+    fixture.putRecord(500, 100, 1);
+    assertThat(fixture.runRound().gaps()).isEmpty();
+  }
+
+  @Test
+  void shrinksRangeOnPartialRepair() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    for (int key = 500; key < 510; key++) {
+      fixture.skipWrite(key, 1);
+    }
+    GapGroup range = fixture.runRounds(2).gaps().getFirst();
+    fixture.putRecord(500, 100, 1);
+
+    assertThat(fixture.runRound().gaps())
+        .extracting(
+            GapGroup::id, GapGroup::fromPosition, GapGroup::toPosition, GapGroup::recordCount)
+        .containsExactly(tuple(range.id(), 101L, 109L, 9L));
+  }
+
+  @Test
+  void keepsAgeAndGroupIdAcrossFailover() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 1);
+    fixture.replaceSession(fixture.runRounds(40));
+
+    AuditResult confirmed = fixture.runRounds(8);
+    fixture.replaceSession(confirmed);
+
+    assertThat(listConfirmed(fixture.runRound()))
+        .extracting(GapGroup::id)
+        .containsExactly(listConfirmed(confirmed).getFirst().id());
+  }
+
+  @Test
+  void rejectsDelayedSnapshot() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.copy.endSession();
+    Snapshot delayed = fixture.copy.takeSnapshot(null);
+    fixture.deleteRecord(10);
+    fixture.runRounds(2);
+
+    assertThat(fixture.sendSnapshot(delayed)).isEqualTo(new Restart());
+    assertThat(listConfirmed(fixture.runRound())).hasSize(1);
+  }
+
+  @Test
+  void treatsVersionThatCompactionMayHaveDroppedAsLag() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.verifiedPosition()).isEqualTo(99);
+  }
+
+  @Test
+  void blamesNoCopyForUndecodableSourceRecord() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitFingerprint(100, 5, Fingerprints.UNDECODABLE);
+    fixture.putRecord(5, 100, 77);
+    fixture.skipWrite(500, 1);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
+    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(101L);
+  }
+
+  @Test
+  void checksOnlyUnwrittenKeysOfCopyBehindHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitEntry(100, 5, 77);
+    fixture.commitEntry(101, 6, null);
+    fixture.source.markCompacted(101);
+    fixture.deleteRecord(10);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(10L);
+  }
+
+  @Test
+  void reportsWatermarkAheadOfSource() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.copy.setWatermark(1000);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.problem().reason()).isEqualTo(Reason.WATERMARK_AHEAD_OF_SOURCE);
+    assertThat(result.verifiedPosition()).isEqualTo(99);
+  }
+
+  @Test
+  void reportsRecordsThatSurviveDeleteAll() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.head = 100;
+    fixture.source.deleteAllRecords(100, fixture.nowNanos);
+    fixture.copy.setWatermark(100);
+    for (int key = 1; key < RECORD_COUNT; key++) {
+      fixture.deleteRecord(key);
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(2)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition, gap -> gap.firstKey().name())
+        .containsExactly(tuple(GapKind.UNEXPECTED, 100L, "key-0"));
+  }
+
+  static List<GapGroup> listConfirmed(AuditResult result) {
+    return result.gaps().stream().filter(GapGroup::isConfirmed).toList();
+  }
+
+  /** Key N has value N, at position N. */
+  private static AuditFixture createVerifiedCopy(boolean isWatermarkContiguous) {
+    AuditFixture fixture = new AuditFixture(isWatermarkContiguous);
+    for (int key = 0; key < RECORD_COUNT; key++) {
+      fixture.replicateWrite(key, key);
+    }
+    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
+    return fixture;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.spi.Positions;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+class GapFloodTest {
+  private static final int RECORD_COUNT = 40_000;
+
+  @Test
+  void narrowsLargeLossOverSeveralRounds() {
+    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    forEachKey(0, 2, key -> fixture.putRecord(key, key, key));
+    fixture.recordBudget = 2000;
+    fixture.maxQueryCountPerRound = 4;
+
+    AuditResult partial = fixture.runRounds(3);
+    AuditResult complete = fixture.runRounds(30);
+
+    assertThat(partial.isComplete()).isFalse();
+    assertThat(partial.verifiedPosition()).isEqualTo(Positions.NONE);
+    assertThat(listConfirmed(partial)).isNotEmpty();
+    assertThat(complete.isComplete()).isTrue();
+    assertThat(listConfirmed(complete)).hasSizeLessThan(1100);
+    assertThat(listConfirmed(complete).stream().mapToLong(GapGroup::recordCount).sum())
+        .isEqualTo(RECORD_COUNT / 2);
+  }
+
+  @Test
+  void coversLossBeyondKeyLimitWithRangeUntilRepair() {
+    AuditFixture fixture = createSource(GapLimits.createForMemory(0));
+    fixture.putRecord(0, 0, 0);
+
+    AuditResult result = fixture.runRounds(5);
+
+    assertCoveredByRange(fixture, result, 1);
+    assertRecoversAfterRepair(fixture);
+  }
+
+  @Test
+  void boundsMemoryWhileEveryWriteIsDropped() {
+    AuditFixture fixture = new AuditFixture(true, GapLimits.createForMemory(0));
+    AuditResult result = null;
+    for (int key = 0; key < RECORD_COUNT; key++) {
+      fixture.skipWrite(key, key);
+      if (key % 1000 == 999) {
+        result = fixture.runRound();
+      }
+    }
+
+    assertCoveredByRange(fixture, result, 0);
+    assertRecoversAfterRepair(fixture);
+  }
+
+  private static void assertCoveredByRange(
+      AuditFixture fixture, AuditResult result, long fromPosition) {
+    assertThat(fixture.session.streamGapKeys().count()).isLessThanOrEqualTo(256);
+    assertThat(result.isComplete()).isFalse();
+    assertThat(listConfirmed(result))
+        .anyMatch(
+            gap -> gap.fromPosition() <= fromPosition && gap.toPosition() == RECORD_COUNT - 1);
+  }
+
+  private static void assertRecoversAfterRepair(AuditFixture fixture) {
+    forEachKey(0, 1, key -> fixture.putRecord(key, key, key));
+    AuditResult result = fixture.runRounds(2);
+    assertThat(result.isComplete()).isTrue();
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
+  }
+
+  private static AuditFixture createSource(GapLimits limits) {
+    AuditFixture fixture = new AuditFixture(true, limits);
+    forEachKey(0, 1, key -> fixture.skipWrite(key, key));
+    return fixture;
+  }
+
+  private static void forEachKey(int firstKey, int step, IntConsumer action) {
+    for (int key = firstKey; key < RECORD_COUNT; key += step) {
+      action.accept(key);
+    }
+  }
+}
