@@ -19,7 +19,9 @@ import dev.catchup.protocol.v1.SourceMessageProto;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Converts the messages of an audit round. Decoding throws IllegalArgumentException if malformed. */
+/**
+ * Converts the messages of an audit round. Decoding throws IllegalArgumentException if malformed.
+ */
 public final class AuditCodec {
   private AuditCodec() {}
 
@@ -46,7 +48,8 @@ public final class AuditCodec {
       case Judgement judgement -> proto.setJudgement(encodeJudgement(judgement)).build();
       case Query query -> proto.setQuery(encodeQuery(query)).build();
       case Restart _ -> proto.setRestart(true).build();
-      case Refusal refusal -> proto.setRefusal(ReportCodec.encodeProblem(refusal.problem())).build();
+      case Refusal refusal ->
+          proto.setRefusal(ReportCodec.encodeProblem(refusal.problem())).build();
     };
   }
 
@@ -98,7 +101,8 @@ public final class AuditCodec {
     return new Snapshot(
         sequence,
         proto.hasStart()
-            ? new SessionStart(start.getInstanceId(), start.getIsWatermarkInferred(), start.getHistoryId())
+            ? new SessionStart(
+                start.getInstanceId(), start.getIsWatermarkInferred(), start.getHistoryId())
             : null,
         proto.getWatermark(),
         frontier,

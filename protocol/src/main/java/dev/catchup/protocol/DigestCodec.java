@@ -98,7 +98,8 @@ final class DigestCodec {
       long position = checkPosition(proto.getPositions(index));
       records.add(new StoredRecord(keys.get(index), position, proto.getFingerprints(index)));
     }
-    decodeKeys(proto.getAbsentKeysList()).forEach(key -> records.add(StoredRecord.createAbsent(key)));
+    decodeKeys(proto.getAbsentKeysList())
+        .forEach(key -> records.add(StoredRecord.createAbsent(key)));
     return records;
   }
 
