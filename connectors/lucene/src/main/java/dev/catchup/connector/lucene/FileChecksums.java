@@ -1,0 +1,152 @@
+package dev.catchup.connector.lucene;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.apache.lucene.store.IndexInput;
+import org.jspecify.annotations.Nullable;
+
+/** The CRC32 values of one index file as it was read: of its body, and of each block. */
+final class FileChecksums {
+  static final int BLOCK_SIZE = 64 * 1024;
+
+  /**
+   * Damage to several bits has the syndrome of some single bit with probability length / 512 MiB,
+   * so a longer range is searched only with the block checksums of the intact file.
+   */
+  private static final long MAX_SEARCH_LENGTH = 16L << 20;
+
+  private static final int REFLECTED_POLYNOMIAL = 0xEDB88320;
+
+  private final long length;
+  private final int[] blockChecksums;
+  private int bodyChecksum;
+
+  /** The last 8 bytes of the file, which hold the expected {@link #bodyChecksum}. */
+  private long footerChecksum;
+
+  private FileChecksums(long length) {
+    this.length = length;
+    this.blockChecksums = new int[Math.toIntExact(Math.ceilDiv(length, BLOCK_SIZE))];
+  }
+
+  /** Computes the checksums of a file that is passed in sequential blocks. */
+  static final class Builder {
+    private final FileChecksums checksums;
+    private final CRC32 bodyCrc = new CRC32();
+    private long offset;
+
+    Builder(long length) {
+      checksums = new FileChecksums(length);
+    }
+
+    long getOffset() {
+      return offset;
+    }
+
+    /** Returns the size that {@link #addBlock} expects; 0 at the end of the file. */
+    int getNextBlockSize() {
+      return (int) Math.min(BLOCK_SIZE, checksums.length - offset);
+    }
+
+    void addBlock(ByteBuffer block) {
+      int size = block.remaining();
+      int bodySize = Math.clamp(checksums.length - Long.BYTES - offset, 0, size);
+      bodyCrc.update(block.slice(block.position(), bodySize));
+      for (int i = block.position() + bodySize; i < block.limit(); i++) {
+        checksums.footerChecksum = checksums.footerChecksum << 8 | Byte.toUnsignedInt(block.get(i));
+      }
+      CRC32 blockCrc = new CRC32();
+      blockCrc.update(block);
+      checksums.blockChecksums[(int) (offset / BLOCK_SIZE)] = (int) blockCrc.getValue();
+      offset += size;
+    }
+
+    FileChecksums build() {
+      checksums.bodyChecksum = (int) bodyCrc.getValue();
+      return checksums;
+    }
+  }
+
+  static FileChecksums computeChecksums(IndexInput input) throws IOException {
+    Builder builder = new Builder(input.length());
+    byte[] block = new byte[builder.getNextBlockSize()];
+    for (int size = block.length; size > 0; size = builder.getNextBlockSize()) {
+      input.readBytes(block, 0, size);
+      builder.addBlock(ByteBuffer.wrap(block, 0, size));
+    }
+    return builder.build();
+  }
+
+  static FileChecksums readFrom(DataInput input) throws IOException {
+    FileChecksums checksums = new FileChecksums(input.readLong());
+    checksums.bodyChecksum = input.readInt();
+    checksums.footerChecksum = input.readLong();
+    for (int i = 0; i < checksums.blockChecksums.length; i++) {
+      checksums.blockChecksums[i] = input.readInt();
+    }
+    return checksums;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeLong(length);
+    output.writeInt(bodyChecksum);
+    output.writeLong(footerChecksum);
+    for (int blockChecksum : blockChecksums) {
+      output.writeInt(blockChecksum);
+    }
+  }
+
+  boolean isIntact() {
+    // An empty file would otherwise match its own footer.
+    return length > Long.BYTES && footerChecksum == Integer.toUnsignedLong(bodyChecksum);
+  }
+
+  /** Returns a text that changes with the contents of the file. */
+  String getSignature() {
+    return length + ":" + bodyChecksum + ":" + footerChecksum;
+  }
+
+  /**
+   * Returns the index of the single flipped bit that explains the mismatch, if there is one.
+   *
+   * @param baseline the checksums of the file when it was intact, if they are known
+   */
+  OptionalLong locateFlippedBit(@Nullable FileChecksums baseline) {
+    if (baseline == null) {
+      return length > MAX_SEARCH_LENGTH
+          ? OptionalLong.empty()
+          : searchBit(bodyChecksum ^ (int) footerChecksum, 0, length - Long.BYTES);
+    }
+    if (baseline.length != length) {
+      return OptionalLong.empty();
+    }
+    int[] changedBlocks =
+        IntStream.range(0, blockChecksums.length)
+            .filter(i -> blockChecksums[i] != baseline.blockChecksums[i])
+            .toArray();
+    if (changedBlocks.length != 1) {
+      return OptionalLong.empty();
+    }
+    int block = changedBlocks[0];
+    long startOffset = (long) block * BLOCK_SIZE;
+    int syndrome = blockChecksums[block] ^ baseline.blockChecksums[block];
+    return searchBit(syndrome, startOffset, Math.min(length, startOffset + BLOCK_SIZE));
+  }
+
+  /** CRC32 is linear: run backward from the syndrome, its register is 1 at the flipped bit. */
+  private static OptionalLong searchBit(int syndrome, long startOffset, long endOffset) {
+    int register = syndrome;
+    for (long bit = endOffset * Byte.SIZE - 1; bit >= startOffset * Byte.SIZE; bit--) {
+      register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
+      if (register == 1) {
+        return OptionalLong.of(bit);
+      }
+    }
+    return OptionalLong.empty();
+  }
+}

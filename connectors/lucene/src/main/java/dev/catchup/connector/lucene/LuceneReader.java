@@ -1,0 +1,205 @@
+package dev.catchup.connector.lucene;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
+
+/** Follows the latest commit of an index. It takes no lock and writes nothing. */
+final class LuceneReader implements CopyReader {
+  private static final int CHECKPOINT_VERSION = 1;
+  private static final int MAX_PIN_ATTEMPTS = 20;
+
+  /** A commit and its segments by ID. */
+  private record PinnedCommit(SegmentInfos infos, Map<String, Segment> segments) {}
+
+  private final LuceneOptions options;
+  private final Set<Integer> shards;
+  private final RowHasher hasher;
+  private final RowDeriver deriver;
+  private final IndexDirectory directory;
+  private final Scrubber scrubber;
+  private final Set<PinnedFile> openFiles = new HashSet<>();
+
+  private Map<String, Segment> segments = Map.of();
+
+  /** By segment ID, the rows that the sink holds. */
+  private Map<String, SegmentRows> deliveredRows = Map.of();
+
+  private Map<Integer, Long> deliveredWatermarks = Map.of();
+  private boolean needsReset = true;
+
+  LuceneReader(LuceneOptions options, Set<Integer> shards, RowHasher hasher) throws IOException {
+    this.options = options;
+    this.shards = Set.copyOf(shards);
+    this.hasher = hasher;
+    this.deriver = new RowDeriver(options, this.shards, hasher);
+    this.directory = IndexDirectory.openDirectory(options.path());
+    this.scrubber = new Scrubber(options.path(), options.usesDirectIo());
+  }
+
+  @Override
+  public void readChanges(CopySink sink) throws IOException {
+    PinnedCommit commit = Decoding.runChecked(this::pinLatestCommit);
+    Map<Integer, Long> watermarks = options.parseWatermarks(commit.infos.getUserData(), shards);
+    RowChanges changes = new RowChanges();
+    Map<String, SegmentRows> rows = Decoding.runChecked(() -> readRows(commit, changes));
+    if (needsReset) {
+      shards.forEach(sink::resetShard);
+      needsReset = false;
+    }
+    changes.deliverTo(sink);
+    if (!watermarks.equals(deliveredWatermarks)) {
+      watermarks.forEach(sink::setWatermark);
+    }
+    segments = commit.segments;
+    deliveredRows = rows;
+    deliveredWatermarks = watermarks;
+    releaseUnusedFiles();
+  }
+
+  @Override
+  public ScrubStep scrubStorage(long maxByteCount) throws IOException {
+    return scrubber.scrubFiles(maxByteCount);
+  }
+
+  @Override
+  public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+    for (Map.Entry<String, Segment> entry : segments.entrySet()) {
+      SegmentRows rows = Objects.requireNonNull(deliveredRows.get(entry.getKey()));
+      RowDeriver.KeyConsumer keyConsumer =
+          (document, key) -> {
+            if (rows.liveDocuments().get(document) && rows.table().getShard(document) == shard) {
+              consumer.accept(BytesRef.deepCopyOf(key).bytes);
+            }
+          };
+      Decoding.runChecked(
+          () -> {
+            entry.getValue().forEachKey(deriver, keyConsumer);
+            return rows;
+          });
+    }
+  }
+
+  @Override
+  public void writeCheckpoint(DataOutput output) throws IOException {
+    output.writeInt(CHECKPOINT_VERSION);
+    output.writeLong(computeConfigurationHash());
+    output.writeBoolean(needsReset);
+    output.writeInt(deliveredRows.size());
+    for (Map.Entry<String, SegmentRows> entry : deliveredRows.entrySet()) {
+      output.writeUTF(entry.getKey());
+      entry.getValue().writeTo(output);
+    }
+  }
+
+  /** Ignores a checkpoint of another version or configuration; the first read then resets. */
+  void restoreCheckpoint(DataInput input) throws IOException {
+    if (input.readInt() != CHECKPOINT_VERSION || input.readLong() != computeConfigurationHash()) {
+      return;
+    }
+    needsReset = input.readBoolean();
+    Map<String, SegmentRows> rows = new HashMap<>();
+    for (int i = input.readInt(); i > 0; i--) {
+      rows.put(input.readUTF(), SegmentRows.readFrom(input));
+    }
+    deliveredRows = rows;
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(scrubber, () -> IOUtils.close(openFiles), directory);
+  }
+
+  private long computeConfigurationHash() {
+    byte[] text = ("" + options + new TreeSet<>(shards) + hasher.getFields()).getBytes(UTF_8);
+    return hasher.hashKey(text, 0, text.length).low();
+  }
+
+  /** Opens all files before any is read, because the writer deletes them at its next commit. */
+  private PinnedCommit pinLatestCommit() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      SegmentInfos infos = SegmentInfos.readLatestCommit(directory);
+      try {
+        return new PinnedCommit(infos, pinSegments(infos));
+      } catch (NoSuchFileException e) {
+        if (attempt == MAX_PIN_ATTEMPTS
+            || SegmentInfos.getLastCommitGeneration(directory) == infos.getGeneration()) {
+          throw new IOException("the latest commit lacks the file " + e.getFile(), e);
+        }
+      }
+    }
+  }
+
+  private Map<String, Segment> pinSegments(SegmentInfos infos) throws IOException {
+    Map<String, Segment> pinnedSegments = new LinkedHashMap<>();
+    for (SegmentCommitInfo info : infos) {
+      String id = Segment.getId(info);
+      // IndexWriter.addIndexes keeps the IDs of the segments that it copies.
+      if (pinnedSegments.containsKey(id)) {
+        id += info.info.name;
+      }
+      Segment previous = segments.get(id);
+      if (previous != null && previous.isCurrent(info)) {
+        pinnedSegments.put(id, previous);
+      } else {
+        Segment segment = new Segment(directory, info);
+        segment.pinFiles(previous, openFiles);
+        pinnedSegments.put(id, segment);
+      }
+    }
+    return pinnedSegments;
+  }
+
+  private Map<String, SegmentRows> readRows(PinnedCommit commit, RowChanges changes)
+      throws IOException {
+    Map<String, SegmentRows> rowsById = new HashMap<>();
+    for (Map.Entry<String, Segment> entry : commit.segments.entrySet()) {
+      SegmentRows rows = deliveredRows.get(entry.getKey());
+      if (rows == null || !entry.getValue().equals(segments.get(entry.getKey()))) {
+        SegmentRows previousRows = rows;
+        rows = entry.getValue().readRows(deriver, previousRows);
+        changes.compareSegments(previousRows, rows);
+      }
+      rowsById.put(entry.getKey(), rows);
+    }
+    deliveredRows.forEach(
+        (id, rows) -> {
+          if (!rowsById.containsKey(id)) {
+            changes.compareSegments(rows, null);
+          }
+        });
+    return rowsById;
+  }
+
+  private void releaseUnusedFiles() throws IOException {
+    List<PinnedFile> usedFiles =
+        segments.values().stream().flatMap(segment -> segment.getFiles().stream()).toList();
+    scrubber.setFiles(usedFiles);
+    usedFiles.forEach(openFiles::remove);
+    try {
+      IOUtils.close(openFiles);
+    } finally {
+      openFiles.clear();
+      openFiles.addAll(usedFiles);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.catchup.connector.lucene;
+
+import java.io.Closeable;
+import java.io.IOException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.jspecify.annotations.Nullable;
+
+/** An index file that is held open, so that it stays readable after the writer deletes it. */
+final class PinnedFile implements Closeable {
+  private final String name;
+  private final IndexInput input;
+  private @Nullable FileChecksums mappedChecksums;
+
+  /** The last result of the scrub, which bypasses the page cache. Written by its thread. */
+  private volatile @Nullable FileChecksums diskChecksums;
+
+  private volatile boolean needsReopen;
+  private volatile boolean isClosed;
+
+  /**
+   * Opens the file.
+   *
+   * @param predecessor an earlier instance for the same file, whose scrub result stays valid
+   */
+  PinnedFile(Directory directory, String name, @Nullable PinnedFile predecessor)
+      throws IOException {
+    this.name = name;
+    this.input = directory.openInput(name, IOContext.DEFAULT);
+    this.diskChecksums = predecessor == null ? null : predecessor.diskChecksums;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getLength() {
+    return input.length();
+  }
+
+  IndexInput createInput() throws IOException {
+    return input.slice(name, 0, input.length());
+  }
+
+  /** Returns the checksums of the memory-mapped contents; the first call reads the file. */
+  synchronized FileChecksums getMappedChecksums() throws IOException {
+    if (mappedChecksums == null) {
+      mappedChecksums = FileChecksums.computeChecksums(createInput());
+    }
+    return mappedChecksums;
+  }
+
+  /** Returns the checksums that show damage, in memory or on disk, or else the intact ones. */
+  FileChecksums getWorstChecksums() throws IOException {
+    FileChecksums mapped = getMappedChecksums();
+    FileChecksums onDisk = diskChecksums;
+    return mapped.isIntact() && onDisk != null && !onDisk.isIntact() ? onDisk : mapped;
+  }
+
+  /** Requests a reopen if the scrub read other contents than the rows were derived from. */
+  synchronized void recordScrubResult(FileChecksums result) {
+    FileChecksums expected = diskChecksums == null ? mappedChecksums : diskChecksums;
+    diskChecksums = result;
+    if (expected == null || !expected.getSignature().equals(result.getSignature())) {
+      requestReopen();
+    }
+  }
+
+  void requestReopen() {
+    needsReopen = true;
+  }
+
+  boolean needsReopen() {
+    return needsReopen;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    input.close();
+  }
+}

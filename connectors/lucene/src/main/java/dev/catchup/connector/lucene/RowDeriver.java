@@ -1,0 +1,175 @@
+package dev.catchup.connector.lucene;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.catchup.spi.Field;
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.TaskExecutor;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+
+/** Derives the row of each document of a segment from the structures that a search reads. */
+final class RowDeriver {
+  /** Larger segments are split into document ranges whose text is hashed in parallel. */
+  private static final int MIN_RANGE_SIZE = 250_000;
+
+  interface KeyConsumer {
+    void acceptKey(int document, BytesRef key);
+  }
+
+  private final LuceneOptions options;
+  private final Set<Integer> shards;
+  private final RowHasher hasher;
+
+  RowDeriver(LuceneOptions options, Set<Integer> shards, RowHasher hasher) {
+    this.options = options;
+    this.shards = shards;
+    this.hasher = hasher;
+  }
+
+  /** Returns whether a doc-values update of the field can change a row. */
+  boolean readsField(String name) {
+    return name.equals(options.shardField())
+        || name.equals(options.positionField())
+        || hasher.getFields().stream().anyMatch(field -> field.name().equals(name));
+  }
+
+  RowTable.Columns deriveRows(SegmentReader reader) throws IOException {
+    RowTable.Columns columns = new RowTable.Columns(reader.maxDoc());
+    readShards(reader, readKeys(reader, columns), columns.shards);
+    readPositions(reader, columns);
+    List<Field> fields = hasher.getFields();
+    for (int fieldIndex = 0; fieldIndex < fields.size(); fieldIndex++) {
+      FieldInfo info = reader.getFieldInfos().fieldInfo(fields.get(fieldIndex).name());
+      if (info != null && fields.get(fieldIndex).type() == FieldType.TEXT) {
+        hashText(reader, info, fieldIndex, columns.rowHashes);
+      } else if (info != null) {
+        new ValueFieldHasher(hasher, fieldIndex, columns.rowHashes).hashField(reader, info);
+      }
+    }
+    return columns;
+  }
+
+  /** Passes the key term of each document, deleted or not, to {@code consumer}. */
+  void forEachKey(SegmentReader reader, KeyConsumer consumer) throws IOException {
+    TermsEnum terms = Terms.getTerms(reader, options.keyField()).iterator();
+    PostingsEnum postings = null;
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      postings = terms.postings(postings, PostingsEnum.NONE);
+      while (postings.nextDoc() != NO_MORE_DOCS) {
+        consumer.acceptKey(postings.docID(), term);
+      }
+    }
+  }
+
+  private FixedBitSet readKeys(SegmentReader reader, RowTable.Columns columns) throws IOException {
+    FixedBitSet documentsWithKeys = new FixedBitSet(reader.maxDoc());
+    forEachKey(
+        reader,
+        (document, term) -> {
+          KeyId key = hasher.hashKey(term.bytes, term.offset, term.length);
+          columns.keyHighs[document] = key.high();
+          columns.keyLows[document] = key.low();
+          if (documentsWithKeys.getAndSet(document)) {
+            // The document also answers a lookup of another key.
+            columns.markDamaged(document);
+          }
+        });
+    return documentsWithKeys;
+  }
+
+  private void readShards(SegmentReader reader, FixedBitSet documentsWithKeys, int[] documentShards)
+      throws IOException {
+    String field = options.shardField();
+    SortedNumericDocValues values =
+        field == null ? null : DocValues.getSortedNumeric(reader, field);
+    long onlyShard = shards.stream().findAny().orElse(RowTable.NO_SHARD);
+    for (int document = 0; document < documentShards.length; document++) {
+      if (documentsWithKeys.get(document) && (values == null || values.advanceExact(document))) {
+        long shard = values == null ? onlyShard : values.nextValue();
+        if (shard == (int) shard && shards.contains((int) shard)) {
+          documentShards[document] = (int) shard;
+        }
+      }
+    }
+  }
+
+  private void readPositions(SegmentReader reader, RowTable.Columns columns) throws IOException {
+    if (options.positionField() == null) {
+      return;
+    }
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, options.positionField());
+    while (values.nextDoc() != NO_MORE_DOCS) {
+      long position = values.nextValue();
+      if (position >= 0 && position <= Positions.MAX) {
+        columns.positions[values.docID()] = position;
+      }
+    }
+  }
+
+  private void hashText(SegmentReader reader, FieldInfo info, int fieldIndex, long[] rowHashes)
+      throws IOException {
+    Terms terms = reader.terms(info.name);
+    if (terms == null) {
+      return;
+    }
+    if (!terms.hasPositions()) {
+      throw new IOException(
+          "text field '%s' must be indexed with positions, but has %s"
+              .formatted(info.name, info.getIndexOptions()));
+    }
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int rangeCount = Math.clamp(rowHashes.length / MIN_RANGE_SIZE, 1, processorCount);
+    int rangeSize = Math.ceilDiv(rowHashes.length, rangeCount);
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (int range = 0; range < rangeCount; range++) {
+      int startDocument = range * rangeSize;
+      tasks.add(
+          () -> {
+            hashPostings(terms.iterator(), fieldIndex, startDocument, rangeSize, rowHashes);
+            return null;
+          });
+    }
+    new TaskExecutor(ForkJoinPool.commonPool()).invokeAll(tasks);
+  }
+
+  private void hashPostings(
+      TermsEnum terms, int fieldIndex, int startDocument, int rangeSize, long[] rowHashes)
+      throws IOException {
+    int endDocument = startDocument + rangeSize;
+    PostingsEnum postings = null;
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      postings = terms.postings(postings, PostingsEnum.POSITIONS);
+      int document = postings.advance(startDocument);
+      long termHash = document < endDocument ? hashTerm(fieldIndex, term) : 0;
+      for (; document < endDocument; document = postings.nextDoc()) {
+        long sum = 0;
+        for (int i = postings.freq(); i > 0; i--) {
+          sum += hasher.hashPosting(termHash, postings.nextPosition());
+        }
+        rowHashes[document] += sum;
+      }
+    }
+  }
+
+  /** Of the hasher's methods, only {@code hashPosting} may be called concurrently. */
+  private synchronized long hashTerm(int fieldIndex, BytesRef term) {
+    return hasher.hashTerm(fieldIndex, term.bytes, term.offset, term.length);
+  }
+}

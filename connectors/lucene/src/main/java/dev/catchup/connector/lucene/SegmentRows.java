@@ -1,0 +1,55 @@
+package dev.catchup.connector.lucene;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.util.FixedBitSet;
+
+/**
+ * What was derived from one segment at one commit; the unit of a checkpoint.
+ *
+ * @param contentSignature changes whenever {@code table} has to be derived again
+ * @param liveDocuments the documents whose rows the sink holds
+ * @param baselines by file name, the checksums of the file when it was last intact
+ */
+record SegmentRows(
+    String contentSignature,
+    RowTable table,
+    FixedBitSet liveDocuments,
+    Map<String, FileChecksums> baselines) {
+
+  static SegmentRows readFrom(DataInput input) throws IOException {
+    String contentSignature = input.readUTF();
+    RowTable table = RowTable.readFrom(input);
+    FixedBitSet liveDocuments = table.copyDocumentsWithRows();
+    long[] words = liveDocuments.getBits();
+    for (int i = 0; i < words.length; i++) {
+      words[i] &= input.readLong();
+    }
+    Map<String, FileChecksums> baselines = new HashMap<>();
+    for (int i = input.readInt(); i > 0; i--) {
+      baselines.put(input.readUTF(), FileChecksums.readFrom(input));
+    }
+    return new SegmentRows(contentSignature, table, liveDocuments, baselines);
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeUTF(contentSignature);
+    table.writeTo(output);
+    for (long word : liveDocuments.getBits()) {
+      output.writeLong(word);
+    }
+    output.writeInt(baselines.size());
+    for (Map.Entry<String, FileChecksums> baseline : baselines.entrySet()) {
+      output.writeUTF(baseline.getKey());
+      baseline.getValue().writeTo(output);
+    }
+  }
+
+  /** Compares two states of the same segment. */
+  boolean sharesTableWith(SegmentRows other) {
+    return contentSignature.equals(other.contentSignature);
+  }
+}
