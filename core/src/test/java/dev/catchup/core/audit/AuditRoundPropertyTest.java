@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.gap.TrackedKey;
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.GapKind;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
@@ -143,9 +142,8 @@ class AuditRoundPropertyTest {
     for (TrackedKey gap : pipeline.fixture.session.streamGapKeys().toList()) {
       long position =
           gap.isConfirmed() ? Math.max(watermark, gap.evidence().position()) : watermark;
-      if (gap.isConfirmed() && gap.evidence().kind() == GapKind.UNEXPECTED) {
-        // A delete that has left the history lies at or below the floor; the gap then has the
-        // position that the left-over record claims.
+      if (gap.isConfirmed()) {
+        // A finding closes only on proof, and the source has none for versions below its floor.
         position = Math.max(position, pipeline.fixture.source.getHistoryFloor());
       }
       assertThat(validUntil.getOrDefault(gap.evidence().key(), Positions.MAX))
