@@ -1,0 +1,125 @@
+package dev.catchup.core.verdict;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.Positions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
+final class EvidenceTable {
+  private static final Observation NO_OBSERVATION =
+      new Observation(-1, 0, false, null, null, null, null);
+
+  private final Map<ViewShard, Observation> observations = new HashMap<>();
+  private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
+
+  /** Ignores a report that was requested before the one that the table holds. */
+  void recordReport(
+      ViewShard viewShard,
+      long epoch,
+      ViewShardReport report,
+      long requestNanos,
+      long responseNanos) {
+    Observation previous = observations.getOrDefault(viewShard, NO_OBSERVATION);
+    if (previous.epoch() == epoch && requestNanos - previous.requestNanos() < 0) {
+      return;
+    }
+    AuditResult result = report.result();
+    Evidence evidence =
+        result == null
+            ? previous.evidence()
+            : new Evidence(
+                result,
+                report.sourceAgent(),
+                epoch,
+                subtractAge(requestNanos, report.resultAgeMillis()),
+                subtractAge(responseNanos, report.resultAgeMillis()),
+                report.storageCheckedAgeMillis() < 0
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(subtractAge(requestNanos, report.storageCheckedAgeMillis())));
+    Problem failure = report.failure();
+    observations.put(
+        viewShard,
+        new Observation(
+            epoch,
+            requestNanos,
+            result != null,
+            evidence,
+            failure == null
+                ? null
+                : new Failure(failure, subtractAge(requestNanos, report.failureAgeMillis())),
+            extendFailure(previous.scrubFailure(), report.scrubProblem(), requestNanos),
+            extendFailure(
+                previous.resultFailure(),
+                result == null ? null : findProblem(result),
+                requestNanos)));
+  }
+
+  void recordCallSuccess(String agent) {
+    callFailuresByAgent.remove(agent);
+  }
+
+  void recordCallFailure(String agent, String detail, long requestNanos) {
+    Problem problem = new Problem(Reason.COPY_AGENT_UNREACHABLE, detail);
+    callFailuresByAgent.compute(
+        agent, (_, previous) -> extendFailure(previous, problem, requestNanos));
+  }
+
+  void retainViewShards(Set<ViewShard> viewShards) {
+    observations.keySet().retainAll(viewShards);
+  }
+
+  @Nullable Observation getObservation(ViewShard viewShard) {
+    return observations.get(viewShard);
+  }
+
+  /** Returns the last evidence, unless it came from an earlier owner. */
+  @Nullable Evidence getOwnerEvidence(ViewShard viewShard, Assignment assignment) {
+    Evidence evidence = observations.getOrDefault(viewShard, NO_OBSERVATION).evidence();
+    return evidence != null && evidence.epoch() == assignment.epoch() ? evidence : null;
+  }
+
+  @Nullable Failure getCallFailure(String agent) {
+    return callFailuresByAgent.get(agent);
+  }
+
+  private static @Nullable Problem findProblem(AuditResult result) {
+    if (result.problem() != null) {
+      return result.problem();
+    }
+    if (result.watermark() > result.head()) {
+      return new Problem(
+          Reason.WATERMARK_AHEAD_OF_SOURCE,
+          "watermark " + result.watermark() + " exceeds the source head " + result.head());
+    }
+    if (result.verifiedPosition() == Positions.NONE) {
+      return new Problem(Reason.UNVERIFIED, "no position of the copy can be proven correct");
+    }
+    if (result.lagMillis() < 0) {
+      return new Problem(Reason.UNVERIFIED, "the lag of the copy cannot be determined");
+    }
+    return null;
+  }
+
+  /** Keeps the start time of {@code previous} while the reason stays the same. */
+  private static @Nullable Failure extendFailure(
+      @Nullable Failure previous, @Nullable Problem problem, long nowNanos) {
+    if (problem == null) {
+      return null;
+    }
+    boolean isContinued = previous != null && previous.problem().reason() == problem.reason();
+    return new Failure(problem, previous != null && isContinued ? previous.sinceNanos() : nowNanos);
+  }
+
+  private static long subtractAge(long nanos, long ageMillis) {
+    return nanos - MILLISECONDS.toNanos(ageMillis);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.GapGroup;
+
+/**
+ * A confirmed group of gaps, as committed to the monitors' quorum.
+ *
+ * @param round the result that last changed the finding
+ * @param group as of {@code round}
+ * @param firstSeenMillis the leader's wall clock when it opened the finding; for display only
+ */
+public record Finding(
+    long id,
+    ViewShard viewShard,
+    String historyId,
+    Round round,
+    GapGroup group,
+    long firstSeenMillis) {}

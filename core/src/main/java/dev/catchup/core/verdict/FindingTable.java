@@ -1,0 +1,103 @@
+package dev.catchup.core.verdict;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated open findings, and a bounded history of the closed ones. */
+final class FindingTable {
+  static final int MAX_HISTORY_SIZE = 100_000;
+
+  /**
+   * The latest change to the findings of one view-shard.
+   *
+   * @param appliedNanos when this monitor applied it; not replicated
+   */
+  record Change(Round round, long appliedNanos) {}
+
+  private final SortedMap<ViewShard, SortedMap<Long, Finding>> openFindings = new TreeMap<>();
+  private final Map<ViewShard, Change> lastChanges = new HashMap<>();
+  private final Deque<ClosedFinding> history = new ArrayDeque<>();
+  private long lastFindingId;
+
+  FindingTable() {}
+
+  FindingTable(Snapshot snapshot, long nowNanos) {
+    snapshot.openFindings().forEach(finding -> putFinding(finding, nowNanos));
+    snapshot
+        .lastChanges()
+        .forEach((viewShard, round) -> lastChanges.put(viewShard, new Change(round, nowNanos)));
+    history.addAll(snapshot.closedFindings());
+    lastFindingId = snapshot.lastFindingId();
+  }
+
+  void putFinding(Finding finding, long nowNanos) {
+    openFindings
+        .computeIfAbsent(finding.viewShard(), _ -> new TreeMap<>())
+        .put(finding.id(), finding);
+    lastFindingId = Math.max(lastFindingId, finding.id());
+    lastChanges.put(finding.viewShard(), new Change(finding.round(), nowNanos));
+  }
+
+  void closeFinding(Command.CloseFinding command, long timeMillis, long nowNanos) {
+    SortedMap<Long, Finding> findings = openFindings.get(command.viewShard());
+    Finding finding = findings == null ? null : findings.remove(command.findingId());
+    if (findings == null || finding == null) {
+      return;
+    }
+    if (findings.isEmpty()) {
+      openFindings.remove(command.viewShard());
+    }
+    appendToHistory(new ClosedFinding(finding, command.resolution(), timeMillis));
+    lastChanges.put(command.viewShard(), new Change(command.round(), nowNanos));
+  }
+
+  void archiveFindings(ViewShard viewShard, long timeMillis) {
+    for (Finding finding : getOpenFindings(viewShard)) {
+      appendToHistory(new ClosedFinding(finding, Resolution.UNRESOLVED, timeMillis));
+    }
+    openFindings.remove(viewShard);
+    lastChanges.remove(viewShard);
+  }
+
+  /** Returns a live view, in the order of the IDs. */
+  Collection<Finding> getOpenFindings(ViewShard viewShard) {
+    return openFindings.getOrDefault(viewShard, Collections.emptySortedMap()).values();
+  }
+
+  List<Finding> listOpenFindings() {
+    return openFindings.values().stream().flatMap(findings -> findings.values().stream()).toList();
+  }
+
+  List<ClosedFinding> listClosedFindings() {
+    return List.copyOf(history);
+  }
+
+  @Nullable Change getLastChange(ViewShard viewShard) {
+    return lastChanges.get(viewShard);
+  }
+
+  Map<ViewShard, Round> listLastChanges() {
+    Map<ViewShard, Round> rounds = new TreeMap<>();
+    lastChanges.forEach((viewShard, change) -> rounds.put(viewShard, change.round()));
+    return rounds;
+  }
+
+  long getLastFindingId() {
+    return lastFindingId;
+  }
+
+  private void appendToHistory(ClosedFinding closedFinding) {
+    if (history.size() == MAX_HISTORY_SIZE) {
+      history.removeFirst();
+    }
+    history.addLast(closedFinding);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.KnownGaps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the gaps that a monitor returns to a copy agent that may have lost its state. */
+final class KnownGapsPlanner {
+  /** Bounds one request. An omitted gap is found again, and only its age restarts. */
+  static final int MAX_GROUP_COUNT = 20_000;
+
+  private KnownGapsPlanner() {}
+
+  static Map<ViewShard, KnownGaps> listKnownGaps(
+      String agent, ReplicatedState state, EvidenceTable evidenceTable, long nowNanos) {
+    Set<ViewShard> viewShards = state.getInventory().getViewShards(agent);
+    boolean hasCallFailed = evidenceTable.getCallFailure(agent) != null;
+    Map<ViewShard, KnownGaps> knownGaps = new LinkedHashMap<>();
+    for (ViewShard viewShard : viewShards) {
+      Assignment assignment = Objects.requireNonNull(state.getInventory().getAssignment(viewShard));
+      Observation observation = evidenceTable.getObservation(viewShard);
+      Evidence evidence = evidenceTable.getOwnerEvidence(viewShard, assignment);
+      if (hasCallFailed || evidence == null || observation == null || !observation.hasResult()) {
+        collectGaps(viewShard, evidence, state.getFindings(), nowNanos)
+            .ifPresent(gaps -> knownGaps.put(viewShard, gaps));
+      }
+    }
+    // Equal shares keep a flood in one view-shard from displacing a lone gap in another.
+    int share = Math.max(1, MAX_GROUP_COUNT / Math.max(1, knownGaps.size()));
+    knownGaps.replaceAll(
+        (_, gaps) -> new KnownGaps(gaps.historyId(), gaps.gaps().stream().limit(share).toList()));
+    return knownGaps;
+  }
+
+  /** Advances each age by a lower bound on the elapsed time, so no gap is confirmed early. */
+  private static Optional<KnownGaps> collectGaps(
+      ViewShard viewShard, @Nullable Evidence evidence, FindingTable findingTable, long nowNanos) {
+    List<Finding> findings = List.copyOf(findingTable.getOpenFindings(viewShard));
+    if (evidence == null && findings.isEmpty()) {
+      return Optional.empty();
+    }
+    String historyId =
+        evidence != null ? evidence.result().historyId() : findings.getLast().historyId();
+    FindingTable.Change change = findingTable.getLastChange(viewShard);
+    Map<Long, GapGroup> groupsById = new LinkedHashMap<>();
+    for (Finding finding : findings) {
+      if (change != null && finding.historyId().equals(historyId)) {
+        groupsById.put(
+            finding.group().id(),
+            GapGroups.advanceAge(finding.group(), nowNanos - change.appliedNanos()));
+      }
+    }
+    // Older evidence may list a group whose finding has since been closed.
+    if (evidence != null) {
+      boolean isCurrent = change == null || evidence.isAtLeastAsNewAs(change);
+      for (GapGroup group : evidence.result().gaps()) {
+        if (isCurrent || !group.isConfirmed()) {
+          groupsById.putIfAbsent(
+              group.id(), GapGroups.advanceAge(group, nowNanos - evidence.latestNanos()));
+        }
+      }
+    }
+    return groupsById.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new KnownGaps(historyId, List.copyOf(groupsById.values())));
+  }
+}

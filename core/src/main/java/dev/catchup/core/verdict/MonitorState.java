@@ -1,0 +1,232 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.ViewShardReport;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every decision of one monitor, as a deterministic state machine.
+ *
+ * <p>Not thread-safe, but the get, list and create methods change nothing and may run concurrently.
+ * Every {@code Nanos} argument must come from the same monotonic clock.
+ */
+public final class MonitorState {
+  private static final long UNCOMMITTED_EPOCH = -1;
+
+  private final EvidenceTable evidenceTable = new EvidenceTable();
+  private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
+
+  /** The view-shards whose findings may differ from their evidence, in round-robin order. */
+  private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
+
+  private ReplicatedState replicated = new ReplicatedState();
+  private Settings settings;
+  private long inventoryChangedNanos;
+
+  public MonitorState(Settings settings, long nowNanos) {
+    this.settings = settings;
+    inventoryChangedNanos = nowNanos;
+    inventoryReconciler.applyOwners(settings.owners(), replicated.getInventory());
+  }
+
+  public void applySettings(Settings newSettings) {
+    settings = newSettings;
+    inventoryReconciler.applyOwners(settings.owners(), replicated.getInventory());
+  }
+
+  /** Records a successful call. Ignores the view-shards that {@code agent} does not own. */
+  public void recordReports(
+      String agent, List<ViewShardReport> reports, long requestNanos, long responseNanos) {
+    evidenceTable.recordCallSuccess(agent);
+    for (ViewShardReport report : reports) {
+      ViewShard viewShard = new ViewShard(report.view(), report.shard());
+      Assignment assignment = replicated.getInventory().getAssignment(viewShard);
+      if (assignment == null || !assignment.owner().equals(agent)) {
+        continue;
+      }
+      evidenceTable.recordReport(
+          viewShard, assignment.epoch(), report, requestNanos, responseNanos);
+      AuditResult result = report.result();
+      if (result != null
+          && (result.gaps().stream().anyMatch(GapGroup::isConfirmed)
+              || !replicated.getFindings().getOpenFindings(viewShard).isEmpty())) {
+        unreconciled.add(viewShard);
+      }
+    }
+  }
+
+  public void recordCallFailure(String agent, String detail, long requestNanos) {
+    evidenceTable.recordCallFailure(agent, detail, requestNanos);
+  }
+
+  /** Returns the gaps to send with the next call to {@code agent}. */
+  public Map<ViewShard, KnownGaps> listKnownGaps(String agent, long nowNanos) {
+    return KnownGapsPlanner.listKnownGaps(agent, replicated, evidenceTable, nowNanos);
+  }
+
+  /** Returns whether {@link #planBatch} may return a batch. */
+  public boolean hasPendingChanges() {
+    return !unreconciled.isEmpty() || !inventoryReconciler.isInventoryEqual();
+  }
+
+  /**
+   * Returns the next batch that a leader should propose. Call again once it is applied or has
+   * failed; the commands of a lost batch are derived anew.
+   *
+   * @param timeMillis the wall clock
+   */
+  public Optional<Batch> planBatch(long nowNanos, long timeMillis) {
+    List<Command> commands = inventoryReconciler.planCommands(nowNanos);
+    if (commands.isEmpty()) {
+      commands = planFindingCommands(timeMillis);
+    }
+    return commands.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Batch(
+                replicated.getVersion(),
+                timeMillis,
+                commands.stream().limit(Batch.MAX_COMMAND_COUNT).toList()));
+  }
+
+  /** Applies a committed batch. */
+  public void applyBatch(Batch batch, long nowNanos) {
+    boolean changesInventory =
+        batch.commands().stream()
+            .anyMatch(
+                command ->
+                    command instanceof Command.AssignOwner
+                        || command instanceof Command.RemoveViewShard);
+    if (replicated.applyBatch(batch, nowNanos) && changesInventory) {
+      recordInventoryChange(nowNanos);
+    }
+  }
+
+  public Snapshot createSnapshot() {
+    return replicated.createSnapshot();
+  }
+
+  public void restoreSnapshot(Snapshot snapshot, long nowNanos) {
+    replicated = new ReplicatedState(snapshot, nowNanos);
+    recordInventoryChange(nowNanos);
+  }
+
+  /** Returns empty if neither the inventory nor the configuration has {@code viewShard}. */
+  public Optional<Verdict> getVerdict(ViewShard viewShard, ReadTime time) {
+    return Optional.ofNullable(replicated.getInventory().getAssignment(viewShard))
+        .or(
+            () ->
+                Optional.ofNullable(settings.owners().get(viewShard))
+                    .map(owner -> new Assignment(owner, UNCOMMITTED_EPOCH)))
+        .map(
+            assignment ->
+                createEvaluator(time).evaluate(viewShard, assignment, inventoryChangedNanos));
+  }
+
+  /** Returns, in order, the verdicts whose view-shard and owner pass {@code filter}. */
+  public List<Verdict> listVerdicts(BiPredicate<ViewShard, String> filter, ReadTime time) {
+    VerdictEvaluator evaluator = createEvaluator(time);
+    List<Verdict> verdicts = new ArrayList<>();
+    listExpectedViewShards()
+        .forEach(
+            (viewShard, assignment) -> {
+              if (filter.test(viewShard, assignment.owner())) {
+                verdicts.add(evaluator.evaluate(viewShard, assignment, inventoryChangedNanos));
+              }
+            });
+    return verdicts;
+  }
+
+  /**
+   * Returns whether the inventory or the configuration has a view-shard that passes {@code filter}.
+   */
+  public boolean hasViewShard(Predicate<ViewShard> filter) {
+    return listExpectedViewShards().keySet().stream().anyMatch(filter);
+  }
+
+  public List<Finding> listOpenFindings() {
+    return replicated.getFindings().listOpenFindings();
+  }
+
+  /** Returns the history from the oldest closure to the newest. */
+  public List<ClosedFinding> listClosedFindings() {
+    return replicated.getFindings().listClosedFindings();
+  }
+
+  /** Includes configured view-shards that are not committed yet, so that none goes unlisted. */
+  private Map<ViewShard, Assignment> listExpectedViewShards() {
+    SortedMap<ViewShard, Assignment> committed = replicated.getInventory().getAssignments();
+    if (inventoryReconciler.isInventoryEqual()) {
+      return committed;
+    }
+    SortedMap<ViewShard, Assignment> expected = new TreeMap<>(committed);
+    settings
+        .owners()
+        .forEach(
+            (viewShard, owner) ->
+                expected.putIfAbsent(viewShard, new Assignment(owner, UNCOMMITTED_EPOCH)));
+    return expected;
+  }
+
+  private List<Command> planFindingCommands(long timeMillis) {
+    FindingTable findings = replicated.getFindings();
+    PrimitiveIterator.OfLong findingIds =
+        LongStream.iterate(findings.getLastFindingId() + 1, id -> id + 1).iterator();
+    List<Command> commands = new ArrayList<>();
+    for (int remaining = unreconciled.size();
+        remaining > 0 && commands.size() < Batch.MAX_COMMAND_COUNT;
+        remaining--) {
+      ViewShard viewShard = unreconciled.removeFirst();
+      Evidence evidence = findDecisiveEvidence(viewShard);
+      if (evidence != null
+          && commands.addAll(
+              FindingReconciler.reconcile(
+                  viewShard,
+                  evidence.result(),
+                  findings.getOpenFindings(viewShard),
+                  findingIds::nextLong,
+                  timeMillis))) {
+        unreconciled.addLast(viewShard);
+      }
+    }
+    return commands;
+  }
+
+  /** Returns the owner's evidence, unless the findings already reflect a newer result. */
+  private @Nullable Evidence findDecisiveEvidence(ViewShard viewShard) {
+    Assignment assignment = replicated.getInventory().getAssignment(viewShard);
+    Evidence evidence =
+        assignment == null ? null : evidenceTable.getOwnerEvidence(viewShard, assignment);
+    FindingTable.Change change = replicated.getFindings().getLastChange(viewShard);
+    return evidence != null && (change == null || evidence.isAtLeastAsNewAs(change))
+        ? evidence
+        : null;
+  }
+
+  private void recordInventoryChange(long nowNanos) {
+    inventoryChangedNanos = nowNanos;
+    inventoryReconciler.recordInventoryChange(replicated.getInventory(), nowNanos);
+    Set<ViewShard> viewShards = replicated.getInventory().getAssignments().keySet();
+    evidenceTable.retainViewShards(viewShards);
+    unreconciled.retainAll(viewShards);
+  }
+
+  private VerdictEvaluator createEvaluator(ReadTime time) {
+    return new VerdictEvaluator(settings, evidenceTable, replicated.getFindings(), time);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.catchup.core.verdict;
+
+import java.util.TreeMap;
+
+/** The state that every monitor derives from the replicated log: inventory and findings. */
+final class ReplicatedState {
+  private final Inventory inventory = new Inventory();
+  private final FindingTable findings;
+  private long version;
+
+  ReplicatedState() {
+    findings = new FindingTable();
+  }
+
+  ReplicatedState(Snapshot snapshot, long nowNanos) {
+    snapshot.inventory().forEach(inventory::assign);
+    findings = new FindingTable(snapshot, nowNanos);
+    version = snapshot.version();
+  }
+
+  /** Returns false, and changes nothing, if {@code batch} was derived from another version. */
+  boolean applyBatch(Batch batch, long nowNanos) {
+    if (batch.baseVersion() != version) {
+      return false;
+    }
+    version++;
+    for (Command command : batch.commands()) {
+      switch (command) {
+        case Command.AssignOwner(ViewShard viewShard, String owner) ->
+            inventory.assign(viewShard, new Assignment(owner, version));
+        case Command.RemoveViewShard(ViewShard viewShard) -> {
+          inventory.remove(viewShard);
+          findings.archiveFindings(viewShard, batch.timeMillis());
+        }
+        case Command.PutFinding(Finding finding) -> findings.putFinding(finding, nowNanos);
+        case Command.CloseFinding close ->
+            findings.closeFinding(close, batch.timeMillis(), nowNanos);
+      }
+    }
+    return true;
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        version,
+        findings.getLastFindingId(),
+        new TreeMap<>(inventory.getAssignments()),
+        findings.listLastChanges(),
+        findings.listOpenFindings(),
+        findings.listClosedFindings());
+  }
+
+  Inventory getInventory() {
+    return inventory;
+  }
+
+  FindingTable getFindings() {
+    return findings;
+  }
+
+  long getVersion() {
+    return version;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.catchup.core.verdict;
+
+/** Why a finding is no longer open. */
+public enum Resolution {
+  /** A later read showed its records correct. */
+  REPAIRED,
+  /** Its records that are still incorrect belong to other open findings. */
+  MERGED,
+  /** Its view-shard was removed from the inventory. */
+  UNRESOLVED
+}

@@ -1,0 +1,19 @@
+package dev.catchup.core.verdict;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An immutable copy of the replicated state.
+ *
+ * @param version the number of batches that took effect
+ * @param lastChanges the result that last changed a finding of each view-shard
+ * @param closedFindings from the oldest to the newest
+ */
+public record Snapshot(
+    long version,
+    long lastFindingId,
+    Map<ViewShard, Assignment> inventory,
+    Map<ViewShard, Round> lastChanges,
+    List<Finding> openFindings,
+    List<ClosedFinding> closedFindings) {}

@@ -1,0 +1,197 @@
+package dev.catchup.core.verdict;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Derives verdicts at one instant. Expiry is evaluated here, so no timer can be late. */
+final class VerdictEvaluator {
+  /** A younger gap is taken for an entry in flight. */
+  static final long GAP_GRACE_MILLIS = 2_000;
+
+  private final Settings settings;
+  private final EvidenceTable evidenceTable;
+  private final FindingTable findingTable;
+  private final ReadTime time;
+
+  VerdictEvaluator(
+      Settings settings, EvidenceTable evidenceTable, FindingTable findingTable, ReadTime time) {
+    this.settings = settings;
+    this.evidenceTable = evidenceTable;
+    this.findingTable = findingTable;
+    this.time = time;
+  }
+
+  /**
+   * Returns the verdict of one view-shard.
+   *
+   * @param expectedSinceNanos dates the absence of a report
+   */
+  Verdict evaluate(ViewShard viewShard, Assignment assignment, long expectedSinceNanos) {
+    List<Finding> findings = List.copyOf(findingTable.getOpenFindings(viewShard));
+    Observation observation = evidenceTable.getObservation(viewShard);
+    Evidence evidence = observation == null ? null : observation.evidence();
+    boolean isFromOwner = evidence != null && evidence.epoch() == assignment.epoch();
+    List<GapGroup> gaps =
+        evidence != null && isFromOwner
+            ? listUnconfirmedGaps(evidence.result(), findings)
+            : List.of();
+
+    Failure failure = findEvidenceFailure(assignment, observation, expectedSinceNanos);
+    Status status = Status.UNKNOWN;
+    if (failure == null && !findings.isEmpty()) {
+      status = Status.MISSING;
+    } else if (failure == null && observation != null && evidence != null) {
+      failure = findAuditFailure(viewShard, observation, evidence, gaps);
+      if (failure == null) {
+        status = isLagging(viewShard, evidence.result()) ? Status.LAGGING : Status.CAUGHT_UP;
+      }
+    }
+    return new Verdict(
+        viewShard,
+        assignment.owner(),
+        status,
+        failure == null ? null : failure.problem(),
+        failure == null ? 0 : computeAgeMillis(failure.sinceNanos()),
+        evidence == null ? null : createMeasurement(evidence, isFromOwner, findings),
+        findings,
+        gaps);
+  }
+
+  /** Returns why there is no current evidence; this takes precedence over a finding. */
+  private @Nullable Failure findEvidenceFailure(
+      Assignment assignment, @Nullable Observation observation, long expectedSinceNanos) {
+    if (time.noQuorumSinceNanos().isPresent()) {
+      return new Failure(ReadTime.NO_QUORUM, time.noQuorumSinceNanos().getAsLong());
+    }
+    String owner = assignment.owner();
+    if (owner.equals(Assignment.NO_OWNER)) {
+      return createFailure(
+          Reason.NEVER_REPORTED,
+          "no copy agent is configured for this view-shard",
+          expectedSinceNanos);
+    }
+    Failure callFailure = evidenceTable.getCallFailure(owner);
+    if (callFailure != null) {
+      return callFailure;
+    }
+    if (observation == null || observation.epoch() != assignment.epoch()) {
+      return createFailure(
+          Reason.NEVER_REPORTED,
+          "copy agent " + owner + " has not reported this view-shard",
+          expectedSinceNanos);
+    }
+    if (observation.failure() != null) {
+      return observation.failure();
+    }
+    Evidence evidence = observation.evidence();
+    if (evidence == null || !observation.hasResult()) {
+      return createFailure(
+          Reason.REBUILDING,
+          "copy agent " + owner + " has no result yet",
+          evidence == null ? expectedSinceNanos : evidence.earliestNanos());
+    }
+    long expiryNanos = evidence.earliestNanos() + settings.maxVerdictAge().toNanos();
+    if (time.nowNanos() - expiryNanos > 0) {
+      return createFailure(
+          Reason.EVIDENCE_EXPIRED,
+          "the last result from copy agent " + owner + " is older than max_verdict_age",
+          expiryNanos);
+    }
+    return null;
+  }
+
+  /** Returns why current evidence does not show a healthy copy; a finding takes precedence. */
+  private @Nullable Failure findAuditFailure(
+      ViewShard viewShard, Observation observation, Evidence evidence, List<GapGroup> gaps) {
+    if (!gaps.isEmpty()) {
+      GapGroup oldest = Collections.max(gaps, Comparator.comparingLong(GapGroup::ageMillis));
+      return createFailure(
+          Reason.GAP_UNCONFIRMED,
+          "a gap at position "
+              + oldest.fromPosition()
+              + " is below the watermark, but not yet a finding",
+          evidence.earliestNanos() - MILLISECONDS.toNanos(oldest.ageMillis()));
+    }
+    if (observation.scrubFailure() != null) {
+      return observation.scrubFailure();
+    }
+    if (!settings.maxLagByView().containsKey(viewShard.view())) {
+      return createFailure(
+          Reason.CONFIGURATION_MISMATCH,
+          "view "
+              + viewShard.view()
+              + " is in the inventory, but not in this monitor's configuration",
+          observation.requestNanos());
+    }
+    return observation.resultFailure();
+  }
+
+  private boolean isLagging(ViewShard viewShard, AuditResult result) {
+    return result.lagMillis()
+        > settings.maxLagByView().getOrDefault(viewShard.view(), Duration.ZERO).toMillis();
+  }
+
+  private static List<GapGroup> listUnconfirmedGaps(AuditResult result, List<Finding> findings) {
+    if (result.gaps().isEmpty()) {
+      return List.of();
+    }
+    Set<Long> committedGroupIds =
+        findings.stream().map(finding -> finding.group().id()).collect(Collectors.toSet());
+    return result.gaps().stream()
+        .filter(gap -> gap.isConfirmed() || gap.ageMillis() > GAP_GRACE_MILLIS)
+        .filter(gap -> !committedGroupIds.contains(gap.id()))
+        .toList();
+  }
+
+  private Measurement createMeasurement(
+      Evidence evidence, boolean isFromOwner, List<Finding> findings) {
+    AuditResult result = evidence.result();
+    OptionalLong checkedNanos = evidence.storageCheckedNanos();
+    return new Measurement(
+        computeAgeMillis(evidence.earliestNanos()),
+        evidence.sourceAgent(),
+        result.historyId(),
+        result.head(),
+        result.headTimeMillis(),
+        isFromOwner ? result.watermark() : Positions.NONE,
+        isFromOwner ? capVerifiedPosition(result, findings) : Positions.NONE,
+        isFromOwner ? result.lagMillis() : -1,
+        isFromOwner ? result.lagEntryCount() : -1,
+        isFromOwner && checkedNanos.isPresent() ? computeAgeMillis(checkedNanos.getAsLong()) : -1,
+        isFromOwner ? result.transientGapCount() : -1);
+  }
+
+  /** The evidence may predate a finding that the leader derived from a newer result. */
+  private static long capVerifiedPosition(AuditResult result, List<Finding> findings) {
+    long position = result.verifiedPosition();
+    for (Finding finding : findings) {
+      GapGroup group = finding.group();
+      if (result.verifiedPosition() >= group.fromPosition()
+          && finding.historyId().equals(result.historyId())) {
+        position = Math.min(position, Math.min(group.validUntil(), group.fromPosition() - 1));
+      }
+    }
+    return Math.max(position, Positions.NONE);
+  }
+
+  private long computeAgeMillis(long sinceNanos) {
+    return Math.max(0, Math.ceilDiv(time.nowNanos() - sinceNanos, 1_000_000));
+  }
+
+  private static Failure createFailure(Reason reason, String detail, long sinceNanos) {
+    return new Failure(new Problem(reason, detail), sinceNanos);
+  }
+}

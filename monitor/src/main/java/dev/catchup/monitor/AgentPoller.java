@@ -1,0 +1,131 @@
+package dev.catchup.monitor;
+
+import dev.catchup.config.Address;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CollectRequest;
+import dev.catchup.protocol.v1.CollectResponse;
+import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.protocol.v1.ViewShardGaps;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects the reports of one copy agent, with at most one call in flight. */
+final class AgentPoller implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentPoller.class);
+
+  private final String agentName;
+  private final Address address;
+  private final SharedState state;
+  private final Runnable onPendingChanges;
+  private final ManagedChannel channel;
+  private final AtomicBoolean isCallPending = new AtomicBoolean();
+  private final AtomicBoolean isFailing = new AtomicBoolean();
+
+  AgentPoller(String agentName, Address address, SharedState state, Runnable onPendingChanges) {
+    this.agentName = agentName;
+    this.address = address;
+    this.state = state;
+    this.onPendingChanges = onPendingChanges;
+    this.channel = Transport.openChannel(address.host(), address.port());
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  /** Starts a call, unless one is in flight. Never throws, which would cancel the schedule. */
+  void pollAgent(Duration timeout) {
+    if (!isCallPending.compareAndSet(false, true)) {
+      return;
+    }
+    Call call = new Call(System.nanoTime());
+    try {
+      ReportServiceGrpc.newStub(channel)
+          .withDeadlineAfter(timeout)
+          .collectReports(createRequest(), call);
+    } catch (RuntimeException e) {
+      call.onError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+
+  private CollectRequest createRequest() {
+    CollectRequest.Builder request = CollectRequest.newBuilder().setAgentName(agentName);
+    state
+        .read(locked -> locked.listKnownGaps(agentName, System.nanoTime()))
+        .forEach(
+            (viewShard, gaps) ->
+                request.addKnownGaps(
+                    ViewShardGaps.newBuilder()
+                        .setView(viewShard.view())
+                        .setShard(viewShard.shard())
+                        .setKnownGaps(ReportCodec.encodeKnownGaps(gaps))));
+    return request.build();
+  }
+
+  private static String describeError(Throwable error) {
+    Status status = Status.fromThrowable(error);
+    Throwable cause = status.getCause();
+    return status.getCode() + ": " + (cause != null ? cause.getMessage() : status.getDescription());
+  }
+
+  /** One call. If {@link #onNext} throws, gRPC cancels the call and invokes {@link #onError}. */
+  private final class Call implements StreamObserver<CollectResponse> {
+    private final long requestNanos;
+
+    Call(long requestNanos) {
+      this.requestNanos = requestNanos;
+    }
+
+    @Override
+    public void onNext(CollectResponse response) {
+      long responseNanos = System.nanoTime();
+      List<ViewShardReport> reports =
+          response.getReportsList().stream().map(ReportCodec::decodeViewShardReport).toList();
+      state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
+      if (state.read(MonitorState::hasPendingChanges)) {
+        onPendingChanges.run();
+      }
+      if (isFailing.getAndSet(false)) {
+        LOG.info("Copy agent {} at {} is reachable", agentName, address);
+      }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      if (!channel.isShutdown()) {
+        String detail =
+            "the call to copy agent "
+                + agentName
+                + " at "
+                + address
+                + " failed with "
+                + describeError(error);
+        state.update(locked -> locked.recordCallFailure(agentName, detail, requestNanos));
+        if (!isFailing.getAndSet(true)) {
+          LOG.warn("Cannot collect reports: {}", detail);
+        }
+      }
+      onCompleted();
+    }
+
+    @Override
+    public void onCompleted() {
+      isCallPending.set(false);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.catchup.monitor;
+
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.monitor.state.SharedState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Polls every configured copy agent twice per audit round, spread evenly over the interval. */
+final class Collector implements AutoCloseable {
+  private final SharedState state;
+  private final Runnable onPendingChanges;
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("collector").daemon().factory());
+  private final Map<String, AgentPoller> pollers = new LinkedHashMap<>();
+  private final List<ScheduledFuture<?>> schedules = new ArrayList<>();
+
+  Collector(SharedState state, Runnable onPendingChanges) {
+    this.state = state;
+    this.onPendingChanges = onPendingChanges;
+  }
+
+  /** Keeps the connection of each agent whose address is unchanged. */
+  synchronized void applyConfig(ClusterConfig config) {
+    schedules.forEach(schedule -> schedule.cancel(false));
+    schedules.clear();
+    Map<String, AgentPoller> obsolete = new HashMap<>(pollers);
+    pollers.clear();
+    for (AgentConfig agent : config.listCopyAgents()) {
+      AgentPoller existing = obsolete.get(agent.name());
+      if (existing != null && existing.getAddress().equals(agent.address())) {
+        pollers.put(agent.name(), existing);
+        obsolete.remove(agent.name());
+      } else {
+        pollers.put(
+            agent.name(), new AgentPoller(agent.name(), agent.address(), state, onPendingChanges));
+      }
+    }
+    obsolete.values().forEach(AgentPoller::close);
+    schedulePolls(config.audit());
+  }
+
+  @Override
+  public synchronized void close() {
+    scheduler.shutdownNow();
+    pollers.values().forEach(AgentPoller::close);
+  }
+
+  private void schedulePolls(AuditConfig audit) {
+    long intervalNanos = audit.roundInterval().toNanos() / 2;
+    Duration timeout = audit.maxVerdictAge().dividedBy(2);
+    for (AgentPoller poller : pollers.values()) {
+      long offsetNanos = intervalNanos * schedules.size() / pollers.size();
+      schedules.add(
+          scheduler.scheduleWithFixedDelay(
+              () -> poller.pollAgent(timeout), offsetNanos, intervalNanos, TimeUnit.NANOSECONDS));
+    }
+  }
+}

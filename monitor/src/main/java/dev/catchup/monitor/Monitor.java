@@ -1,0 +1,105 @@
+package dev.catchup.monitor;
+
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Settings;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.http.ApiServer;
+import dev.catchup.monitor.raft.RatisLog;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.monitor.state.Proposer;
+import dev.catchup.monitor.state.SharedState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One monitor node: collects reports, replicates findings and serves the HTTP API. */
+public final class Monitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+
+  private final AtomicReference<ClusterConfig> config;
+  private final SharedState state;
+  private final ReplicatedLog log;
+  private final ApiServer apiServer;
+  private final Proposer proposer;
+  private final Collector collector;
+
+  private Monitor(ClusterConfig initialConfig, MonitorConfig node) throws IOException {
+    config = new AtomicReference<>(initialConfig);
+    state = new SharedState(createSettings(initialConfig));
+    log = RatisLog.start(initialConfig, node, state);
+    try {
+      apiServer = ApiServer.start(node, config::get, state, log);
+    } catch (IOException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+    proposer = Proposer.start(state, log);
+    collector = new Collector(state, proposer::signalChange);
+    collector.applyConfig(initialConfig);
+  }
+
+  /**
+   * Starts the monitor named {@code nodeName}. Returns without waiting for a quorum.
+   *
+   * @throws IOException if an address cannot be bound, or the data directory cannot be used
+   */
+  public static Monitor start(ClusterConfig config, String nodeName) throws IOException {
+    MonitorConfig node =
+        config
+            .findMonitor(nodeName)
+            .orElseThrow(
+                () -> new IllegalArgumentException("no monitor is named '" + nodeName + "'"));
+    Monitor monitor = new Monitor(config, node);
+    LOG.info("Monitor {} serves http://{}", nodeName, node.httpListenAddress());
+    return monitor;
+  }
+
+  /** Applies views, agents and audit settings. The cluster's name and monitors need a restart. */
+  public synchronized void applyConfig(ClusterConfig newConfig) {
+    ClusterConfig previous = config.getAndSet(newConfig);
+    if (!previous.name().equals(newConfig.name())
+        || !previous.monitors().equals(newConfig.monitors())) {
+      LOG.warn("A change to 'cluster' or 'monitors' is not applied to a running monitor");
+    }
+    Settings settings = createSettings(newConfig);
+    state.update(locked -> locked.applySettings(settings));
+    collector.applyConfig(newConfig);
+    proposer.signalChange();
+  }
+
+  @Override
+  public synchronized void close() {
+    apiServer.close();
+    collector.close();
+    proposer.close();
+    log.close();
+  }
+
+  private static Settings createSettings(ClusterConfig config) {
+    Map<String, Duration> maxLagByView = new HashMap<>();
+    SortedMap<ViewShard, String> owners = new TreeMap<>();
+    for (ViewConfig view : config.views()) {
+      maxLagByView.put(view.name(), view.maxLag());
+      Map<Integer, AgentConfig> agentsByShard = config.computeOwners(view.name());
+      view.shards().stream()
+          .forEach(
+              shard -> {
+                AgentConfig agent = agentsByShard.get(shard);
+                owners.put(
+                    new ViewShard(view.name(), shard),
+                    agent == null ? Assignment.NO_OWNER : agent.name());
+              });
+    }
+    return new Settings(config.audit().maxVerdictAge(), maxLagByView, owners);
+  }
+}

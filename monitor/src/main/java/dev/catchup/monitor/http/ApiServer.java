@@ -1,0 +1,91 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.monitor.state.SharedState;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The HTTP API of one monitor; docs/api.md describes it. */
+public final class ApiServer implements AutoCloseable {
+  private static final int LIST_THREAD_COUNT = 4;
+  private static final int MAX_QUEUED_LIST_REQUESTS = 1_024;
+
+  private final Server server;
+  private final ExecutorService listExecutor;
+
+  private ApiServer(Server server, ExecutorService listExecutor) {
+    this.server = server;
+    this.listExecutor = listExecutor;
+  }
+
+  /** Listens on the node's {@code httpListenAddress} only. */
+  public static ApiServer start(
+      MonitorConfig node, Supplier<ClusterConfig> config, SharedState state, ReplicatedLog log)
+      throws IOException {
+    ExecutorService listExecutor =
+        new ThreadPoolExecutor(
+            LIST_THREAD_COUNT,
+            LIST_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_LIST_REQUESTS),
+            Thread.ofPlatform().name("api-list-", 0).daemon().factory());
+    ServerBuilder builder =
+        Server.builder()
+            .http(node.httpListenAddress().toSocketAddress())
+            .disableServerHeader()
+            .errorHandler(new JsonErrorHandler());
+    addRoutes(builder, new ApiContext(node.name(), config, state, log, listExecutor));
+    ApiServer apiServer = new ApiServer(builder.build(), listExecutor);
+    try {
+      apiServer.server.start().join();
+    } catch (CompletionException e) {
+      apiServer.close();
+      Throwable cause = Exceptions.peel(e);
+      throw new IOException(
+          "cannot listen on "
+              + node.httpListenAddress()
+              + ": "
+              + Objects.requireNonNullElse(cause.getCause(), cause).getMessage(),
+          e);
+    }
+    return apiServer;
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    listExecutor.shutdownNow();
+  }
+
+  private static void addRoutes(ServerBuilder builder, ApiContext api) {
+    addGetRoute(builder, "/api/v1/status", new StatusEndpoint(api));
+    addGetRoute(builder, "/api/v1/status/{view}/{shard}", new VerdictEndpoint(api));
+    addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
+    addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
+    addGetRoute(builder, "/readyz", new ReadinessEndpoint(api));
+    addGetRoute(
+        builder,
+        "/healthz",
+        (_, _) ->
+            Json.createResponse(HttpStatus.OK, json -> json.writeStringProperty("status", "up")));
+  }
+
+  private static void addGetRoute(ServerBuilder builder, String path, HttpService endpoint) {
+    builder.route().path(path).methods(HttpMethod.GET, HttpMethod.HEAD).build(endpoint);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.ClusterConfig;
+
+/** {@code GET /api/v1/cluster}: this monitor's local knowledge, which needs no quorum. */
+record ClusterEndpoint(ApiContext api) implements HttpService {
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    ClusterConfig config = api.config().get();
+    return Json.createResponse(
+        HttpStatus.OK,
+        json -> {
+          json.writeStringProperty("cluster", config.name());
+          json.writeStringProperty("monitor", api.monitorName());
+          json.writeStringProperty("leader", api.log().findLeaderName().orElse(null));
+          Json.writeObjects(
+              json,
+              "monitors",
+              config.monitors(),
+              monitor -> {
+                json.writeStringProperty("name", monitor.name());
+                json.writeStringProperty("http_address", monitor.httpAddress().toString());
+                json.writeStringProperty("raft_address", monitor.raftAddress().toString());
+              });
+        });
+  }
+}

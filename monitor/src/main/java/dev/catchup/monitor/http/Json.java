@@ -1,0 +1,87 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import dev.catchup.spi.Positions;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Writes JSON responses with a streaming generator, in the API's conventions. */
+final class Json {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private Json() {}
+
+  /** Returns a response whose body is one object with the given properties. */
+  static HttpResponse createResponse(HttpStatus status, Consumer<JsonGenerator> writeProperties) {
+    return createAggregatedResponse(status, writeProperties).toHttpResponse();
+  }
+
+  static AggregatedHttpResponse createAggregatedResponse(
+      HttpStatus status, Consumer<JsonGenerator> writeProperties) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(1024);
+    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), body)) {
+      json.writeStartObject();
+      writeProperties.accept(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
+    return AggregatedHttpResponse.of(
+        status, MediaType.JSON_UTF_8, HttpData.wrap(body.toByteArray()));
+  }
+
+  /** Writes an array with one object for each element. */
+  static <T> void writeObjects(
+      JsonGenerator json, String name, Iterable<T> elements, Consumer<T> writeProperties) {
+    json.writeArrayPropertyStart(name);
+    for (T element : elements) {
+      json.writeStartObject();
+      writeProperties.accept(element);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** Writes null for {@link Positions#NONE}. */
+  static void writePosition(JsonGenerator json, String name, long position) {
+    writeNumberOrNull(json, name, position, position != Positions.NONE);
+  }
+
+  /** Writes null for a negative count. */
+  static void writeCount(JsonGenerator json, String name, long count) {
+    writeNumberOrNull(json, name, count, count >= 0);
+  }
+
+  /** Writes null for a negative duration. */
+  static void writeSeconds(JsonGenerator json, String name, long millis) {
+    json.writeNumberProperty(name, millis < 0 ? null : BigDecimal.valueOf(millis, 3));
+  }
+
+  /** Writes null for a negative time. */
+  static void writeTime(JsonGenerator json, String name, long epochMillis) {
+    json.writeStringProperty(
+        name, epochMillis < 0 ? null : Instant.ofEpochMilli(epochMillis).toString());
+  }
+
+  static String formatEnum(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void writeNumberOrNull(
+      JsonGenerator json, String name, long value, boolean isKnown) {
+    if (isKnown) {
+      json.writeNumberProperty(name, value);
+    } else {
+      json.writeNullProperty(name);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** {@code GET /api/v1/status/{view}/{shard}}. */
+record VerdictEndpoint(ApiContext api) implements HttpService {
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    ViewShard viewShard =
+        new ViewShard(
+            Objects.requireNonNull(context.pathParam("view")),
+            Query.parseNumber("shard", Objects.requireNonNull(context.pathParam("shard"))));
+    return api.respondAfterBarrier(
+        context.eventLoop(), noQuorumSinceNanos -> respond(viewShard, noQuorumSinceNanos));
+  }
+
+  private HttpResponse respond(ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
+    long timeMillis = System.currentTimeMillis();
+    Verdict verdict =
+        api.state()
+            .read(
+                state ->
+                    state.getVerdict(
+                        viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        HttpStatus.NOT_FOUND,
+                        "view-shard " + viewShard + " is not in the inventory"));
+    return Json.createResponse(
+        HttpStatus.OK, json -> VerdictJson.writeVerdict(json, verdict, timeMillis));
+  }
+}

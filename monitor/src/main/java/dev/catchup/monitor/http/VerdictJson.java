@@ -1,0 +1,101 @@
+package dev.catchup.monitor.http;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.spi.Positions;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes the properties of verdicts and findings. */
+final class VerdictJson {
+  private static final Measurement NO_MEASUREMENT =
+      new Measurement(
+          -1, "", "", Positions.NONE, -1, Positions.NONE, Positions.NONE, -1, -1, -1, -1);
+
+  private VerdictJson() {}
+
+  /**
+   * Writes the properties of one verdict.
+   *
+   * @param timeMillis the wall clock when {@code verdict} was evaluated
+   */
+  static void writeVerdict(JsonGenerator json, Verdict verdict, long timeMillis) {
+    Problem problem = verdict.problem();
+    writeViewShard(json, verdict.viewShard());
+    json.writeStringProperty(
+        "host", verdict.owner().equals(Assignment.NO_OWNER) ? null : verdict.owner());
+    json.writeStringProperty("status", verdict.status().name());
+    json.writeStringProperty("reason", problem == null ? null : Json.formatEnum(problem.reason()));
+    if (problem != null) {
+      json.writeStringProperty("reason_detail", problem.detail());
+      Json.writeSeconds(json, "reason_age_seconds", verdict.problemAgeMillis());
+    }
+    writeSource(json, verdict.measurement());
+    writeMeasurement(
+        json, Objects.requireNonNullElse(verdict.measurement(), NO_MEASUREMENT), timeMillis);
+    Json.writeObjects(json, "findings", verdict.findings(), finding -> writeFinding(json, finding));
+    Json.writeObjects(
+        json,
+        "unconfirmed_gaps",
+        verdict.unconfirmedGaps(),
+        gap -> {
+          writeRange(json, gap);
+          Json.writeSeconds(json, "age_seconds", gap.ageMillis());
+        });
+  }
+
+  static void writeViewShard(JsonGenerator json, ViewShard viewShard) {
+    json.writeStringProperty("view", viewShard.view());
+    json.writeNumberProperty("shard", viewShard.shard());
+  }
+
+  static void writeFinding(JsonGenerator json, Finding finding) {
+    GapKey firstKey = finding.group().firstKey();
+    json.writeStringProperty("id", "f-" + finding.id());
+    writeRange(json, finding.group());
+    json.writeStringProperty("first_key", firstKey.name());
+    Json.writePosition(json, "found_position", firstKey.foundPosition());
+    json.writeStringProperty("history_id", finding.historyId());
+    Json.writeTime(json, "first_seen", finding.firstSeenMillis());
+  }
+
+  private static void writeSource(JsonGenerator json, @Nullable Measurement measurement) {
+    if (measurement == null) {
+      json.writeNullProperty("source");
+      return;
+    }
+    json.writeObjectPropertyStart("source");
+    json.writeStringProperty("history_id", measurement.historyId());
+    Json.writePosition(json, "position", measurement.head());
+    Json.writeTime(json, "time", measurement.headTimeMillis());
+    json.writeStringProperty("agent", measurement.sourceAgent());
+    json.writeEndObject();
+  }
+
+  private static void writeMeasurement(
+      JsonGenerator json, Measurement measurement, long timeMillis) {
+    long checkedAgeMillis = measurement.storageCheckedAgeMillis();
+    Json.writeSeconds(json, "age_seconds", measurement.ageMillis());
+    Json.writePosition(json, "watermark", measurement.watermark());
+    Json.writePosition(json, "verified_position", measurement.verifiedPosition());
+    Json.writeSeconds(json, "lag_seconds", measurement.lagMillis());
+    Json.writeCount(json, "lag_entries", measurement.lagEntryCount());
+    Json.writeTime(
+        json, "storage_checked_at", checkedAgeMillis < 0 ? -1 : timeMillis - checkedAgeMillis);
+    Json.writeSeconds(json, "storage_checked_age_seconds", checkedAgeMillis);
+  }
+
+  private static void writeRange(JsonGenerator json, GapGroup group) {
+    json.writeStringProperty("kind", Json.formatEnum(group.kind()));
+    Json.writePosition(json, "from_position", group.fromPosition());
+    Json.writePosition(json, "to_position", group.toPosition());
+    json.writeNumberProperty("record_count", group.recordCount());
+  }
+}

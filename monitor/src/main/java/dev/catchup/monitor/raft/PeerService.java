@@ -1,0 +1,81 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.protocol.v1.LogPosition;
+import dev.catchup.protocol.v1.LogPositionRequest;
+import dev.catchup.protocol.v1.PeerServiceGrpc;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/**
+ * Serves {@code catchup.v1.PeerService} from the gRPC server of Ratis, which has relocated classes.
+ */
+final class PeerService {
+  private final LogPositionRequest identity;
+  private final Supplier<Optional<TermIndex>> lastPosition;
+
+  /**
+   * Creates the service.
+   *
+   * @param identity the only request that is answered, so no other node counts toward a majority
+   * @param lastPosition empty while the local log is unavailable
+   */
+  PeerService(LogPositionRequest identity, Supplier<Optional<TermIndex>> lastPosition) {
+    this.identity = identity;
+    this.lastPosition = lastPosition;
+  }
+
+  ServerServiceDefinition createDefinition() {
+    io.grpc.MethodDescriptor<LogPositionRequest, LogPosition> method =
+        PeerServiceGrpc.getGetLogPositionMethod();
+    return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            MethodDescriptor.newBuilder(
+                    new RelocatedMarshaller<>(method.getRequestMarshaller()),
+                    new RelocatedMarshaller<>(method.getResponseMarshaller()))
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(method.getFullMethodName())
+                .build(),
+            ServerCalls.asyncUnaryCall(this::getLogPosition))
+        .build();
+  }
+
+  private void getLogPosition(LogPositionRequest request, StreamObserver<LogPosition> response) {
+    if (!request.equals(identity)) {
+      String description =
+          "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();
+      response.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
+      return;
+    }
+    Optional<TermIndex> position = lastPosition.get();
+    if (position.isEmpty()) {
+      response.onError(Status.UNAVAILABLE.withDescription("the log is not open").asException());
+      return;
+    }
+    response.onNext(
+        LogPosition.newBuilder()
+            .setTerm(position.get().getTerm())
+            .setIndex(position.get().getIndex())
+            .build());
+    response.onCompleted();
+  }
+
+  private record RelocatedMarshaller<T>(io.grpc.MethodDescriptor.Marshaller<T> delegate)
+      implements MethodDescriptor.Marshaller<T> {
+    @Override
+    public InputStream stream(T message) {
+      return delegate.stream(message);
+    }
+
+    @Override
+    public T parse(InputStream input) {
+      return delegate.parse(input);
+    }
+  }
+}

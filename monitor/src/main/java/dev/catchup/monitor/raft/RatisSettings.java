@@ -1,0 +1,77 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Translates the cluster configuration into the settings of Ratis. */
+final class RatisSettings {
+  private static final long SNAPSHOT_INTERVAL_ENTRIES = 4_096;
+
+  private RatisSettings() {}
+
+  static RaftGroup createGroup(ClusterConfig config) {
+    UUID groupId = UUID.nameUUIDFromBytes(config.name().getBytes(StandardCharsets.UTF_8));
+    return RaftGroup.valueOf(
+        RaftGroupId.valueOf(groupId),
+        config.monitors().stream()
+            .map(
+                monitor ->
+                    RaftPeer.newBuilder()
+                        .setId(monitor.name())
+                        .setAddress(monitor.raftAddress().toString())
+                        .build())
+            .toList());
+  }
+
+  static RaftProperties createProperties(MonitorConfig node) {
+    RaftProperties properties = new RaftProperties();
+    GrpcConfigKeys.Server.setHost(properties, node.raftListenAddress().host());
+    GrpcConfigKeys.Server.setPort(properties, node.raftListenAddress().port());
+    RaftServerConfigKeys.setStorageDir(
+        properties, List.of(node.dataDirectory().resolve("raft").toFile()));
+    configureTimeouts(properties);
+    configureCompaction(properties);
+    return properties;
+  }
+
+  private static void configureTimeouts(RaftProperties properties) {
+    // The default of 150 to 300 ms is shorter than a scheduling delay on a saturated machine.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(1_000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(2_000));
+    // Pre-vote keeps a monitor that starts early from deposing a live leader.
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(800));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, toTimeDuration(3_000));
+    // By default Ratis shuts down for good after the process was paused for a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    // The default backs off to 5 s, which delays a returning follower by as much.
+    RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 500ms,1000000000");
+  }
+
+  private static void configureCompaction(RaftProperties properties) {
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    // A follower that is down must not prevent purging; it receives a snapshot when it returns.
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+  }
+
+  private static TimeDuration toTimeDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

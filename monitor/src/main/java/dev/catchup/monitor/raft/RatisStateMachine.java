@@ -1,0 +1,138 @@
+package dev.catchup.monitor.raft;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Passes committed entries and snapshots between Ratis and a {@link ReplicatedLog.Applier}. */
+final class RatisStateMachine extends BaseStateMachine {
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final ReplicatedLog.Applier applier;
+  private final Object appliedSignal = new Object();
+
+  RatisStateMachine(ReplicatedLog.Applier applier) {
+    this.applier = applier;
+  }
+
+  /** Returns false if {@code position} is not applied by {@code deadlineNanos}. */
+  boolean awaitApplied(TermIndex position, long deadlineNanos) throws InterruptedException {
+    synchronized (appliedSignal) {
+      while (getLastAppliedTermIndex().compareTo(position) < 0) {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(appliedSignal, remainingNanos);
+      }
+      return true;
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  /** Ratis calls this for every chunk of a snapshot that it installs. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::restoreLatestSnapshot, IOException.class);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  /** Throws if the entry cannot be applied, which stops Ratis: skipping it would lose findings. */
+  @Override
+  public TransactionContext applyTransactionSerial(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    try {
+      applier.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot apply the log entry at index " + entry.getIndex(), e);
+    }
+    return transaction;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    updateLastAppliedTermIndex(TermIndex.valueOf(transaction.getLogEntry()));
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  protected boolean updateLastAppliedTermIndex(TermIndex position) {
+    synchronized (appliedSignal) {
+      appliedSignal.notifyAll();
+      return super.updateLastAppliedTermIndex(position);
+    }
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex position = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    AtomicFileOutputStream output = new AtomicFileOutputStream(file);
+    try {
+      applier.writeSnapshot(output);
+    } catch (IOException | RuntimeException e) {
+      output.abort();
+      throw e;
+    }
+    output.close();
+    MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
+    return position.getIndex();
+  }
+
+  private void restoreLatestSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    Path path = snapshot.getFile().getPath();
+    MD5Hash expectedChecksum = snapshot.getFile().getFileDigest();
+    if (expectedChecksum != null
+        && !expectedChecksum.equals(MD5FileUtil.computeMd5ForFile(path.toFile()))) {
+      throw new IOException("snapshot " + path + " does not match its checksum");
+    }
+    try (InputStream input = Files.newInputStream(path)) {
+      applier.restoreSnapshot(input);
+    }
+    updateLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+}

@@ -1,0 +1,99 @@
+package dev.catchup.monitor.raft;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Shares one {@link QuorumRead} among all requests that arrived before it began. */
+final class ReadBarrier implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Applies once an outage has lasted {@link #TIMEOUT}, so that clients get their answer promptly.
+   */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Without requests, a read at this interval keeps the start of an outage accurate. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+  private final QuorumRead quorumRead;
+  private final Thread thread =
+      Thread.ofPlatform().name("read-barrier").daemon().unstarted(this::runReads);
+  private @Nullable CompletableFuture<OptionalLong> nextResult;
+
+  /** The start of the first read since the last successful one. */
+  private OptionalLong unconfirmedSinceNanos = OptionalLong.empty();
+
+  ReadBarrier(QuorumRead quorumRead) {
+    this.quorumRead = quorumRead;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** See {@link ReplicatedLog#awaitReadBarrier}. */
+  synchronized CompletableFuture<OptionalLong> await() {
+    if (nextResult == null || nextResult.isDone()) {
+      long nowNanos = System.nanoTime();
+      long sinceNanos = unconfirmedSinceNanos.orElse(nowNanos);
+      Duration timeout = nowNanos - sinceNanos > TIMEOUT.toNanos() ? OUTAGE_TIMEOUT : TIMEOUT;
+      nextResult =
+          new CompletableFuture<OptionalLong>()
+              .completeOnTimeout(
+                  OptionalLong.of(sinceNanos), timeout.toNanos(), TimeUnit.NANOSECONDS);
+      notifyAll();
+    }
+    return nextResult.copy();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    quorumRead.close();
+  }
+
+  private void runReads() {
+    List<CompletableFuture<OptionalLong>> results = new ArrayList<>();
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        beginRead().ifPresent(results::add);
+        if (quorumRead.awaitCurrentState(TIMEOUT)) {
+          recordSuccess();
+          results.forEach(result -> result.complete(OptionalLong.empty()));
+        } else {
+          Thread.sleep(RETRY_DELAY);
+        }
+        results.removeIf(CompletableFuture::isDone);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Waits until a read is due, and returns the result that the waiting requests share. */
+  private synchronized Optional<CompletableFuture<OptionalLong>> beginRead()
+      throws InterruptedException {
+    long idleDeadlineNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    while (nextResult == null
+        && unconfirmedSinceNanos.isEmpty()
+        && idleDeadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, idleDeadlineNanos - System.nanoTime());
+    }
+    unconfirmedSinceNanos = OptionalLong.of(unconfirmedSinceNanos.orElseGet(System::nanoTime));
+    Optional<CompletableFuture<OptionalLong>> result = Optional.ofNullable(nextResult);
+    nextResult = null;
+    return result;
+  }
+
+  private synchronized void recordSuccess() {
+    unconfirmedSinceNanos = OptionalLong.empty();
+  }
+}

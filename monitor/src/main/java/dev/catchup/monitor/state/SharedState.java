@@ -1,0 +1,70 @@
+package dev.catchup.monitor.state;
+
+import dev.catchup.core.verdict.Batch;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.Settings;
+import dev.catchup.core.verdict.Snapshot;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.protocol.v1.BatchProto;
+import dev.catchup.protocol.v1.SnapshotProto;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Guards the {@link MonitorState} for the threads of one monitor, and applies the log to it. */
+public final class SharedState implements ReplicatedLog.Applier {
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final MonitorState state;
+
+  public SharedState(Settings settings) {
+    state = new MonitorState(settings, System.nanoTime());
+  }
+
+  /** Runs concurrently with other readers, so {@code reader} must not change the state. */
+  public <T> T read(Function<MonitorState, T> reader) {
+    return callLocked(lock.readLock(), reader);
+  }
+
+  public <T> T compute(Function<MonitorState, T> writer) {
+    return callLocked(lock.writeLock(), writer);
+  }
+
+  public void update(Consumer<MonitorState> writer) {
+    compute(
+        locked -> {
+          writer.accept(locked);
+          return locked;
+        });
+  }
+
+  @Override
+  public void applyEntry(byte[] entry) throws IOException {
+    Batch batch = StateCodec.decodeBatch(BatchProto.parseFrom(entry));
+    update(locked -> locked.applyBatch(batch, System.nanoTime()));
+  }
+
+  @Override
+  public void writeSnapshot(OutputStream output) throws IOException {
+    StateCodec.encodeSnapshot(read(MonitorState::createSnapshot)).writeTo(output);
+  }
+
+  @Override
+  public void restoreSnapshot(InputStream input) throws IOException {
+    Snapshot snapshot = StateCodec.decodeSnapshot(SnapshotProto.parseFrom(input));
+    update(locked -> locked.restoreSnapshot(snapshot, System.nanoTime()));
+  }
+
+  private <T> T callLocked(Lock heldLock, Function<MonitorState, T> function) {
+    heldLock.lock();
+    try {
+      return function.apply(state);
+    } finally {
+      heldLock.unlock();
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.catchup.monitor.state;
+
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Batch;
+import dev.catchup.core.verdict.ClosedFinding;
+import dev.catchup.core.verdict.Command;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Resolution;
+import dev.catchup.core.verdict.Round;
+import dev.catchup.core.verdict.Snapshot;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.AssignmentProto;
+import dev.catchup.protocol.v1.BatchProto;
+import dev.catchup.protocol.v1.ClosedFindingProto;
+import dev.catchup.protocol.v1.ClosureProto;
+import dev.catchup.protocol.v1.CommandProto;
+import dev.catchup.protocol.v1.FindingProto;
+import dev.catchup.protocol.v1.LastChangeProto;
+import dev.catchup.protocol.v1.RoundProto;
+import dev.catchup.protocol.v1.SnapshotProto;
+import dev.catchup.protocol.v1.ViewShardProto;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Converts the entries and snapshots of the replicated log to and from their stored form. */
+final class StateCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private StateCodec() {}
+
+  static BatchProto encodeBatch(Batch batch) {
+    return BatchProto.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setBaseVersion(batch.baseVersion())
+        .setTimeMillis(batch.timeMillis())
+        .addAllCommands(batch.commands().stream().map(StateCodec::encodeCommand).toList())
+        .build();
+  }
+
+  static Batch decodeBatch(BatchProto proto) throws IOException {
+    checkFormatVersion(proto.getFormatVersion());
+    return new Batch(
+        proto.getBaseVersion(),
+        proto.getTimeMillis(),
+        proto.getCommandsList().stream().map(StateCodec::decodeCommand).toList());
+  }
+
+  static SnapshotProto encodeSnapshot(Snapshot snapshot) {
+    SnapshotProto.Builder proto =
+        SnapshotProto.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setVersion(snapshot.version())
+            .setLastFindingId(snapshot.lastFindingId());
+    snapshot
+        .inventory()
+        .forEach(
+            (viewShard, assignment) ->
+                proto.addInventory(
+                    encodeOwner(viewShard, assignment.owner()).setEpoch(assignment.epoch())));
+    snapshot
+        .lastChanges()
+        .forEach(
+            (viewShard, round) ->
+                proto.addLastChanges(
+                    LastChangeProto.newBuilder()
+                        .setViewShard(encodeViewShard(viewShard))
+                        .setRound(encodeRound(round))));
+    snapshot.openFindings().forEach(finding -> proto.addOpenFindings(encodeFinding(finding)));
+    for (ClosedFinding closed : snapshot.closedFindings()) {
+      proto.addClosedFindings(
+          ClosedFindingProto.newBuilder()
+              .setFinding(encodeFinding(closed.finding()))
+              .setResolution(closed.resolution().name())
+              .setClosedAtMillis(closed.closedAtMillis()));
+    }
+    return proto.build();
+  }
+
+  static Snapshot decodeSnapshot(SnapshotProto proto) throws IOException {
+    checkFormatVersion(proto.getFormatVersion());
+    Map<ViewShard, Assignment> inventory = new TreeMap<>();
+    for (AssignmentProto entry : proto.getInventoryList()) {
+      inventory.put(
+          decodeViewShard(entry.getViewShard()),
+          new Assignment(entry.getOwner(), entry.getEpoch()));
+    }
+    Map<ViewShard, Round> lastChanges = new TreeMap<>();
+    for (LastChangeProto entry : proto.getLastChangesList()) {
+      lastChanges.put(decodeViewShard(entry.getViewShard()), decodeRound(entry.getRound()));
+    }
+    return new Snapshot(
+        proto.getVersion(),
+        proto.getLastFindingId(),
+        inventory,
+        lastChanges,
+        proto.getOpenFindingsList().stream().map(StateCodec::decodeFinding).toList(),
+        proto.getClosedFindingsList().stream().map(StateCodec::decodeClosedFinding).toList());
+  }
+
+  private static void checkFormatVersion(int formatVersion) throws IOException {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "unsupported format_version " + formatVersion + "; expected " + FORMAT_VERSION);
+    }
+  }
+
+  private static CommandProto encodeCommand(Command command) {
+    CommandProto.Builder proto = CommandProto.newBuilder();
+    switch (command) {
+      case Command.AssignOwner(ViewShard viewShard, String owner) ->
+          proto.setAssignOwner(encodeOwner(viewShard, owner));
+      case Command.RemoveViewShard(ViewShard viewShard) ->
+          proto.setRemoveViewShard(encodeViewShard(viewShard));
+      case Command.PutFinding(Finding finding) -> proto.setPutFinding(encodeFinding(finding));
+      case Command.CloseFinding close ->
+          proto.setCloseFinding(
+              ClosureProto.newBuilder()
+                  .setViewShard(encodeViewShard(close.viewShard()))
+                  .setFindingId(close.findingId())
+                  .setResolution(close.resolution().name())
+                  .setRound(encodeRound(close.round())));
+    }
+    return proto.build();
+  }
+
+  private static Command decodeCommand(CommandProto proto) {
+    return switch (proto.getCommandCase()) {
+      case ASSIGN_OWNER ->
+          new Command.AssignOwner(
+              decodeViewShard(proto.getAssignOwner().getViewShard()),
+              proto.getAssignOwner().getOwner());
+      case REMOVE_VIEW_SHARD ->
+          new Command.RemoveViewShard(decodeViewShard(proto.getRemoveViewShard()));
+      case PUT_FINDING -> new Command.PutFinding(decodeFinding(proto.getPutFinding()));
+      case CLOSE_FINDING -> {
+        ClosureProto closure = proto.getCloseFinding();
+        yield new Command.CloseFinding(
+            decodeViewShard(closure.getViewShard()),
+            closure.getFindingId(),
+            Resolution.valueOf(closure.getResolution()),
+            decodeRound(closure.getRound()));
+      }
+      case COMMAND_NOT_SET -> throw new IllegalArgumentException("unknown command in a batch");
+    };
+  }
+
+  private static FindingProto encodeFinding(Finding finding) {
+    return FindingProto.newBuilder()
+        .setId(finding.id())
+        .setViewShard(encodeViewShard(finding.viewShard()))
+        .setHistoryId(finding.historyId())
+        .setRound(encodeRound(finding.round()))
+        .setGroup(ReportCodec.encodeGapGroup(finding.group()))
+        .setFirstSeenMillis(finding.firstSeenMillis())
+        .build();
+  }
+
+  private static Finding decodeFinding(FindingProto proto) {
+    return new Finding(
+        proto.getId(),
+        decodeViewShard(proto.getViewShard()),
+        proto.getHistoryId(),
+        decodeRound(proto.getRound()),
+        ReportCodec.decodeGapGroup(proto.getGroup()),
+        proto.getFirstSeenMillis());
+  }
+
+  private static ClosedFinding decodeClosedFinding(ClosedFindingProto proto) {
+    return new ClosedFinding(
+        decodeFinding(proto.getFinding()),
+        Resolution.valueOf(proto.getResolution()),
+        proto.getClosedAtMillis());
+  }
+
+  private static AssignmentProto.Builder encodeOwner(ViewShard viewShard, String owner) {
+    return AssignmentProto.newBuilder().setViewShard(encodeViewShard(viewShard)).setOwner(owner);
+  }
+
+  private static ViewShardProto encodeViewShard(ViewShard viewShard) {
+    return ViewShardProto.newBuilder()
+        .setView(viewShard.view())
+        .setShard(viewShard.shard())
+        .build();
+  }
+
+  private static ViewShard decodeViewShard(ViewShardProto proto) {
+    return new ViewShard(proto.getView(), proto.getShard());
+  }
+
+  private static RoundProto encodeRound(Round round) {
+    return RoundProto.newBuilder()
+        .setTrackerId(round.trackerId())
+        .setNumber(round.number())
+        .build();
+  }
+
+  private static Round decodeRound(RoundProto proto) {
+    return new Round(proto.getTrackerId(), proto.getNumber());
+  }
+}
