@@ -1,0 +1,46 @@
+package dev.catchup.connector.rocksdb;
+
+import java.util.Arrays;
+
+/** A half-open range of storage keys in bytewise order. */
+final class KeyRange {
+  private final byte[] start;
+  private final byte[] end;
+
+  KeyRange(byte[] start, byte[] end) {
+    this.start = start;
+    this.end = end;
+  }
+
+  static KeyRange createClosed(byte[] firstKey, byte[] lastKey) {
+    return new KeyRange(firstKey, computeSuccessor(lastKey));
+  }
+
+  /** Covers the keys that start with {@code prefix}, which must be non-empty UTF-8. */
+  static KeyRange createForPrefix(byte[] prefix) {
+    byte[] end = prefix.clone();
+    end[end.length - 1]++; // UTF-8 has no byte 0xff, so this cannot overflow.
+    return new KeyRange(prefix, end);
+  }
+
+  static byte[] computeSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  byte[] getStart() {
+    return start;
+  }
+
+  byte[] getEnd() {
+    return end;
+  }
+
+  boolean containsKey(Bytes key) {
+    return key.compareToKey(start) >= 0 && key.compareToKey(end) < 0;
+  }
+
+  boolean overlapsRange(KeyRange other) {
+    return Arrays.compareUnsigned(start, other.end) < 0
+        && Arrays.compareUnsigned(other.start, end) < 0;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.catchup.connector.rocksdb;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIteratorInterface;
+
+/**
+ * Iterates over a key range and steps over damaged blocks.
+ *
+ * <p>The engine does not expose block boundaries, but a seek fails exactly when it needs a damaged
+ * block. The end of the damage is therefore found by a search over keys, read as numbers.
+ */
+final class RangeReader {
+  /** Visits the key at which the iterator stands. */
+  interface KeyVisitor {
+    void visitKey(byte[] key) throws IOException;
+  }
+
+  /** How many bytes longer than the last readable key a block boundary may be. */
+  private static final int EXTRA_KEY_LENGTH = 64;
+
+  /** The resolution at which readable blocks between two damaged ones are searched. */
+  private static final int PROBE_COUNT = 256;
+
+  private final RocksIteratorInterface iterator;
+  private final Supplier<byte[]> keySupplier;
+
+  RangeReader(RocksIteratorInterface iterator, Supplier<byte[]> keySupplier) {
+    this.iterator = iterator;
+    this.keySupplier = keySupplier;
+  }
+
+  /** Visits the readable keys of {@code range} in order, and returns the ranges that it skipped. */
+  List<KeyRange> readRange(KeyRange range, KeyVisitor visitor) throws IOException {
+    List<KeyRange> skippedRanges = new ArrayList<>();
+    byte[] start = range.getStart();
+    while (Arrays.compareUnsigned(start, range.getEnd()) < 0) {
+      byte[] lastKey = null;
+      for (iterator.seek(start); iterator.isValid(); iterator.next()) {
+        lastKey = keySupplier.get();
+        if (Arrays.compareUnsigned(lastKey, range.getEnd()) >= 0) {
+          return skippedRanges;
+        }
+        visitor.visitKey(lastKey);
+      }
+      if (isIteratorIntact()) {
+        break;
+      }
+      byte[] damageStart = lastKey == null ? start : KeyRange.computeSuccessor(lastKey);
+      start = findDamageEnd(damageStart, range.getEnd());
+      skippedRanges.add(new KeyRange(damageStart, start));
+    }
+    return skippedRanges;
+  }
+
+  /** Returns the lowest key after {@code start} to which a seek succeeds, or {@code end}. */
+  private byte[] findDamageEnd(byte[] start, byte[] end) throws IOException {
+    int length = Math.max(start.length, end.length) + EXTRA_KEY_LENGTH;
+    BigInteger origin = encodeKey(start, length);
+    BigInteger limit = encodeKey(end, length);
+    BigInteger distance = BigInteger.ONE;
+    while (origin.add(distance).compareTo(limit) < 0 && !canSeek(origin.add(distance), length)) {
+      distance = distance.shiftLeft(1);
+    }
+    BigInteger high = origin.add(distance).min(limit);
+    BigInteger step = high.subtract(origin).divide(BigInteger.valueOf(PROBE_COUNT));
+    step = step.max(BigInteger.ONE);
+    BigInteger low = origin;
+    while (low.add(step).compareTo(high) < 0 && !canSeek(low.add(step), length)) {
+      low = low.add(step);
+    }
+    high = bisectKeys(low, low.add(step).min(high), length);
+    return high.equals(limit) ? end : decodeKey(high, length);
+  }
+
+  private BigInteger bisectKeys(BigInteger low, BigInteger high, int length) throws IOException {
+    while (high.subtract(low).compareTo(BigInteger.ONE) > 0) {
+      BigInteger middle = low.add(high).shiftRight(1);
+      if (canSeek(middle, length)) {
+        high = middle;
+      } else {
+        low = middle;
+      }
+    }
+    return high;
+  }
+
+  private boolean canSeek(BigInteger key, int length) throws IOException {
+    iterator.seek(decodeKey(key, length));
+    return isIteratorIntact();
+  }
+
+  private boolean isIteratorIntact() throws IOException {
+    try {
+      iterator.status();
+      return true;
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return false;
+    }
+  }
+
+  private static BigInteger encodeKey(byte[] key, int length) {
+    return new BigInteger(1, Arrays.copyOf(key, length));
+  }
+
+  private static byte[] decodeKey(BigInteger number, int length) {
+    // The extra bit makes the array exactly one byte longer than the key.
+    byte[] digits = number.setBit(8 * length).toByteArray();
+    return Arrays.copyOfRange(digits, 1, digits.length);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.catchup.connector.rocksdb;
+
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyConnector;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads a live RocksDB database from its files, outside the process that writes it. */
+public final class RocksDbConnector implements CopyConnector {
+  @Override
+  public String getName() {
+    return "rocksdb";
+  }
+
+  @Override
+  public Copy configure(Options options, List<Field> fields) {
+    Path directory = options.getPath("path");
+    KeyLayout rowLayout = parseRowLayout(options.getString("key_layout"), fields);
+    return new RocksDbCopy(
+        directory,
+        rowLayout,
+        options.findString("position_field").orElse("_position"),
+        options
+            .findString("watermark_key")
+            .map(template -> parseWatermarkLayout(template, rowLayout))
+            .orElse(null),
+        isWatermarkNextToRead(options));
+  }
+
+  private static KeyLayout parseRowLayout(String template, List<Field> fields) {
+    KeyLayout layout = new KeyLayout("key_layout", template);
+    List<String> names = layout.getPlaceholderNames();
+    List<String> fieldNames = fields.stream().map(Field::name).toList();
+    layout.require(names.contains(KeyLayout.KEY), "must contain {key}");
+    for (String name : names) {
+      if (!name.equals(KeyLayout.IGNORED)) {
+        layout.require(names.indexOf(name) == names.lastIndexOf(name), "repeats {" + name + "}");
+        layout.require(
+            name.equals(KeyLayout.KEY) || fieldNames.contains(name),
+            "has {" + name + "}, which is not one of the view's fields " + fieldNames);
+      }
+    }
+    return layout;
+  }
+
+  private static KeyLayout parseWatermarkLayout(String template, KeyLayout rowLayout) {
+    KeyLayout layout = new KeyLayout("watermark_key", template);
+    layout.require(layout.getPlaceholderNames().isEmpty(), "has a placeholder other than {shard}");
+    layout.require(
+        layout.hasShard() == rowLayout.hasShard(),
+        "must contain {shard} if and only if key_layout does");
+    return layout;
+  }
+
+  private static boolean isWatermarkNextToRead(Options options) {
+    String value = options.findString("watermark_value").orElse("last_applied");
+    return switch (value) {
+      case "last_applied" -> false;
+      case "next_to_read" -> true;
+      default ->
+          throw new InvalidOptionException(
+              "watermark_value",
+              "watermark_value must be last_applied or next_to_read, not '" + value + "'");
+    };
+  }
+}

@@ -1,0 +1,140 @@
+package dev.catchup.connector.rocksdb;
+
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts storage entries to the rows and watermarks of a {@link CopySink}. */
+final class RowDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(RowDecoder.class);
+
+  private final RocksDbCopy copy;
+  private final KeySpace keySpace;
+  private final RowHasher hasher;
+  private final RowHasher.JsonRowHasher valueHasher;
+  private final int keyPartIndex;
+
+  /** For each placeholder, the index of its field, or -1. */
+  private final int[] fieldIndexes;
+
+  private final Map<Integer, Long> lastWatermarks = new HashMap<>();
+
+  RowDecoder(RocksDbCopy copy, KeySpace keySpace, RowHasher hasher) {
+    this.copy = copy;
+    this.keySpace = keySpace;
+    this.hasher = hasher;
+    List<String> placeholders = copy.rowLayout().getPlaceholderNames();
+    List<String> fieldNames = hasher.getFields().stream().map(Field::name).toList();
+    keyPartIndex = placeholders.indexOf(KeyLayout.KEY);
+    fieldIndexes = placeholders.stream().mapToInt(fieldNames::indexOf).toArray();
+    BitSet keyFields = new BitSet();
+    Arrays.stream(fieldIndexes).filter(index -> index >= 0).forEach(keyFields::set);
+    valueHasher = hasher.createJsonRowHasher(copy.positionField(), keyFields);
+  }
+
+  EntryListener createListener(CopySink sink) {
+    return new EntryListener() {
+      @Override
+      public void resetShard(int shard) {
+        sink.resetShard(shard);
+        if (copy.watermarkLayout() != null) {
+          sink.setWatermark(shard, Positions.BEFORE_FIRST);
+        }
+      }
+
+      @Override
+      public void putEntry(int shard, Bytes key, Bytes value) {
+        if (keySpace.isWatermarkKey(key)) {
+          setWatermark(sink, shard, parseWatermark(shard, value));
+        } else {
+          putRow(sink, shard, key, value);
+        }
+      }
+
+      @Override
+      public void deleteEntry(int shard, Bytes key) {
+        if (keySpace.isWatermarkKey(key)) {
+          setWatermark(sink, shard, Positions.BEFORE_FIRST);
+        } else if (hasOneRowPerRecord()) {
+          sink.deleteRecord(shard, hashKey(extractRecordKey(key)));
+        } else {
+          sink.deleteRow(shard, hashKey(key));
+        }
+      }
+
+      // Keeps the last claim, so that lost records are reported as missing and not as lag.
+      @Override
+      public void markWatermarkUnreadable(int shard) {
+        sink.setWatermark(shard, lastWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST));
+      }
+    };
+  }
+
+  Bytes extractRecordKey(Bytes storageKey) {
+    return selectRecordKey(storageKey, copy.rowLayout().splitKey(storageKey));
+  }
+
+  /** A storage key that does not fit the layout stands for a record that nobody committed. */
+  private Bytes selectRecordKey(Bytes storageKey, Bytes @Nullable [] parts) {
+    return parts == null ? storageKey : parts[keyPartIndex];
+  }
+
+  private void putRow(CopySink sink, int shard, Bytes storageKey, Bytes value) {
+    Bytes[] parts = copy.rowLayout().splitKey(storageKey);
+    KeyId key = hashKey(selectRecordKey(storageKey, parts));
+    RowHasher.JsonRow row = valueHasher.hashRow(value.array(), value.offset(), value.length());
+    if (hasOneRowPerRecord()) {
+      sink.putRecord(shard, key, row.position(), row.hash());
+    } else {
+      long rowHash = row.hash() + (parts == null ? 0 : hashKeyFields(parts));
+      sink.putRow(shard, hashKey(storageKey), key, row.position(), rowHash);
+    }
+  }
+
+  private long hashKeyFields(Bytes[] parts) {
+    long hash = 0;
+    for (int i = 0; i < parts.length; i++) {
+      if (fieldIndexes[i] >= 0) {
+        hash += hasher.hashString(fieldIndexes[i], parts[i].decodeText());
+      }
+    }
+    return hash;
+  }
+
+  private boolean hasOneRowPerRecord() {
+    return fieldIndexes.length == 1;
+  }
+
+  private KeyId hashKey(Bytes key) {
+    return hasher.hashKey(key.array(), key.offset(), key.length());
+  }
+
+  private void setWatermark(CopySink sink, int shard, long position) {
+    lastWatermarks.put(shard, position);
+    sink.setWatermark(shard, position);
+  }
+
+  private long parseWatermark(int shard, Bytes value) {
+    try {
+      long stored = Long.parseLong(value.decodeText().strip());
+      long position = copy.isWatermarkNextToRead() ? Math.max(stored, 0) - 1 : stored;
+      return Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
+    } catch (NumberFormatException e) {
+      if (!Objects.equals(lastWatermarks.get(shard), Positions.BEFORE_FIRST)) {
+        LOG.warn("Watermark is not decimal text: path={}, shard={}", copy.directory(), shard);
+      }
+      return Positions.BEFORE_FIRST;
+    }
+  }
+}

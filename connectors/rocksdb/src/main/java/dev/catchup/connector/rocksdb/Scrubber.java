@@ -1,0 +1,176 @@
+package dev.catchup.connector.rocksdb;
+
+import dev.catchup.connector.rocksdb.DamageLog.WalExtent;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies live SST files and unflushed WAL files against the engine's checksums, file by file. */
+final class Scrubber implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  /**
+   * A file that failed verification.
+   *
+   * @param contentChecksum tells further damage from the damage that is already reported
+   */
+  private record Damage(TableFile file, long contentChecksum, List<KeyRange> unreadableRanges) {}
+
+  private final Path directory;
+  private final DamageLog damageLog;
+  private final Deque<TableFile> pendingTables = new ArrayDeque<>();
+  private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
+  private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
+
+  /** Separate from the reader's, so that a pass covers files that the reader has not yet seen. */
+  private @Nullable ManifestTailer manifest;
+
+  private long passByteCount;
+
+  Scrubber(Path directory, DamageLog damageLog) {
+    this.directory = directory;
+    this.damageLog = damageLog;
+  }
+
+  /** Verifies whole files until {@code maxByteCount} is reached or the pass is complete. */
+  ScrubStep scrubFiles(long maxByteCount) throws IOException {
+    if (isPassComplete()) {
+      beginPass();
+    }
+    long readByteCount = 0;
+    while (!isPassComplete() && readByteCount < maxByteCount) {
+      // A file leaves its queue only once it is verified, so an error never skips it.
+      if (pendingWalExtents.isEmpty()) {
+        readByteCount += scrubTable(pendingTables.getFirst());
+        pendingTables.removeFirst();
+      } else {
+        readByteCount += scrubWal(pendingWalExtents.getFirst());
+        pendingWalExtents.removeFirst();
+      }
+    }
+    if (isPassComplete()) {
+      damageLog.completePass(
+          damageByFileNumber.values().stream().map(damage -> damage.file.keyRange()).toList());
+    }
+    return new ScrubStep(readByteCount, passByteCount, isPassComplete());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (manifest != null) {
+      manifest.close();
+      manifest = null;
+    }
+  }
+
+  private boolean isPassComplete() {
+    return pendingTables.isEmpty() && pendingWalExtents.isEmpty();
+  }
+
+  private void beginPass() throws IOException {
+    ManifestTailer current = refreshManifest();
+    damageByFileNumber.values().removeIf(damage -> !current.isLive(damage.file));
+    // A fixed order keeps the interval between two checks of a file close to the pass duration.
+    current.getLiveFiles().stream()
+        .sorted(Comparator.comparingLong(TableFile::number))
+        .forEach(pendingTables::add);
+    pendingWalExtents.addAll(damageLog.getWalExtents());
+    passByteCount =
+        pendingTables.stream().mapToLong(TableFile::size).sum()
+            + pendingWalExtents.stream().mapToLong(extent -> extent.end().offset()).sum();
+  }
+
+  private ManifestTailer refreshManifest() throws IOException {
+    if (manifest != null) {
+      try {
+        manifest.readChanges(change -> {});
+        return manifest;
+      } catch (StoreChangedException e) {
+        close();
+      }
+    }
+    manifest = new ManifestTailer(directory);
+    manifest.readChanges(change -> {});
+    return manifest;
+  }
+
+  private long scrubWal(WalExtent extent) throws IOException {
+    try (LogFile file = LogFile.open(extent.path(), extent.end().fileNumber())) {
+      if (!new LogReader(file).skipTo(extent.end())) {
+        damageLog.addChangedWalExtent(extent);
+      }
+      return extent.end().offset();
+    } catch (NoSuchFileException e) {
+      return 0; // The file was flushed.
+    }
+  }
+
+  private long scrubTable(TableFile file) throws IOException {
+    Path path = directory.resolve(file.getName());
+    try {
+      // The store serves cached pages from memory. Direct I/O keeps the rest out of the cache.
+      if (TableReader.isIntact(path, !isInPageCache(path))) {
+        updateDamage(file, null);
+      } else {
+        locateDamage(file, path);
+      }
+      return file.size();
+    } catch (NoSuchFileException e) {
+      return 0; // A compaction verified and replaced the file, or the reader reports its loss.
+    }
+  }
+
+  private void locateDamage(TableFile file, Path path) throws IOException {
+    long contentChecksum = computeChecksum(path);
+    Damage known = damageByFileNumber.get(file.number());
+    if (known == null || known.contentChecksum != contentChecksum) {
+      LOG.warn("SST file failed checksum verification: {}", path);
+      List<KeyRange> ranges = TableReader.readKeys(path, file.keyRange(), key -> {});
+      // Damage outside the data blocks can affect any key of the file.
+      List<KeyRange> affectedRanges = ranges.isEmpty() ? List.of(file.keyRange()) : ranges;
+      updateDamage(file, new Damage(file, contentChecksum, affectedRanges));
+    }
+  }
+
+  private void updateDamage(TableFile file, @Nullable Damage damage) {
+    Damage previous = damageByFileNumber.remove(file.number());
+    if (previous != null) {
+      damageLog.addChangedRanges(previous.unreadableRanges);
+    }
+    if (damage != null) {
+      damageByFileNumber.put(file.number(), damage);
+      damageLog.addChangedRanges(damage.unreadableRanges);
+    }
+  }
+
+  private static boolean isInPageCache(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
+    }
+  }
+
+  private static long computeChecksum(Path path) throws IOException {
+    try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue();
+    }
+  }
+}

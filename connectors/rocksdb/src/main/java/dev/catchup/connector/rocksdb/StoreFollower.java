@@ -1,0 +1,195 @@
+package dev.catchup.connector.rocksdb;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a listener's state equal to the database: by its WAL where possible, else by scans. */
+final class StoreFollower implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFollower.class);
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration PACED_SCAN_DURATION = Duration.ofMillis(250);
+
+  private final Path directory;
+  private final KeySpace keySpace;
+  private final DamageLog damageLog;
+  private final RescanSchedule schedule;
+  private final Set<byte[]> unresolvedKeys = new TreeSet<>(Arrays::compareUnsigned);
+  private @Nullable ChangeFeed feed;
+
+  StoreFollower(
+      Path directory, KeySpace keySpace, DamageLog damageLog, @Nullable ReaderCheckpoint checkpoint)
+      throws IOException {
+    this.directory = directory;
+    this.keySpace = keySpace;
+    this.damageLog = damageLog;
+    schedule = new RescanSchedule(keySpace);
+    if (checkpoint != null) {
+      try {
+        feed = ChangeFeed.resume(directory, schedule, checkpoint);
+        schedule.markCurrent(checkpoint.currentShards());
+      } catch (StoreChangedException e) {
+        discardFeed(e);
+      }
+    }
+  }
+
+  void readChanges(EntryListener listener) throws IOException {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        if (feed == null) {
+          feed = ChangeFeed.open(directory, schedule);
+        }
+        if (tryReadChanges(feed, listener)) {
+          return;
+        }
+      } catch (StoreChangedException e) {
+        discardFeed(e);
+      }
+    }
+    throw new IOException(
+        "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Returns null before the first read. */
+  @Nullable ReaderCheckpoint createCheckpoint() {
+    return feed == null ? null : feed.createCheckpoint();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (feed != null) {
+      feed.close();
+      feed = null;
+    }
+  }
+
+  private void discardFeed(StoreChangedException cause) throws IOException {
+    LOG.info("Scanning all shards of {}: {}", directory, cause.getMessage());
+    schedule.invalidateAll();
+    unresolvedKeys.clear();
+    close();
+  }
+
+  /** Returns false if a concurrent change requires another attempt. */
+  private boolean tryReadChanges(ChangeFeed feed, EntryListener listener) throws IOException {
+    WalBatch.Handler router =
+        new OperationRouter(
+            keySpace,
+            listener,
+            unresolvedKeys,
+            (shard, sequence, key) -> !schedule.isStale(shard),
+            schedule::markStale);
+    feed.readLogs(router);
+    feed.detectLostFiles(router);
+    applyScrubResults(feed);
+    if (feed.releaseFlushedWal()
+        || !scanShards(feed, router, listener)
+        || !resolveKeys(feed, listener)) {
+      return false;
+    }
+    damageLog.setWalExtents(feed.getUnflushedWalExtents());
+    return true;
+  }
+
+  private void applyScrubResults(ChangeFeed feed) throws StoreChangedException {
+    damageLog.takeChangedRanges().forEach(schedule::invalidateRange);
+    damageLog
+        .takePassResult()
+        .map(
+            ranges ->
+                Stream.concat(
+                    ranges.stream(), feed.getLostFiles().stream().map(TableFile::keyRange)))
+        .ifPresent(ranges -> schedule.addRecoveredShards(ranges.toList()));
+    for (DamageLog.WalExtent extent : damageLog.takeChangedWalExtents()) {
+      if (extent.end().fileNumber() >= feed.getLogNumber()) {
+        throw new StoreChangedException(extent.path() + " failed checksum verification");
+      }
+    }
+  }
+
+  private boolean scanShards(ChangeFeed feed, WalBatch.Handler router, EntryListener listener)
+      throws IOException {
+    List<Integer> pacedShards = schedule.getDuePacedShards();
+    if (schedule.getStaleShards().length == 0 && pacedShards.isEmpty()) {
+      return true;
+    }
+    long startNanos = System.nanoTime();
+    long firstWalFileNumber = feed.getLogNumber();
+    long invalidationCount = schedule.getInvalidationCount();
+    try (StoreSnapshot snapshot = StoreSnapshot.openFlushedState(directory, feed.getOptions())) {
+      // From here on, a compaction queues its shards again, since the snapshot may precede it.
+      pacedShards.forEach(schedule::removePacedShard);
+      feed.readLogs(router);
+      if (schedule.getInvalidationCount() != invalidationCount) {
+        schedule.restorePacedShards(pacedShards);
+        return false;
+      }
+      var scanner = new ShardScanner(keySpace, snapshot, feed, firstWalFileNumber, listener);
+      for (int shard : schedule.getStaleShards()) {
+        schedule.markScanned(shard, !scanner.scanFlushedState(shard));
+      }
+      scanPacedShards(scanner, pacedShards, startNanos);
+      scanner.replayWal(unresolvedKeys);
+      return !hasMissedCompactedFile(feed, snapshot);
+    }
+  }
+
+  private void scanPacedShards(ShardScanner scanner, List<Integer> shards, long startNanos)
+      throws IOException {
+    int index = 0;
+    while (index < shards.size()
+        && (index == 0 || System.nanoTime() - startNanos < PACED_SCAN_DURATION.toNanos())) {
+      int shard = shards.get(index++);
+      if (!scanner.hasScanned(shard)) {
+        schedule.markScanned(shard, !scanner.scanFlushedState(shard));
+      }
+    }
+    if (index > 0) {
+      schedule.restorePacedShards(shards.subList(index, shards.size()));
+      schedule.pauseAfterScan(System.nanoTime() - startNanos);
+    }
+  }
+
+  /** A file that a compaction deleted before the snapshot could read it is not damage. */
+  private boolean hasMissedCompactedFile(ChangeFeed feed, StoreSnapshot snapshot) {
+    Set<String> lostNames =
+        feed.getLostFiles().stream().map(TableFile::getName).collect(Collectors.toSet());
+    if (lostNames.containsAll(snapshot.getMissingFileNames())) {
+      return false;
+    }
+    schedule.invalidateDamagedShards();
+    return true;
+  }
+
+  /** Reads back the results of merges and similar operations. */
+  private boolean resolveKeys(ChangeFeed feed, EntryListener listener) throws IOException {
+    if (unresolvedKeys.isEmpty()) {
+      return true;
+    }
+    long lastSequence = feed.getLastSequence();
+    try (StoreSnapshot snapshot = StoreSnapshot.openLatestState(directory, feed.getOptions())) {
+      if (snapshot.getLastSequence() < lastSequence || feed.hasManifestChanged()) {
+        return false;
+      }
+      for (byte[] keyBytes : unresolvedKeys) {
+        Bytes key = Bytes.wrap(keyBytes);
+        int shard = keySpace.findShard(key);
+        listener.deleteEntry(shard, key);
+        snapshot.readKey(keyBytes, (_, value) -> listener.putEntry(shard, key, Bytes.wrap(value)));
+      }
+    }
+    unresolvedKeys.clear();
+    return true;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.catchup.connector.rocksdb;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** A read-only handle of the engine. It keeps its files open, so compactions do not affect it. */
+final class StoreSnapshot implements AutoCloseable {
+  private final Path directory;
+  private final Options options;
+  private final RocksDB database;
+  private final Set<String> missingFileNames = new HashSet<>();
+
+  private StoreSnapshot(Path directory, Path walDirectory, WriterOptions writerOptions)
+      throws IOException {
+    this.directory = directory;
+    options = createOptions(writerOptions).setWalDir(walDirectory.toString());
+    try {
+      database = RocksDB.openReadOnly(options, directory.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      throw EngineErrors.wrapError(e);
+    }
+  }
+
+  /**
+   * Opens the flushed state only. The engine replays a WAL too slowly to keep up with a busy
+   * writer, and silently omits a WAL file that is deleted while it opens.
+   */
+  static StoreSnapshot openFlushedState(Path directory, WriterOptions writerOptions)
+      throws IOException {
+    Path emptyDirectory = Files.createTempDirectory("catchup-rocksdb-");
+    try {
+      return new StoreSnapshot(directory, emptyDirectory, writerOptions);
+    } finally {
+      Files.delete(emptyDirectory);
+    }
+  }
+
+  /** Opens the state that includes the WAL; it is complete only if no flush ended meanwhile. */
+  static StoreSnapshot openLatestState(Path directory, WriterOptions writerOptions)
+      throws IOException {
+    return new StoreSnapshot(directory, writerOptions.walDirectory(), writerOptions);
+  }
+
+  /**
+   * Passes each entry in {@code range} that a point lookup can return to {@code consumer}.
+   *
+   * @return false if the range has damage
+   */
+  boolean readRange(KeyRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    List<KeyRange> skippedRanges;
+    try (Slice upperBound = new Slice(range.getEnd());
+        ReadOptions readOptions = new ReadOptions();
+        RocksIterator iterator =
+            database.newIterator(
+                readOptions
+                    .setFillCache(false)
+                    .setTotalOrderSeek(true)
+                    .setIterateUpperBound(upperBound))) {
+      skippedRanges =
+          new RangeReader(iterator, iterator::key)
+              .readRange(range, key -> consumer.accept(key, iterator.value()));
+    }
+    for (KeyRange skippedRange : skippedRanges) {
+      readAroundDamage(skippedRange, consumer);
+    }
+    return skippedRanges.isEmpty();
+  }
+
+  /**
+   * Passes the entry of {@code key}, if there is one, to {@code consumer}.
+   *
+   * @return false if damage prevents the lookup
+   */
+  boolean readKey(byte[] key, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    try {
+      byte[] value = database.get(key);
+      if (value != null) {
+        consumer.accept(key, value);
+      }
+      return true;
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return false;
+    }
+  }
+
+  /** Returns the files that a read needed and did not find, whether lost or compacted. */
+  Set<String> getMissingFileNames() {
+    return missingFileNames;
+  }
+
+  long getLastSequence() {
+    return database.getLatestSequenceNumber();
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    options.close();
+  }
+
+  /** One damaged file stops the merging iterator, though other files hold keys of that range. */
+  private void readAroundDamage(KeyRange range, BiConsumer<byte[], byte[]> consumer)
+      throws IOException {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
+      if (Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY)
+          && range.overlapsRange(KeyRange.createClosed(file.smallestKey(), file.largestKey()))) {
+        Path path = directory.resolve(Path.of(file.fileName()).getFileName());
+        TableReader.readKeys(path, range, keys::add);
+        if (!Files.exists(path)) {
+          missingFileNames.add(path.getFileName().toString());
+        }
+      }
+    }
+    for (byte[] key : keys) {
+      readKey(key, consumer);
+    }
+  }
+
+  private static Options createOptions(WriterOptions writerOptions) {
+    Properties properties = new Properties();
+    properties.setProperty("merge_operator", writerOptions.mergeOperator());
+    // An application's own merge operator cannot be loaded; reading its operands then fails.
+    try (DBOptions databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions =
+            Objects.requireNonNullElseGet(
+                ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
+                ColumnFamilyOptions::new)) {
+      // Without paranoid checks, a damaged or missing file fails only the reads that need it.
+      return new Options(databaseOptions, familyOptions)
+          .setParanoidChecks(false)
+          .setMaxOpenFiles(-1)
+          .setNumLevels(64);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.catchup.connector.rocksdb;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+
+/** Reads single SST files with the engine's own table reader. */
+final class TableReader {
+  private TableReader() {}
+
+  /** Verifies the checksum of every block of a file, without decoding the data blocks. */
+  static boolean isIntact(Path path, boolean usesDirectIo) throws IOException {
+    try (Options options = new Options().setUseDirectReads(usesDirectIo);
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(path.toString());
+      reader.verifyChecksum();
+      return true;
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return false;
+    }
+  }
+
+  /** Visits the readable keys in {@code range}, and returns the ranges that are not readable. */
+  static List<KeyRange> readKeys(Path path, KeyRange range, RangeReader.KeyVisitor visitor)
+      throws IOException {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options);
+        ReadOptions readOptions = new ReadOptions().setFillCache(false)) {
+      reader.open(path.toString());
+      try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
+        return new RangeReader(iterator, iterator::key).readRange(range, visitor);
+      }
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return List.of(range);
+    }
+  }
+}
