@@ -25,6 +25,7 @@ public record FieldDeclaration(
     @Nullable String analyzer,
     @Nullable TimestampUnit precision,
     @Nullable TimestampUnit epochUnit) {
+  private static final String STANDARD_ANALYZER = "standard";
   private static final List<String> ATTRIBUTE_NAMES =
       List.of("type", "from", "analyzer", "precision", "epoch_unit");
 
@@ -34,7 +35,9 @@ public record FieldDeclaration(
     requireType(name, "precision", precision, type, FieldType.TIMESTAMP);
     requireType(name, "epoch_unit", epochUnit, type, FieldType.TIMESTAMP);
     if (type == FieldType.TEXT && analyzer == null) {
-      analyzer = "standard";
+      analyzer = STANDARD_ANALYZER;
+    } else if (analyzer != null && !analyzer.equals(STANDARD_ANALYZER)) {
+      TextHasher.loadProvider(analyzer);
     }
     if (type == FieldType.TIMESTAMP && precision == null) {
       precision = TimestampUnit.NANOS;

@@ -32,6 +32,9 @@ public record Projection(
 
   public Projection {
     fields = List.copyOf(fields);
+    if (filter != null) {
+      var _ = new DocumentFilter(filter);
+    }
     if (rows != null) {
       splitPath("rows", rows);
       if (fields.isEmpty()) {

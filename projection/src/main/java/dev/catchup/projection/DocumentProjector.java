@@ -1,0 +1,53 @@
+package dev.catchup.projection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.spi.KeyId;
+import java.util.List;
+
+/** Hashes the rows that each projection expects for a source document. Confined to one thread. */
+public final class DocumentProjector {
+  private final ValueHasher hasher;
+  private final JsonDocument document;
+  private final List<CompiledProjection> projections;
+
+  public DocumentProjector(List<Projection> projections, long seed) {
+    hasher = new ValueHasher(seed);
+    document = new JsonDocument(hasher);
+    this.projections =
+        projections.stream().map(projection -> new CompiledProjection(projection, hasher)).toList();
+  }
+
+  public KeyId hashKey(byte[] key) {
+    return hasher.hashKey(key, 0, key.length);
+  }
+
+  /** Parses {@code json} once, and passes the result of each projection to {@code sink}. */
+  public void projectDocument(byte[] json, RowSink sink) {
+    Node root;
+    try {
+      root = document.parseObject(json, 0, json.length);
+    } catch (InvalidValueException e) {
+      for (int index = 0; index < projections.size(); index++) {
+        sink.rejectDocument(index, requireNonNull(e.getMessage()));
+      }
+      return;
+    }
+    for (int index = 0; index < projections.size(); index++) {
+      applyProjection(index, root, sink);
+    }
+  }
+
+  private void applyProjection(int projectionIndex, Node root, RowSink sink) {
+    CompiledProjection projection = projections.get(projectionIndex);
+    try {
+      int rowCount = projection.computeRows(root);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        sink.acceptRow(projectionIndex, projection.getRowHash(rowIndex));
+      }
+    } catch (InvalidValueException e) {
+      sink.rejectDocument(projectionIndex, requireNonNull(e.getMessage()));
+    }
+  }
+}

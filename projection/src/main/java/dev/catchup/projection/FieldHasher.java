@@ -1,0 +1,104 @@
+package dev.catchup.projection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.spi.FieldType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes the values of one field, bound to its name. The source side and the copy side share this
+ * class. A value that does not fit the field's type causes an {@link InvalidValueException}.
+ */
+final class FieldHasher {
+  private final ValueHasher hasher;
+  private final JsonHasher jsonHasher;
+  private final ScalarHasher scalarHasher;
+  private final @Nullable TextHasher textHasher;
+  private final @Nullable JsonDocument jsonValue;
+  private final long nameHash;
+
+  FieldHasher(FieldDeclaration field, ValueHasher hasher, JsonHasher jsonHasher) {
+    this.hasher = hasher;
+    this.jsonHasher = jsonHasher;
+    scalarHasher = new ScalarHasher(field, hasher);
+    textHasher = field.type() == FieldType.TEXT ? new TextHasher(field, hasher) : null;
+    jsonValue = field.type() == FieldType.JSON ? new JsonDocument(hasher) : null;
+    nameHash = hasher.hashName(field.name());
+  }
+
+  /** Returns the hash of the field's name, which also identifies its member in a stored row. */
+  long getNameHash() {
+    return nameHash;
+  }
+
+  /** Returns 0 for an absent value. */
+  long hashNode(@Nullable Node node) {
+    if (node == null || jsonHasher.isAbsent(node)) {
+      return 0;
+    }
+    if (jsonValue != null) {
+      return bindName(jsonHasher.hashValue(node));
+    }
+    resetTermPosition();
+    return sumValues(node);
+  }
+
+  long hashString(String text) {
+    if (jsonValue != null) {
+      byte[] json = text.getBytes(UTF_8);
+      return hashNode(jsonValue.parseValue(json, 0, json.length));
+    }
+    resetTermPosition();
+    return hashNextString(text);
+  }
+
+  long hashLong(long value) {
+    return bindName(scalarHasher.hashLong(value));
+  }
+
+  long hashDouble(double value) {
+    return bindName(scalarHasher.hashDouble(value));
+  }
+
+  long hashMalformed() {
+    return bindName(hasher.hashMalformed());
+  }
+
+  private long sumValues(Node node) {
+    return switch (node.kind) {
+      case STRING -> hashNextString(node.getText());
+      case LONG -> hashLong(node.longValue);
+      case DECIMAL -> bindName(scalarHasher.hashDecimal(node.getDecimal()));
+      case TRUE -> bindName(scalarHasher.hashBoolean(true));
+      case FALSE -> bindName(scalarHasher.hashBoolean(false));
+      case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(hasher.hashNull());
+      case ARRAY -> sumElements(node);
+      case OBJECT -> throw scalarHasher.createTypeException("an object");
+    };
+  }
+
+  private long sumElements(Node array) {
+    long sum = 0;
+    for (Node element = array.firstChild; element != null; element = element.nextSibling) {
+      sum += sumValues(element);
+    }
+    return sum;
+  }
+
+  private long hashNextString(CharSequence text) {
+    return textHasher == null
+        ? bindName(scalarHasher.hashText(text))
+        : textHasher.hashText(text.toString());
+  }
+
+  private void resetTermPosition() {
+    if (textHasher != null) {
+      textHasher.resetPosition();
+    }
+  }
+
+  private long bindName(long valueHash) {
+    return hasher.hashPair(nameHash, valueHash);
+  }
+}

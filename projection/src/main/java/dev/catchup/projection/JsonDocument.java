@@ -1,0 +1,219 @@
+package dev.catchup.projection;
+
+import java.math.BigDecimal;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * A parsed JSON value whose nodes and text buffer are reused by the next parse, so that a document
+ * allocates no object per value. Confined to one thread.
+ */
+final class JsonDocument {
+  enum Kind {
+    OBJECT,
+    ARRAY,
+    STRING,
+    LONG,
+    /** Any number that is not written as a short integer. */
+    DECIMAL,
+    TRUE,
+    FALSE,
+    NULL
+  }
+
+  /** One value; valid until the next parse. */
+  final class Node {
+    Kind kind = Kind.NULL;
+    String name = "";
+    long nameHash;
+    long longValue;
+    @Nullable Node firstChild;
+    @Nullable Node nextSibling;
+    private int textOffset;
+    private int textLength;
+
+    CharSequence getText() {
+      return CharBuffer.wrap(text, textOffset, textLength);
+    }
+
+    BigDecimal getDecimal() {
+      return Numbers.parseDecimal(getText());
+    }
+
+    @Nullable Node findMember(long memberNameHash) {
+      Node member = firstChild;
+      while (member != null && member.nameHash != memberNameHash) {
+        member = member.nextSibling;
+      }
+      return member;
+    }
+  }
+
+  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+  /** Every integer with at most this many characters fits a long. */
+  private static final int MAX_LONG_LENGTH = 18;
+
+  private final ValueHasher hasher;
+  private Node[] nodes = new Node[64];
+  private int nodeCount;
+  private char[] text = new char[1024];
+  private int textSize;
+  private long[] nameHashes = new long[16];
+
+  JsonDocument(ValueHasher hasher) {
+    this.hasher = hasher;
+  }
+
+  Node parseObject(byte[] json, int offset, int length) {
+    Node root = parseValue(json, offset, length);
+    if (root.kind != Kind.OBJECT) {
+      throw new InvalidValueException("document is not a JSON object");
+    }
+    return root;
+  }
+
+  Node parseValue(byte[] json, int offset, int length) {
+    nodeCount = 0;
+    textSize = 0;
+    try (JsonParser parser =
+        JSON_FACTORY.createParser(ObjectReadContext.empty(), json, offset, length)) {
+      JsonToken token = parser.nextToken();
+      if (token == null) {
+        throw new InvalidValueException("document is empty");
+      }
+      Node root = readValue(parser, token);
+      if (parser.nextToken() != null) {
+        throw new InvalidValueException("document has more than one JSON value");
+      }
+      return root;
+    } catch (StreamConstraintsException e) {
+      throw new InvalidValueException("document exceeds a limit of JSON nesting or value length");
+    } catch (JacksonException e) {
+      // Jackson's message quotes the input.
+      throw new InvalidValueException("document is not valid JSON");
+    }
+  }
+
+  private Node readValue(JsonParser parser, JsonToken token) {
+    Node node = allocateNode();
+    node.kind =
+        switch (token) {
+          case START_OBJECT -> readMembers(parser, node);
+          case START_ARRAY -> readElements(parser, node);
+          case VALUE_STRING -> readText(parser, node, Kind.STRING);
+          case VALUE_NUMBER_INT -> readInteger(parser, node);
+          case VALUE_NUMBER_FLOAT -> readText(parser, node, Kind.DECIMAL);
+          case VALUE_TRUE -> Kind.TRUE;
+          case VALUE_FALSE -> Kind.FALSE;
+          case VALUE_NULL -> Kind.NULL;
+          default -> throw new IllegalStateException("expected a value, but token=" + token);
+        };
+    return node;
+  }
+
+  private Kind readMembers(JsonParser parser, Node object) {
+    int memberCount = 0;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      Node member = readValue(parser, parser.nextToken());
+      member.name = name;
+      member.nameHash = hasher.hashName(name);
+      prependMember(object, member);
+      memberCount++;
+    }
+    if (hasRepeatedName(object, memberCount)) {
+      removeOverriddenMembers(object);
+    }
+    return Kind.OBJECT;
+  }
+
+  private Kind readElements(JsonParser parser, Node array) {
+    Node previous = null;
+    JsonToken token;
+    while ((token = parser.nextToken()) != JsonToken.END_ARRAY) {
+      Node element = readValue(parser, token);
+      if (previous == null) {
+        array.firstChild = element;
+      } else {
+        previous.nextSibling = element;
+      }
+      previous = element;
+    }
+    return Kind.ARRAY;
+  }
+
+  private Kind readInteger(JsonParser parser, Node node) {
+    if (parser.getStringLength() > MAX_LONG_LENGTH) {
+      return readText(parser, node, Kind.DECIMAL);
+    }
+    node.longValue = parser.getLongValue();
+    return Kind.LONG;
+  }
+
+  private Kind readText(JsonParser parser, Node node, Kind kind) {
+    char[] characters = parser.getStringCharacters();
+    int length = parser.getStringLength();
+    if (text.length - textSize < length) {
+      text = Arrays.copyOf(text, Math.max(text.length * 2, textSize + length));
+    }
+    System.arraycopy(characters, parser.getStringOffset(), text, textSize, length);
+    node.textOffset = textSize;
+    node.textLength = length;
+    textSize += length;
+    return kind;
+  }
+
+  private boolean hasRepeatedName(Node object, int memberCount) {
+    if (nameHashes.length < memberCount) {
+      nameHashes = new long[memberCount * 2];
+    }
+    int index = 0;
+    for (Node member = object.firstChild; member != null; member = member.nextSibling) {
+      nameHashes[index++] = member.nameHash;
+    }
+    Arrays.sort(nameHashes, 0, memberCount);
+    for (int i = 1; i < memberCount; i++) {
+      if (nameHashes[i] == nameHashes[i - 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps the last member of each name, as PostgreSQL's jsonb and Jackson's tree model do. */
+  private static void removeOverriddenMembers(Node object) {
+    Map<String, Node> membersByName = new HashMap<>();
+    for (Node member = object.firstChild; member != null; member = member.nextSibling) {
+      membersByName.putIfAbsent(member.name, member);
+    }
+    object.firstChild = null;
+    membersByName.values().forEach(member -> prependMember(object, member));
+  }
+
+  private static void prependMember(Node object, Node member) {
+    member.nextSibling = object.firstChild;
+    object.firstChild = member;
+  }
+
+  private Node allocateNode() {
+    if (nodeCount == nodes.length) {
+      nodes = Arrays.copyOf(nodes, nodeCount * 2);
+    }
+    if (nodes[nodeCount] == null) {
+      nodes[nodeCount] = new Node();
+    }
+    Node node = nodes[nodeCount++];
+    node.firstChild = null;
+    node.nextSibling = null;
+    return node;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.catchup.projection;
+
+import dev.catchup.projection.JsonDocument.Kind;
+import dev.catchup.projection.JsonDocument.Node;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes any JSON value. Member order is irrelevant, and element order is relevant. */
+final class JsonHasher {
+  private final ValueHasher hasher;
+  private final boolean nullEqualsAbsent;
+
+  JsonHasher(ValueHasher hasher, boolean nullEqualsAbsent) {
+    this.hasher = hasher;
+    this.nullEqualsAbsent = nullEqualsAbsent;
+  }
+
+  long hashValue(Node node) {
+    return switch (node.kind) {
+      case OBJECT -> hashObject(node, null);
+      case ARRAY -> hashArray(node);
+      case STRING -> hasher.hashString(node.getText());
+      case LONG -> hasher.hashLong(node.longValue);
+      case DECIMAL -> hasher.hashDecimal(node.getDecimal());
+      case TRUE -> hasher.hashBoolean(true);
+      case FALSE -> hasher.hashBoolean(false);
+      case NULL -> hasher.hashNull();
+    };
+  }
+
+  long hashObject(Node object, @Nullable Node excludedMember) {
+    long sum = 0;
+    for (Node member = object.firstChild; member != null; member = member.nextSibling) {
+      if (!member.equals(excludedMember) && !isAbsent(member)) {
+        sum += hasher.hashPair(member.nameHash, hashValue(member));
+      }
+    }
+    return hasher.hashObject(sum);
+  }
+
+  boolean isAbsent(Node node) {
+    return nullEqualsAbsent && node.kind == Kind.NULL;
+  }
+
+  private long hashArray(Node array) {
+    long chainHash = 0;
+    for (Node element = array.firstChild; element != null; element = element.nextSibling) {
+      chainHash = hasher.hashPair(chainHash, hashValue(element));
+    }
+    return hasher.hashArray(chainHash);
+  }
+}

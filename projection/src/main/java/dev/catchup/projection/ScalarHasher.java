@@ -1,0 +1,105 @@
+package dev.catchup.projection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.spi.FieldType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Locale;
+
+/**
+ * Converts a scalar, in whichever representation a store has, to the declared type of one field and
+ * hashes it. Each method throws {@link InvalidValueException} if the value does not fit that type.
+ */
+final class ScalarHasher {
+  private final FieldDeclaration field;
+  private final ValueHasher hasher;
+
+  ScalarHasher(FieldDeclaration field, ValueHasher hasher) {
+    this.field = field;
+    this.hasher = hasher;
+  }
+
+  long hashText(CharSequence text) {
+    return switch (field.type()) {
+      case STRING, JSON, TEXT -> hasher.hashString(text);
+      case INTEGER, DECIMAL -> hashDecimal(Numbers.parseDecimal(text));
+      case DOUBLE -> hasher.hashDouble(Numbers.parseDouble(text));
+      case BOOLEAN -> hasher.hashBoolean(parseBoolean(text));
+      case TIMESTAMP ->
+          field.epochUnit() == null || TimestampParser.startsWithDate(text)
+              ? hashTimestamp(TimestampParser.parseText(text))
+              : hashDecimal(Numbers.parseDecimal(text));
+    };
+  }
+
+  long hashLong(long value) {
+    return switch (field.type()) {
+      case INTEGER, DECIMAL, JSON -> hasher.hashLong(value);
+      case DOUBLE -> hasher.hashDouble((double) value);
+      case TIMESTAMP -> hashTimestamp(TimestampParser.convertEpoch(value, getEpochUnit()));
+      case BOOLEAN -> {
+        if (value != 0 && value != 1) {
+          throw createTypeException("a number other than 0 and 1");
+        }
+        yield hasher.hashBoolean(value == 1);
+      }
+      case STRING, TEXT -> throw createTypeException("a number");
+    };
+  }
+
+  /** Hashes a number without trailing zeros. */
+  long hashDecimal(BigDecimal value) {
+    if (ValueHasher.fitsLong(value)) {
+      return hashLong(value.longValue());
+    }
+    if (field.type() == FieldType.INTEGER && value.scale() > 0) {
+      throw createTypeException("a fraction");
+    }
+    return switch (field.type()) {
+      case INTEGER, DECIMAL, JSON -> hasher.hashDecimal(value);
+      case DOUBLE -> hasher.hashDouble(Numbers.convertToDouble(value));
+      case TIMESTAMP -> hashTimestamp(TimestampParser.convertEpoch(value, getEpochUnit()));
+      case BOOLEAN, STRING, TEXT -> throw createTypeException("a number");
+    };
+  }
+
+  long hashDouble(double value) {
+    return field.type() == FieldType.DOUBLE
+        ? hasher.hashDouble(value)
+        : hashDecimal(Numbers.parseDecimal(Double.toString(value)));
+  }
+
+  long hashBoolean(boolean value) {
+    if (field.type() != FieldType.BOOLEAN) {
+      throw createTypeException("a boolean");
+    }
+    return hasher.hashBoolean(value);
+  }
+
+  InvalidValueException createTypeException(String actualKind) {
+    return new InvalidValueException(
+        "expected type %s, but the value is %s"
+            .formatted(FieldDeclaration.formatConstant(field.type()), actualKind));
+  }
+
+  private boolean parseBoolean(CharSequence text) {
+    return switch (text.toString().toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0" -> false;
+      default -> throw createTypeException("a string other than true, false, t, f, 1 and 0");
+    };
+  }
+
+  private long hashTimestamp(Instant value) {
+    return hasher.hashTimestamp(value, requireNonNull(field.precision()));
+  }
+
+  private TimestampUnit getEpochUnit() {
+    TimestampUnit unit = field.epochUnit();
+    if (unit == null) {
+      throw createTypeException("a number and epoch_unit is not declared");
+    }
+    return unit;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.catchup.projection;
+
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.TextAnalyzer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the postings that a search index holds for one text field. Confined to one thread. */
+final class TextHasher implements TextAnalyzer.TermConsumer {
+  private final ValueHasher hasher;
+  private final long nameHash;
+  private final TextAnalyzer analyzer;
+  private int basePosition;
+  private int nextPosition;
+  private long postingHashSum;
+
+  TextHasher(FieldDeclaration field, ValueHasher hasher) {
+    this.hasher = hasher;
+    nameHash = hasher.hashName(field.name());
+    analyzer = loadProvider(field.analyzer()).createAnalyzer();
+  }
+
+  static TextAnalyzer.Provider loadProvider(@Nullable String analyzerName) {
+    List<String> installedNames = new ArrayList<>();
+    for (TextAnalyzer.Provider provider : ServiceLoader.load(TextAnalyzer.Provider.class)) {
+      if (provider.getName().equals(analyzerName)) {
+        return provider;
+      }
+      installedNames.add(provider.getName());
+    }
+    throw new InvalidOptionException(
+        "analyzer",
+        "analyzer must be one of %s, but is '%s'".formatted(installedNames, analyzerName));
+  }
+
+  void resetPosition() {
+    nextPosition = 0;
+  }
+
+  /** Hashes the next value of the field, whose positions follow those of the previous value. */
+  long hashText(String text) {
+    basePosition = nextPosition;
+    postingHashSum = 0;
+    analyzer.analyzeText(text, this);
+    return postingHashSum;
+  }
+
+  @Override
+  public void acceptTerm(byte[] utf8Term, int offset, int length, int termPosition) {
+    int position = basePosition + termPosition;
+    postingHashSum +=
+        hasher.hashPosting(hasher.hashTerm(nameHash, utf8Term, offset, length), position);
+    nextPosition = position + 1;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.catchup.projection;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.spi.KeyId;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+
+/** The seeded hash of each kind of canonical value. A tag keeps the kinds apart. */
+final class ValueHasher {
+  private static final long NULL_TAG = 1;
+  private static final long BOOLEAN_TAG = 2;
+  private static final long LONG_TAG = 3;
+  private static final long DECIMAL_TAG = 4;
+  private static final long DOUBLE_TAG = 5;
+  private static final long STRING_TAG = 6;
+  private static final long TIMESTAMP_TAG = 7;
+  private static final long ARRAY_TAG = 8;
+  private static final long OBJECT_TAG = 9;
+  private static final long TERM_TAG = 10;
+  private static final long POSTING_TAG = 11;
+  private static final long MALFORMED_TAG = 12;
+
+  private static final int MAX_LONG_DIGIT_COUNT = 19;
+
+  private final Hasher64 hasher;
+  private final Hasher128 keyHasher;
+
+  ValueHasher(long seed) {
+    hasher = Hashing.xxh3_64(seed);
+    keyHasher = Hashing.xxh3_128(seed);
+  }
+
+  KeyId hashKey(byte[] key, int offset, int length) {
+    HashValue128 hash = keyHasher.hashBytesTo128Bits(key, offset, length);
+    return new KeyId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  long hashName(String name) {
+    return hasher.hashCharsToLong(name);
+  }
+
+  /** Mixes two hashes non-linearly, so that a sum of pairs changes if values swap names. */
+  long hashPair(long firstHash, long secondHash) {
+    return hasher.hashLongLongToLong(firstHash, secondHash);
+  }
+
+  long hashNull() {
+    return hashPair(NULL_TAG, 0);
+  }
+
+  /** Returns a hash that no valid value or row has. */
+  long hashMalformed() {
+    return hashPair(MALFORMED_TAG, 0);
+  }
+
+  long hashBoolean(boolean value) {
+    return hashPair(BOOLEAN_TAG, value ? 1 : 0);
+  }
+
+  long hashLong(long value) {
+    return hashPair(LONG_TAG, value);
+  }
+
+  /** Hashes a number without trailing zeros; it equals {@link #hashLong} for the same value. */
+  long hashDecimal(BigDecimal value) {
+    if (fitsLong(value)) {
+      return hashLong(value.longValue());
+    }
+    BigInteger digits = value.unscaledValue();
+    return hasher.hashLongLongLongToLong(
+        DECIMAL_TAG, hasher.hashBytesToLong(digits.toByteArray()), value.scale());
+  }
+
+  long hashDouble(double value) {
+    // Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits has a single NaN.
+    return hashPair(DOUBLE_TAG, Double.doubleToLongBits(value + 0.0));
+  }
+
+  long hashString(CharSequence value) {
+    return hashPair(STRING_TAG, hasher.hashCharsToLong(value));
+  }
+
+  long hashTimestamp(Instant value, TimestampUnit precision) {
+    int truncatedNanos = value.getNano() - value.getNano() % precision.getNanos();
+    return hasher.hashLongLongLongToLong(TIMESTAMP_TAG, value.getEpochSecond(), truncatedNanos);
+  }
+
+  long hashArray(long elementChainHash) {
+    return hashPair(ARRAY_TAG, elementChainHash);
+  }
+
+  long hashObject(long memberHashSum) {
+    return hashPair(OBJECT_TAG, memberHashSum);
+  }
+
+  long hashTerm(long nameHash, byte[] term, int offset, int length) {
+    return hasher.hashLongLongLongToLong(
+        TERM_TAG, nameHash, hasher.hashBytesToLong(term, offset, length));
+  }
+
+  long hashPosting(long termHash, int termPosition) {
+    return hasher.hashLongLongLongToLong(POSTING_TAG, termHash, termPosition);
+  }
+
+  /** Tests a number without trailing zeros, and never expands a large exponent. */
+  static boolean fitsLong(BigDecimal value) {
+    return value.scale() <= 0
+        && (long) value.precision() - value.scale() <= MAX_LONG_DIGIT_COUNT
+        && value.toBigInteger().bitLength() < Long.SIZE;
+  }
+}
