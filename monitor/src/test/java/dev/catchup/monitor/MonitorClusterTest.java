@@ -1,0 +1,143 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.protocol.v1.ViewShardGaps;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class MonitorClusterTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 3, 4);
+    cluster.startMonitors(0, 1, 2);
+    IntStream.range(0, 3).forEach(index -> waitForStatus(index, 0, "CAUGHT_UP"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void everyMonitorListsAFindingOnceOneHasListedIt() throws Exception {
+    for (int shard = 0; shard < 3; shard++) {
+      JsonNode findings = openFinding(shard, shard);
+
+      for (int index = 0; index < 3; index++) {
+        assertThat(cluster.getVerdict(index, shard).get("findings")).isEqualTo(findings);
+      }
+    }
+  }
+
+  @Test
+  void keepsAndOpensFindingsAfterLeaderLoss() throws Exception {
+    JsonNode findings = openFinding(0, 0);
+    int leader = cluster.findLeader(0);
+    int survivor = (leader + 1) % 3;
+
+    cluster.stopMonitors(leader);
+
+    assertThat(cluster.getVerdict(survivor, 0).get("findings")).isEqualTo(findings);
+    JsonNode laterFindings = openFinding(survivor, 1);
+    cluster.getAgent().setGaps(0);
+    waitForStatus(survivor, 0, "CAUGHT_UP");
+    cluster.startMonitors(leader);
+    assertFindingsAfterRestart(leader, 1, laterFindings);
+  }
+
+  @Test
+  void answersNoQuorumWithoutAMajority() throws Exception {
+    JsonNode findings = openFinding(0, 0);
+    int leader = cluster.findLeader(0);
+
+    cluster.stopMonitors((leader + 1) % 3, (leader + 2) % 3);
+
+    assertThat(cluster.getVerdict(leader, 1).get("reason").asString()).isEqualTo("no_quorum");
+    assertThat(cluster.getVerdict(leader, 0).get("findings")).isEqualTo(findings);
+    for (String path : List.of("/api/v1/findings", "/api/v1/status?status=missing", "/readyz")) {
+      TestCluster.Response response = cluster.get(leader, path);
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body().get("reason").asString()).isEqualTo("no_quorum");
+    }
+    assertThat(cluster.get(leader, "/healthz").statusCode()).isEqualTo(200);
+
+    cluster.startMonitors((leader + 1) % 3);
+    waitForStatus(leader, 1, "CAUGHT_UP");
+  }
+
+  @Test
+  void keepsFindingsWhenAllMonitorsRestartWhileTheAgentIsDown() throws Exception {
+    JsonNode findings = openFinding(0, 2);
+    cluster.getAgent().close();
+
+    cluster.stopMonitors(0, 1, 2);
+    cluster.startMonitors(0, 1, 2);
+
+    for (int index = 0; index < 3; index++) {
+      assertFindingsAfterRestart(index, 2, findings);
+    }
+    cluster.getAgent().start();
+    waitForStatus(0, 2, "MISSING");
+    assertThat(cluster.getAgent().getKnownGaps())
+        .extracting(ViewShardGaps::getShard)
+        .containsExactly(2);
+  }
+
+  @Test
+  void replicatesAndClosesAFloodOfFindings() throws Exception {
+    int findingCount = 100_000;
+    cluster.stopMonitors(2);
+
+    cluster.getAgent().setGaps(0, LongStream.range(0, findingCount).toArray());
+    waitUntilAsserted(() -> assertThat(countFindings(0, "open")).isEqualTo(findingCount));
+    cluster.getAgent().setGaps(0);
+    waitForStatus(0, 0, "CAUGHT_UP");
+
+    // A restart snapshots and purges the log, so monitor 2 must install a snapshot.
+    cluster.stopMonitors(0, 1);
+    cluster.startMonitors(0, 1, 2);
+    waitForStatus(2, 0, "CAUGHT_UP");
+    assertThat(countFindings(2, "closed")).isEqualTo(findingCount);
+  }
+
+  private int countFindings(int index, String state) throws Exception {
+    return cluster.get(index, "/api/v1/findings?state=" + state).body().path("findings").size();
+  }
+
+  private JsonNode openFinding(int index, int shard) throws Exception {
+    cluster.getAgent().setGaps(shard, 41);
+    waitForStatus(index, shard, "MISSING");
+    return cluster.getVerdict(index, shard).get("findings");
+  }
+
+  /** The first reply that is not no_quorum must already have the findings. */
+  private void assertFindingsAfterRestart(int index, int shard, JsonNode expectedFindings) {
+    AtomicReference<JsonNode> verdict = new AtomicReference<>();
+    waitUntilAsserted(
+        () -> {
+          verdict.set(cluster.getVerdict(index, shard));
+          assertThat(verdict.get().get("reason").asString("")).isNotEqualTo("no_quorum");
+        });
+    assertThat(verdict.get().get("findings")).isEqualTo(expectedFindings);
+  }
+
+  private void waitForStatus(int index, int shard, String expectedStatus) {
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.getVerdict(index, shard).get("status").asString())
+                .isEqualTo(expectedStatus));
+  }
+}

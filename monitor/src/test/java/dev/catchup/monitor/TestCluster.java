@@ -1,0 +1,133 @@
+package dev.catchup.monitor;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.spi.Copy;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.awaitility.core.ThrowingRunnable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Monitors in this process, on loopback, with one {@link FakeCopyAgent}. */
+final class TestCluster implements AutoCloseable {
+  record Response(int statusCode, JsonNode body) {}
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<MonitorConfig> nodes = new ArrayList<>();
+  private final Map<Integer, Monitor> monitors = new TreeMap<>();
+  private final FakeCopyAgent agent;
+  private int shardCount;
+
+  TestCluster(Path directory, int monitorCount, int shardCount) throws IOException {
+    this.shardCount = shardCount;
+    agent = new FakeCopyAgent(shardCount);
+    for (int index = 0; index < monitorCount; index++) {
+      Address http = new Address("127.0.0.1", findFreePort());
+      Address raft = new Address("127.0.0.1", findFreePort());
+      nodes.add(
+          new MonitorConfig(
+              "monitor-" + index, http, http, raft, raft, directory.resolve("monitor-" + index)));
+    }
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .pollInterval(Duration.ofMillis(50))
+        .untilAsserted(assertion);
+  }
+
+  FakeCopyAgent getAgent() {
+    return agent;
+  }
+
+  MonitorConfig getNode(int index) {
+    return nodes.get(index);
+  }
+
+  void startMonitors(int... indexes) throws IOException {
+    for (int index : indexes) {
+      monitors.put(index, Monitor.start(createConfig(), nodes.get(index).name()));
+    }
+  }
+
+  void stopMonitors(int... indexes) {
+    Arrays.stream(indexes).forEach(index -> monitors.remove(index).close());
+  }
+
+  void setShardCount(int newShardCount) {
+    shardCount = newShardCount;
+    monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
+  }
+
+  /** Returns the index of the leader according to monitor {@code index}, or -1. */
+  int findLeader(int index) throws IOException, InterruptedException {
+    String leader = get(index, "/api/v1/cluster").body().path("leader").asString("");
+    return nodes.stream().map(MonitorConfig::name).toList().indexOf(leader);
+  }
+
+  JsonNode getVerdict(int index, int shard) throws IOException, InterruptedException {
+    return get(index, "/api/v1/status/" + FakeCopyAgent.VIEW + "/" + shard).body();
+  }
+
+  Response get(int index, String path) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + nodes.get(index).httpAddress() + path))
+            .build();
+    HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  @Override
+  public void close() {
+    monitors.values().forEach(Monitor::close);
+    agent.close();
+    client.shutdownNow();
+  }
+
+  /** A monitor opens no store, so the connectors are left out. */
+  private ClusterConfig createConfig() {
+    ShardSet shards = ShardSet.ofCount(shardCount);
+    Address address = new Address("127.0.0.1", agent.getPort());
+    CopyConfig copy = new CopyConfig(FakeCopyAgent.VIEW, shards, "none", null, (Copy) null, "");
+    return new ClusterConfig(
+        "test",
+        1,
+        AuditConfig.DEFAULT,
+        nodes,
+        new SourceConfig("none", shardCount, 1, null, ""),
+        List.of(ViewConfig.createDefault(FakeCopyAgent.VIEW, shards)),
+        List.of(
+            new AgentConfig(
+                "copy-0", address, address, Path.of("unused"), false, 1, List.of(copy))));
+  }
+}
