@@ -6,7 +6,7 @@ import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.Snapshot;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.v1.BatchProto;
-import dev.catchup.protocol.v1.SnapshotProto;
+import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -55,7 +55,7 @@ public final class SharedState implements ReplicatedLog.Applier {
 
   @Override
   public void restoreSnapshot(InputStream input) throws IOException {
-    Snapshot snapshot = StateCodec.decodeSnapshot(SnapshotProto.parseFrom(input));
+    Snapshot snapshot = StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(input));
     update(locked -> locked.restoreSnapshot(snapshot, System.nanoTime()));
   }
 

@@ -17,8 +17,8 @@ import dev.catchup.protocol.v1.ClosureProto;
 import dev.catchup.protocol.v1.CommandProto;
 import dev.catchup.protocol.v1.FindingProto;
 import dev.catchup.protocol.v1.LastChangeProto;
+import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import dev.catchup.protocol.v1.RoundProto;
-import dev.catchup.protocol.v1.SnapshotProto;
 import dev.catchup.protocol.v1.ViewShardProto;
 import java.io.IOException;
 import java.util.Map;
@@ -47,9 +47,9 @@ final class StateCodec {
         proto.getCommandsList().stream().map(StateCodec::decodeCommand).toList());
   }
 
-  static SnapshotProto encodeSnapshot(Snapshot snapshot) {
-    SnapshotProto.Builder proto =
-        SnapshotProto.newBuilder()
+  static MonitorSnapshotProto encodeSnapshot(Snapshot snapshot) {
+    MonitorSnapshotProto.Builder proto =
+        MonitorSnapshotProto.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setVersion(snapshot.version())
             .setLastFindingId(snapshot.lastFindingId());
@@ -78,7 +78,7 @@ final class StateCodec {
     return proto.build();
   }
 
-  static Snapshot decodeSnapshot(SnapshotProto proto) throws IOException {
+  static Snapshot decodeSnapshot(MonitorSnapshotProto proto) throws IOException {
     checkFormatVersion(proto.getFormatVersion());
     Map<ViewShard, Assignment> inventory = new TreeMap<>();
     for (AssignmentProto entry : proto.getInventoryList()) {
