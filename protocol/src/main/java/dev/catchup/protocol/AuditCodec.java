@@ -11,10 +11,10 @@ import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.v1.AnswerProto;
 import dev.catchup.protocol.v1.CopyMessageProto;
+import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.protocol.v1.JudgementProto;
 import dev.catchup.protocol.v1.QueryProto;
 import dev.catchup.protocol.v1.SessionStartProto;
-import dev.catchup.protocol.v1.SnapshotProto;
 import dev.catchup.protocol.v1.SourceMessageProto;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,9 +63,9 @@ public final class AuditCodec {
     };
   }
 
-  private static SnapshotProto encodeSnapshot(Snapshot snapshot) {
-    SnapshotProto.Builder proto =
-        SnapshotProto.newBuilder()
+  private static CopySnapshotProto encodeSnapshot(Snapshot snapshot) {
+    CopySnapshotProto.Builder proto =
+        CopySnapshotProto.newBuilder()
             .setWatermark(snapshot.watermark())
             .setRoot(DigestCodec.encodeDigest(snapshot.root()));
     long previous = snapshot.watermark();
@@ -90,7 +90,7 @@ public final class AuditCodec {
     return proto.build();
   }
 
-  private static Snapshot decodeSnapshot(long sequence, SnapshotProto proto) {
+  private static Snapshot decodeSnapshot(long sequence, CopySnapshotProto proto) {
     List<Long> frontier = new ArrayList<>(proto.getFrontierDeltasCount());
     long position = DigestCodec.checkPosition(proto.getWatermark());
     for (int index = 0; index < proto.getFrontierDeltasCount(); index++) {
