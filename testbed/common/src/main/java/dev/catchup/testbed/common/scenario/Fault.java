@@ -1,5 +1,7 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.copyhost.KeyPick;
+import dev.catchup.testbed.common.copyhost.View;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ public record Fault(
     @Nullable View view,
     ShardSelector shards,
     @Nullable Integer count,
-    Pick pick,
+    KeyPick pick,
     @Nullable Target target,
     @Nullable Duration duration,
     @Nullable Duration delay,

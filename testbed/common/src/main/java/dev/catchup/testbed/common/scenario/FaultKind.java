@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The fault kinds, with their required and optional fields; docs/testbed.md gives the effects. */
-public enum FaultKind implements Named {
+public enum FaultKind {
   SKIP_ENTRY("view shard", "count pick"),
   SKIP_DELETE("view shard", "count pick"),
   SKIP_KEY("view shard", "count pick duration"),

@@ -1,7 +1,12 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.copyhost.KeyPick;
+import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.events.Node.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 
 /** Parses the entries of a scenario's fault list, and checks their references to the topology. */
 final class FaultParser {
@@ -17,7 +22,7 @@ final class FaultParser {
 
   Fault parseFault(YamlValue entry) {
     FaultKind kind = new YamlMapping(entry).getField("kind").asEnum(FaultKind.class);
-    YamlValue value = new YamlValue(entry.fileName(), kind.getName(), entry.node());
+    YamlValue value = new YamlValue(entry.fileName(), Names.formatConstant(kind), entry.node());
     YamlMapping fields = value.asMapping(kind.getAllowedFields());
     kind.getRequiredFields().forEach(fields::getField);
     Fault fault =
@@ -26,10 +31,17 @@ final class FaultParser {
             fields.getField("at").asDuration(),
             kind,
             fields.findField("repeat").map(FaultParser::parseRepeat).orElse(Fault.Repeat.ONCE),
-            fields.findField("view").map(field -> field.asEnum(View.class)).orElse(null),
+            fields
+                .findField("view")
+                .map(
+                    field -> field.parseWith(text -> View.parseName(text.toLowerCase(Locale.ROOT))))
+                .orElse(null),
             fields.findField("shard").map(this::parseShards).orElse(ShardSelector.Keyword.ALL),
             fields.findField("count").map(field -> field.asInt(1, Integer.MAX_VALUE)).orElse(null),
-            fields.findField("pick").map(field -> field.asEnum(Pick.class)).orElse(Pick.RANDOM),
+            fields
+                .findField("pick")
+                .map(field -> field.asEnum(KeyPick.class))
+                .orElse(KeyPick.RANDOM),
             fields
                 .findField("target")
                 .map(field -> field.parseWith(this::parseTarget))
@@ -78,16 +90,16 @@ final class FaultParser {
       throw new IllegalArgumentException(
           "expected ROLE:INDEX, monitor:leader or monitor:all, found '" + text + "'");
     }
-    Role role = Named.parseName(Role.class, parts[0]);
+    Role role = Names.parseConstant(Role.class, parts[0]);
     if (role == Role.MONITOR && parts[1].matches("\\p{Alpha}+")) {
-      return Named.parseName(Target.Monitors.class, parts[1]);
+      return Names.parseConstant(Target.Monitors.class, parts[1]);
     }
     int nodeCount = topology.getNodeCount(role);
     if (!parts[1].matches("\\d{1,9}") || Integer.parseInt(parts[1]) >= nodeCount) {
       throw new IllegalArgumentException(
           "no node '" + text + "': the indexes of this role are 0 to " + (nodeCount - 1));
     }
-    return new NodeId(role, Integer.parseInt(parts[1]));
+    return new Target.Single(new Node(role, Integer.parseInt(parts[1])));
   }
 
   private static void validateTarget(Fault fault, YamlValue value) {
@@ -109,7 +121,10 @@ final class FaultParser {
     Target target = fault.target();
     if (target != null && target.getRole() != role) {
       throw value.createError(
-          "target must be a " + role.getName() + " node, found a " + target.getRole().getName());
+          "target must be a "
+              + Names.formatConstant(role)
+              + " node, found a "
+              + Names.formatConstant(target.getRole()));
     }
   }
 

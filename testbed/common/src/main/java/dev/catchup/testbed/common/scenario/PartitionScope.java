@@ -1,7 +1,7 @@
 package dev.catchup.testbed.common.scenario;
 
 /** The peers that a partitioned node cannot reach. */
-public enum PartitionScope implements Named {
+public enum PartitionScope {
   ALL,
   SOURCES,
   MONITORS

@@ -1,5 +1,7 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.copyhost.ApplierSettings;
+import dev.catchup.testbed.common.copyhost.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

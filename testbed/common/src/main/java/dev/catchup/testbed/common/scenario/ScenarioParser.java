@@ -1,5 +1,8 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.copyhost.ApplierSettings;
+import dev.catchup.testbed.common.copyhost.ApplierSettings.WatermarkMode;
+import dev.catchup.testbed.common.copyhost.View;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -167,7 +170,7 @@ public final class ScenarioParser {
         .map(
             fields ->
                 new ApplierSettings(
-                    fields.getInt("workers", 1, 256, defaults.workerCount()),
+                    fields.getInt("workers", 1, 256, defaults.workers()),
                     fields
                         .findField("watermark")
                         .map(field -> field.asEnum(WatermarkMode.class))

@@ -12,7 +12,7 @@ public sealed interface ShardSelector {
   }
 
   /** Every shard, or one that is drawn for each repetition of the fault. */
-  enum Keyword implements ShardSelector, Named {
+  enum Keyword implements ShardSelector {
     RANDOM,
     ALL
   }

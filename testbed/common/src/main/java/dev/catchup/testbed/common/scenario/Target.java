@@ -1,14 +1,19 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.events.Node;
+
 /** The nodes that a fault applies to. */
-public sealed interface Target permits NodeId, Target.Monitors {
+public sealed interface Target {
+  /** A node that the scenario names by role and index. */
+  record Single(Node node) implements Target {}
+
   /** A set of monitors that is resolved when the fault fires. */
-  enum Monitors implements Target, Named {
+  enum Monitors implements Target {
     LEADER,
     ALL
   }
 
-  default Role getRole() {
-    return this instanceof NodeId node ? node.role() : Role.MONITOR;
+  default Node.Role getRole() {
+    return this instanceof Single single ? single.node().role() : Node.Role.MONITOR;
   }
 }

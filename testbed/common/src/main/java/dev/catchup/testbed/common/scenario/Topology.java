@@ -1,5 +1,6 @@
 package dev.catchup.testbed.common.scenario;
 
+import dev.catchup.testbed.common.events.Node.Role;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -54,8 +54,8 @@ record YamlValue(String fileName, String fieldName, Node node) {
     }
   }
 
-  <E extends Named> E asEnum(Class<E> type) {
-    return parseWith(text -> Named.parseName(type, text));
+  <E extends Enum<E>> E asEnum(Class<E> type) {
+    return parseWith(text -> Names.parseConstant(type, text));
   }
 
   long asLong() {
