@@ -66,7 +66,7 @@ public final class StoreJournal implements Closeable {
     try {
       output.writeLong(clock.getAsLong());
       output.writeInt(payload.limit());
-      output.write(payload.array(), 0, payload.limit());
+      output.write(payload.array(), payload.arrayOffset(), payload.limit());
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
