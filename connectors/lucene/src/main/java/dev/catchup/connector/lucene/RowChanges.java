@@ -26,6 +26,7 @@ final class RowChanges {
 
   private final List<DocumentSet> removals = new ArrayList<>();
   private final List<DocumentSet> additions = new ArrayList<>();
+  private long lastMatch = EMPTY_SLOT;
 
   /** Records the change of one segment; null stands for a segment that the commit lacks. */
   void compareSegments(@Nullable SegmentRows before, @Nullable SegmentRows after) {
@@ -73,15 +74,34 @@ final class RowChanges {
   }
 
   private void cancelAddition(DocumentSet added, int document, long[] slots) {
-    int slot = Math.floorMod(added.table.hashRow(document), slots.length);
-    for (; slots[slot] != EMPTY_SLOT; slot = (slot + 1) % slots.length) {
-      DocumentSet removed = removals.get((int) (slots[slot] >>> Integer.SIZE));
-      int removedDocument = (int) slots[slot];
-      if (added.table.hasEqualRow(document, removed.table, removedDocument)
-          && removed.documents.getAndClear(removedDocument)) {
-        added.documents.clear(document);
-        return;
-      }
+    // A merge keeps the document order, so the successor of the last match avoids a cache miss.
+    if (lastMatch != EMPTY_SLOT && tryCancel(added, document, findSuccessor(lastMatch))) {
+      return;
     }
+    int slot = Math.floorMod(added.table.hashRow(document), slots.length);
+    while (slots[slot] != EMPTY_SLOT && !tryCancel(added, document, slots[slot])) {
+      slot = (slot + 1) % slots.length;
+    }
+  }
+
+  /** Returns the next pending removal within 64 documents, else {@code removal}. */
+  private long findSuccessor(long removal) {
+    FixedBitSet documents = removals.get((int) (removal >>> Integer.SIZE)).documents;
+    int document = (int) removal;
+    int successor =
+        documents.nextSetBit(document, Math.min(document + Long.SIZE, documents.length()));
+    return successor == NO_MORE_DOCS ? removal : removal + successor - document;
+  }
+
+  private boolean tryCancel(DocumentSet added, int document, long removal) {
+    DocumentSet removed = removals.get((int) (removal >>> Integer.SIZE));
+    int removedDocument = (int) removal;
+    if (!added.table.hasEqualRow(document, removed.table, removedDocument)
+        || !removed.documents.getAndClear(removedDocument)) {
+      return false;
+    }
+    added.documents.clear(document);
+    lastMatch = removal;
+    return true;
   }
 }
