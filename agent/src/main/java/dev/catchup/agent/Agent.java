@@ -1,0 +1,82 @@
+package dev.catchup.agent;
+
+import dev.catchup.agent.copy.CopyRole;
+import dev.catchup.agent.copy.ReportEndpoint;
+import dev.catchup.agent.source.AuditEndpoint;
+import dev.catchup.agent.source.SourceRole;
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.protocol.Transport;
+import io.grpc.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One agent process. It follows source shards, audits copies, or does both. */
+public final class Agent implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Agent.class);
+
+  private final String name;
+  private final SourceRole sourceRole;
+  private final CopyRole copyRole;
+  private final Server server;
+
+  private Agent(String name, SourceRole sourceRole, CopyRole copyRole, Server server) {
+    this.name = name;
+    this.sourceRole = sourceRole;
+    this.copyRole = copyRole;
+    this.server = server;
+  }
+
+  /**
+   * Starts the agent {@code nodeName}. An unreachable store is reported in verdicts, not thrown.
+   *
+   * @throws IOException if the address cannot be bound or the data directory cannot be created
+   */
+  public static Agent start(ClusterConfig cluster, String nodeName) throws IOException {
+    AgentConfig config =
+        cluster
+            .findAgent(nodeName)
+            .orElseThrow(() -> new IllegalArgumentException("no agent is named " + nodeName));
+    try {
+      Files.createDirectories(config.dataDirectory());
+    } catch (IOException e) {
+      throw new IOException("cannot create data_directory " + config.dataDirectory() + ": " + e, e);
+    }
+    SourceRole sourceRole = new SourceRole();
+    CopyRole copyRole = new CopyRole();
+    Address address = config.listenAddress();
+    Server server =
+        Transport.startServer(
+            address.host(),
+            address.port(),
+            new AuditEndpoint(sourceRole),
+            new ReportEndpoint(nodeName, copyRole));
+    Agent agent = new Agent(nodeName, sourceRole, copyRole, server);
+    agent.applyConfig(cluster);
+    LOGGER.info("Agent {} is listening on {}", nodeName, address);
+    return agent;
+  }
+
+  /** Adopts a changed configuration. A changed listen address needs a restart. */
+  public synchronized void applyConfig(ClusterConfig cluster) {
+    AgentConfig config = cluster.findAgent(name).orElse(null);
+    if (config == null) {
+      LOGGER.warn("Agent {} is no longer in the configuration, and stops auditing", name);
+      copyRole.stopAuditing();
+      sourceRole.stopFollowing();
+      return;
+    }
+    sourceRole.applyConfig(cluster, config);
+    copyRole.applyConfig(cluster, config);
+  }
+
+  @Override
+  public synchronized void close() {
+    server.shutdownNow();
+    copyRole.stopAuditing();
+    sourceRole.stopFollowing();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.catchup.agent.copy;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.core.report.ViewShardReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Keeps one auditor per store of an agent, in line with the configuration. */
+public final class CopyRole {
+  private final SourceAgentClient client = new SourceAgentClient();
+  private final RateLimiter scrubLimiter =
+      RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
+  private volatile List<StoreAuditor> auditors = List.of();
+
+  public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
+    scrubLimiter.setRate((double) agent.scrubMaxBytesPerSecond());
+    List<StoreAuditor> unused = new ArrayList<>(auditors);
+    List<StoreAuditor> configured = new ArrayList<>();
+    for (CopyConfig copy : agent.copies()) {
+      StoreAuditor.Identity identity = StoreAuditor.Identity.create(cluster, copy);
+      StoreAuditor auditor =
+          unused.stream()
+              .filter(old -> old.getIdentity().equals(identity))
+              .findFirst()
+              .orElse(null);
+      unused.remove(auditor);
+      if (auditor != null && auditor.getShardNumbers().equals(copy.shards())) {
+        auditor.applySettings(cluster);
+      } else {
+        auditor = new StoreAuditor(cluster, agent, copy, client, scrubLimiter, auditor);
+        auditor.start();
+      }
+      configured.add(auditor);
+    }
+    auditors = configured;
+    unused.forEach(StoreAuditor::close);
+  }
+
+  public synchronized void stopAuditing() {
+    List<StoreAuditor> stopped = auditors;
+    auditors = List.of();
+    stopped.forEach(StoreAuditor::close);
+    client.closeChannels();
+  }
+
+  List<ViewShardReport> createReports() {
+    return auditors.stream().flatMap(auditor -> auditor.createReports().stream()).toList();
+  }
+
+  Optional<ShardOutcome> findOutcome(String view, int shard) {
+    return auditors.stream()
+        .filter(auditor -> auditor.getIdentity().view().equals(view))
+        .map(auditor -> auditor.findOutcome(shard))
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the {@code health_url} of a store, whose files stay readable when its server is dead. */
+final class LivenessProbe implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final URI url;
+  private final PeriodicThread thread = new PeriodicThread("liveness", this::probeUrl);
+  private volatile @Nullable Failure failure;
+
+  LivenessProbe(URI url) {
+    this.url = url;
+    recordFailure("has not answered yet");
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Nullable Failure getFailure() {
+    return failure;
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration probeUrl() throws InterruptedException {
+    var response = CLIENT.sendAsync(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding());
+    try {
+      int statusCode = response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+      if (statusCode / 100 == 2) {
+        failure = null;
+      } else {
+        recordFailure("returned status " + statusCode);
+      }
+    } catch (ExecutionException e) {
+      recordFailure("failed with " + e.getCause());
+    } catch (TimeoutException e) {
+      recordFailure("did not answer within " + TIMEOUT.toSeconds() + " s");
+    } finally {
+      response.cancel(true);
+    }
+    return INTERVAL;
+  }
+
+  private void recordFailure(String outcome) {
+    // The rest of the URL may hold credentials.
+    String address = url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
+    Problem problem =
+        new Problem(Reason.COPY_UNREACHABLE, "the health_url at " + address + " " + outcome);
+    failure = Failure.continueFailure(failure, problem);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.catchup.agent.copy;
+
+import java.util.OptionalLong;
+
+/**
+ * Dates one read of a store, on the monotonic clock.
+ *
+ * @param startNanos the read reflects storage as of this time, or later
+ * @param storageCheckedNanos the start of the last complete scrub whose outcome the read reflects
+ */
+record ReadTime(long startNanos, OptionalLong storageCheckedNanos) {}

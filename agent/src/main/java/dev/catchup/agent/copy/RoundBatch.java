@@ -1,0 +1,150 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.copy.AuditedShard.Round;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.CopyMessage;
+import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.core.round.SourceMessage.Refusal;
+import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.v1.AuditRequest;
+import dev.catchup.protocol.v1.AuditResponse;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rounds of several shards of one view with one source agent, from snapshot to judgement. */
+final class RoundBatch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoundBatch.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration FLOOD_CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Narrowing that takes longer continues in the next round, against a new snapshot. */
+  private static final long NARROWING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Enough for a lone fault in the widest range, however slow the steps are. */
+  private static final int GUARANTEED_STEP_COUNT = 8;
+
+  /** The records that one step may list; the narrowing shards share them equally. */
+  private static final int RECORD_BUDGET = 131_072;
+
+  private static final int MIN_RECORD_BUDGET = 256;
+  private static final long MAX_REQUEST_BYTE_COUNT = 4 << 20;
+  private static final long OVERRIDE_BYTE_COUNT = 32;
+
+  private record Destination(AgentConfig sourceAgent, boolean isFlooded) {}
+
+  private final Destination destination;
+  private final Map<AuditedShard, CopyMessage> pendingMessages = new LinkedHashMap<>();
+  private long byteCount;
+
+  private RoundBatch(Destination destination) {
+    this.destination = destination;
+  }
+
+  static List<RoundBatch> createBatches(List<Round> rounds) {
+    List<RoundBatch> batches = new ArrayList<>();
+    Map<Destination, RoundBatch> openBatches = new HashMap<>();
+    for (Round round : rounds) {
+      long byteCount =
+          round.snapshot().frontier().size()
+              + OVERRIDE_BYTE_COUNT * round.snapshot().overrides().size();
+      Destination destination =
+          new Destination(
+              round.sourceAgent(), round.isFlooded() || byteCount > MAX_REQUEST_BYTE_COUNT / 4);
+      RoundBatch batch = openBatches.get(destination);
+      if (batch == null || batch.byteCount > MAX_REQUEST_BYTE_COUNT) {
+        batch = new RoundBatch(destination);
+        batches.add(batch);
+        openBatches.put(destination, batch);
+      }
+      batch.pendingMessages.put(round.shard(), round.snapshot());
+      batch.byteCount += byteCount;
+    }
+    return batches;
+  }
+
+  boolean isFlooded() {
+    return destination.isFlooded();
+  }
+
+  /** Ends every round, whatever fails; {@code header} is a request without messages. */
+  void runRounds(SourceAgentClient client, AuditRequest header, ReadTime readTime) {
+    try {
+      Map<AuditedShard, Query> queries = exchangeMessages(client, header, readTime, isFlooded());
+      long deadlineNanos = System.nanoTime() + NARROWING_NANOS;
+      for (int step = 1; !queries.isEmpty(); step++) {
+        boolean mayContinue = step < GUARANTEED_STEP_COUNT || System.nanoTime() - deadlineNanos < 0;
+        answerQueries(
+            queries, mayContinue ? Math.max(MIN_RECORD_BUDGET, RECORD_BUDGET / queries.size()) : 0);
+        queries = exchangeMessages(client, header, readTime, true);
+      }
+    } catch (StatusRuntimeException e) {
+      failPendingRounds(Reason.SOURCE_AGENT_UNREACHABLE, "the call failed with " + e.getMessage());
+    } catch (RuntimeException e) {
+      LOGGER.error("The rounds of view {} failed", header.getView(), e);
+      failPendingRounds(Reason.INTERNAL_ERROR, "the round failed: " + e);
+    }
+  }
+
+  /** Sends the pending messages, ends the rounds that are over, and returns the others' queries. */
+  private Map<AuditedShard, Query> exchangeMessages(
+      SourceAgentClient client, AuditRequest header, ReadTime readTime, boolean isSlow) {
+    AuditRequest.Builder request = header.toBuilder();
+    pendingMessages.forEach(
+        (shard, message) ->
+            request.addMessages(AuditCodec.encodeCopyMessage(shard.getNumber(), message)));
+    request.setSnapshotAgeMillis(
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readTime.startNanos()));
+    AuditResponse response =
+        client.exchangeMessages(
+            destination.sourceAgent(), request.build(), isSlow ? FLOOD_CALL_TIMEOUT : CALL_TIMEOUT);
+    Map<AuditedShard, Query> queries = new HashMap<>();
+    int index = 0;
+    for (AuditedShard shard : List.copyOf(pendingMessages.keySet())) {
+      switch (AuditCodec.decodeSourceMessage(response.getMessages(index++))) {
+        case Query query -> queries.put(shard, query);
+        case Judgement judgement ->
+            shard.finishRound(judgement, readTime, destination.sourceAgent().name());
+        case Restart _ -> shard.abandonRound();
+        case Refusal(Problem problem) ->
+            shard.failRound(describeProblem(problem.reason(), problem.detail()));
+      }
+      if (!queries.containsKey(shard)) {
+        pendingMessages.remove(shard);
+      }
+    }
+    return queries;
+  }
+
+  private void answerQueries(Map<AuditedShard, Query> queries, int recordBudget) {
+    queries.forEach(
+        (shard, query) ->
+            shard
+                .answerQuery(query, recordBudget)
+                .ifPresentOrElse(
+                    answer -> pendingMessages.put(shard, answer),
+                    () -> pendingMessages.remove(shard)));
+  }
+
+  private void failPendingRounds(Reason reason, String detail) {
+    Problem problem = describeProblem(reason, detail);
+    pendingMessages.keySet().forEach(shard -> shard.failRound(problem));
+  }
+
+  private Problem describeProblem(Reason reason, String detail) {
+    AgentConfig agent = destination.sourceAgent();
+    return new Problem(
+        reason, "source agent %s at %s: %s".formatted(agent.name(), agent.address(), detail));
+  }
+}

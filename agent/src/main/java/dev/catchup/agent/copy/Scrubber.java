@@ -1,0 +1,73 @@
+package dev.catchup.agent.copy;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the scrub of one open reader, on a thread of its own. */
+final class Scrubber implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final int STEP_BYTE_COUNT = 8 << 20;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final CopyReader reader;
+  private final ScrubSchedule schedule;
+  private final RateLimiter byteLimiter;
+  private final PeriodicThread thread = new PeriodicThread("scrub", this::scrubStep);
+  private OptionalLong passStartNanos = OptionalLong.empty();
+  private volatile OptionalLong checkedNanos = OptionalLong.empty();
+
+  /** Creates a scrubber; {@code byteLimiter} is shared by all stores of the agent. */
+  Scrubber(CopyReader reader, ScrubSchedule schedule, RateLimiter byteLimiter) {
+    this.reader = reader;
+    this.schedule = schedule;
+    this.byteLimiter = byteLimiter;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Returns when the last complete pass began. */
+  OptionalLong getCheckedNanos() {
+    return checkedNanos;
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration scrubStep() {
+    long stepStartNanos = System.nanoTime();
+    long startNanos = passStartNanos.orElse(stepStartNanos);
+    passStartNanos = OptionalLong.of(startNanos);
+    ScrubStep step;
+    try {
+      step = reader.scrubStorage(STEP_BYTE_COUNT);
+    } catch (IOException e) {
+      if (!thread.isClosed()) {
+        LOGGER.warn("A step of the scrub failed: {}", e.toString());
+      }
+      return RETRY_DELAY;
+    }
+    byteLimiter.acquire(Math.clamp(step.readByteCount(), 1, Integer.MAX_VALUE));
+    Duration stepDuration = schedule.recordStep(step.readByteCount(), step.passByteCount());
+    if (!step.isPassComplete()) {
+      // Until the first pass ends nothing is known of the storage, so that pass is not paced.
+      return checkedNanos.isEmpty() ? Duration.ZERO : stepDuration;
+    }
+    checkedNanos = passStartNanos;
+    passStartNanos = OptionalLong.empty();
+    long nowNanos = System.nanoTime();
+    return schedule
+        .computePause(Duration.ofNanos(nowNanos - startNanos))
+        .plusNanos(nowNanos - stepStartNanos);
+  }
+}

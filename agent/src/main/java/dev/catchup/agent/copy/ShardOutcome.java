@@ -1,0 +1,135 @@
+package dev.catchup.agent.copy;
+
+import com.google.common.collect.Sets;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.KeyId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The latest result of one view-shard, as monitors collect it. Thread-safe. */
+final class ShardOutcome {
+  private record Judged(AuditResult result, ReadTime readTime, String sourceAgent) {}
+
+  private record DatedGaps(KnownGaps gaps, long nanos) {}
+
+  private final String view;
+  private final int shard;
+
+  /** The names that the source lacks, as found in the copy; empty if it lacks them too. */
+  private final Map<KeyId, Optional<String>> keyNames = new HashMap<>();
+
+  private @Nullable Judged judged;
+  private @Nullable DatedGaps knownGaps;
+  private @Nullable Failure failure;
+
+  ShardOutcome(String view, int shard) {
+    this.view = view;
+    this.shard = shard;
+  }
+
+  synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
+    judged = new Judged(result, readTime, sourceAgent);
+    failure = null;
+    // An incomplete result may not have rediscovered every gap that was known before it.
+    if (result.isComplete() || knownGaps == null) {
+      knownGaps =
+          result.gaps().isEmpty()
+              ? null
+              : new DatedGaps(new KnownGaps(result.historyId(), result.gaps()), System.nanoTime());
+    }
+    if (!keyNames.isEmpty()) {
+      keyNames.keySet().retainAll(listUnnamedKeys(result));
+    }
+  }
+
+  synchronized void recordFailure(Problem problem) {
+    failure = Failure.continueFailure(failure, problem);
+  }
+
+  /** Takes a monitor's gaps, unless this process has its own, which are newer. */
+  synchronized void acceptKnownGaps(KnownGaps gaps) {
+    if (judged == null) {
+      knownGaps = new DatedGaps(gaps, System.nanoTime());
+    }
+  }
+
+  /** Returns the gaps for a new session, with their present ages. */
+  synchronized @Nullable KnownGaps getKnownGaps() {
+    if (knownGaps == null) {
+      return null;
+    }
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - knownGaps.nanos());
+    return new KnownGaps(
+        knownGaps.gaps().historyId(),
+        knownGaps.gaps().gaps().stream()
+            .map(gap -> gap.withAge(gap.ageMillis() + elapsedMillis))
+            .toList());
+  }
+
+  /** Returns the keys whose names have yet to be looked up in the copy. */
+  synchronized Set<KeyId> listKeysToName() {
+    if (judged == null || judged.result().gaps().isEmpty()) {
+      return Set.of();
+    }
+    return Sets.difference(listUnnamedKeys(judged.result()), keyNames.keySet()).immutableCopy();
+  }
+
+  synchronized void recordKeyName(KeyId key, @Nullable String name) {
+    keyNames.put(key, Optional.ofNullable(name));
+  }
+
+  /** Creates a report; {@code storeFailure} takes precedence over a failure of this shard alone. */
+  synchronized ViewShardReport createReport(
+      @Nullable Failure storeFailure, ScrubSchedule schedule) {
+    Failure shown = storeFailure != null ? storeFailure : failure;
+    Problem problem = shown == null ? null : shown.problem();
+    long failureAgeMillis = shown == null ? 0 : computeAgeMillis(shown.sinceNanos());
+    if (judged == null) {
+      return new ViewShardReport(view, shard, null, 0, "", problem, failureAgeMillis, -1, null);
+    }
+    ReadTime readTime = judged.readTime();
+    return new ViewShardReport(
+        view,
+        shard,
+        keyNames.isEmpty()
+            ? judged.result()
+            : judged
+                .result()
+                .withGaps(judged.result().gaps().stream().map(this::addKeyName).toList()),
+        computeAgeMillis(readTime.startNanos()),
+        judged.sourceAgent(),
+        problem,
+        failureAgeMillis,
+        readTime.storageCheckedNanos().isPresent()
+            ? computeAgeMillis(readTime.storageCheckedNanos().getAsLong())
+            : -1,
+        schedule.findProblem(readTime));
+  }
+
+  private GapGroup addKeyName(GapGroup gap) {
+    return keyNames
+        .getOrDefault(gap.firstKey().id(), Optional.empty())
+        .map(gap::withKeyName)
+        .orElse(gap);
+  }
+
+  private static Set<KeyId> listUnnamedKeys(AuditResult result) {
+    return result.gaps().stream()
+        .filter(gap -> gap.firstKey().name() == null)
+        .map(gap -> gap.firstKey().id())
+        .collect(Collectors.toSet());
+  }
+
+  private static long computeAgeMillis(long nanos) {
+    return Math.ceilDiv(System.nanoTime() - nanos, TimeUnit.MILLISECONDS.toNanos(1));
+  }
+}

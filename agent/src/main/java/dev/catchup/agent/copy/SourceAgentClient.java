@@ -1,0 +1,32 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.AuditRequest;
+import dev.catchup.protocol.v1.AuditResponse;
+import dev.catchup.protocol.v1.AuditServiceGrpc;
+import io.grpc.ManagedChannel;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Calls source agents, over one channel each. Thread-safe. */
+final class SourceAgentClient {
+  private final Map<Address, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
+  AuditResponse exchangeMessages(AgentConfig agent, AuditRequest request, Duration timeout) {
+    ManagedChannel channel =
+        channels.computeIfAbsent(
+            agent.address(), address -> Transport.openChannel(address.host(), address.port()));
+    return AuditServiceGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(timeout)
+        .exchangeMessages(request);
+  }
+
+  void closeChannels() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+    channels.clear();
+  }
+}

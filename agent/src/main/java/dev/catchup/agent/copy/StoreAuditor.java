@@ -1,0 +1,238 @@
+package dev.catchup.agent.copy;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.agent.copy.AuditedShard.Round;
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.agent.support.SourceAssignment;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.projection.Hashers;
+import dev.catchup.protocol.v1.AuditRequest;
+import dev.catchup.spi.KeyId;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Audits the view-shards of one store: reads its changes, then opens a round for each of them. */
+final class StoreAuditor implements AutoCloseable {
+  /** What must be equal for one auditor to take over from another. */
+  record Identity(
+      String view, long projectionFingerprint, String signature, @Nullable URI healthUrl) {
+    static Identity create(ClusterConfig cluster, CopyConfig copy) {
+      long fingerprint =
+          getView(cluster, copy.view()).projection().computeFingerprint(cluster.hashSeed());
+      return new Identity(copy.view(), fingerprint, copy.signature(), copy.healthUrl());
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreAuditor.class);
+
+  /** A source agent that is slower than this stops holding up the shards of the others. */
+  private static final long BATCH_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long NAMING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final Identity identity;
+  private final Map<Integer, AuditedShard> shards = new HashMap<>();
+  private final AuditRequest requestHeader;
+  private final SourceAgentClient client;
+  private final ScrubSchedule scrubSchedule;
+  private final StoreReader reader;
+  private final @Nullable LivenessProbe probe;
+  private final PeriodicThread thread;
+  private volatile Duration roundInterval = Duration.ZERO;
+  private volatile @Nullable Failure readFailure;
+
+  /** Audits the shards that this auditor shares with it, until this one has scanned the store. */
+  private volatile @Nullable StoreAuditor predecessor;
+
+  StoreAuditor(
+      ClusterConfig cluster,
+      AgentConfig agent,
+      CopyConfig copy,
+      SourceAgentClient client,
+      RateLimiter scrubLimiter,
+      @Nullable StoreAuditor predecessor) {
+    this.client = client;
+    this.predecessor = predecessor;
+    identity = Identity.create(cluster, copy);
+    for (int number : copy.shards()) {
+      ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
+      shards.put(
+          number,
+          new AuditedShard(
+              number, outcome == null ? new ShardOutcome(copy.view(), number) : outcome));
+    }
+    requestHeader =
+        AuditRequest.newBuilder()
+            .setAgentName(agent.name())
+            .setView(copy.view())
+            .setProjectionFingerprint(identity.projectionFingerprint())
+            .build();
+    ViewConfig view = getView(cluster, copy.view());
+    scrubSchedule = new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond());
+    reader =
+        new StoreReader(
+            copy,
+            Hashers.createRowHasher(view.projection(), cluster.hashSeed()),
+            new IndexingSink(shards.values()),
+            scrubSchedule,
+            scrubLimiter);
+    probe = copy.healthUrl() == null ? null : new LivenessProbe(copy.healthUrl());
+    thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
+    readFailure =
+        new Failure(
+            new Problem(Reason.REBUILDING, "the copy agent is scanning the store"),
+            System.nanoTime());
+    applySettings(cluster);
+  }
+
+  void start() {
+    if (probe != null) {
+      probe.start();
+    }
+    thread.start();
+  }
+
+  Identity getIdentity() {
+    return identity;
+  }
+
+  Set<Integer> getShardNumbers() {
+    return shards.keySet();
+  }
+
+  /** Adopts the settings that need no rescan of the store. */
+  void applySettings(ClusterConfig cluster) {
+    roundInterval = cluster.audit().roundInterval();
+    scrubSchedule.setPeriod(getView(cluster, identity.view()).scrubPeriod());
+    SourceAssignment assignment = new SourceAssignment(cluster);
+    shards.forEach((number, shard) -> shard.setSourceAgents(assignment.listAgents(number)));
+  }
+
+  @Nullable ShardOutcome findOutcome(int shard) {
+    AuditedShard audited = shards.get(shard);
+    return audited == null ? null : audited.getOutcome();
+  }
+
+  List<ViewShardReport> createReports() {
+    return shards.values().stream()
+        .map(
+            shard -> shard.getOutcome().createReport(findFailure(shard.getNumber()), scrubSchedule))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private @Nullable Failure findFailure(int shard) {
+    StoreAuditor active = predecessor;
+    if (active != null && active.shards.containsKey(shard)) {
+      return active.findFailure(shard);
+    }
+    Failure livenessFailure = probe == null ? null : probe.getFailure();
+    return livenessFailure != null ? livenessFailure : readFailure;
+  }
+
+  private Duration auditStore() throws InterruptedException {
+    // The files of a dead server prove nothing, and may be in the middle of a restore.
+    if (probe != null && probe.getFailure() != null) {
+      return roundInterval.dividedBy(4);
+    }
+    try {
+      long startNanos = System.nanoTime();
+      ReadTime readTime = reader.readChanges();
+      if (readFailure != null) {
+        closePredecessor();
+        readTime = reader.readChanges(); // The scan may have taken longer than a verdict lives.
+        LOGGER.info(
+            "Read view {} in {} ms",
+            identity.view(),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        readFailure = null;
+      }
+      runRounds(readTime);
+      nameKeys();
+    } catch (IOException e) {
+      failStore(Reason.COPY_UNREADABLE, String.valueOf(e.getMessage()), null);
+    } catch (RuntimeException e) {
+      failStore(Reason.INTERNAL_ERROR, e.toString(), e);
+    }
+    return roundInterval;
+  }
+
+  private void runRounds(ReadTime readTime) throws InterruptedException {
+    List<Round> rounds =
+        shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
+    List<Thread> awaitedThreads = new ArrayList<>();
+    for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
+      Thread batchThread =
+          Thread.startVirtualThread(() -> batch.runRounds(client, requestHeader, readTime));
+      if (!batch.isFlooded()) {
+        awaitedThreads.add(batchThread);
+      }
+    }
+    long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
+    for (Thread batchThread : awaitedThreads) {
+      batchThread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+  }
+
+  /** Looks up the keys that the source never had. That scans a shard, so its time is limited. */
+  private void nameKeys() throws IOException {
+    long deadlineNanos = System.nanoTime() + NAMING_NANOS;
+    for (AuditedShard shard : shards.values()) {
+      Set<KeyId> keys = shard.getOutcome().listKeysToName();
+      if (!keys.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        Map<KeyId, String> names = reader.findKeyNames(shard.getNumber(), keys);
+        keys.forEach(key -> shard.getOutcome().recordKeyName(key, names.get(key)));
+      }
+    }
+  }
+
+  private void failStore(Reason reason, String cause, @Nullable Exception exception) {
+    Problem problem = new Problem(reason, "the copy agent cannot read the store: " + cause);
+    Failure previous = readFailure;
+    readFailure = Failure.continueFailure(previous, problem);
+    if ((previous == null || !previous.problem().equals(problem)) && !thread.isClosed()) {
+      LOGGER.warn("Cannot read view {}: {}", identity.view(), cause, exception);
+    }
+    reader.closeReader();
+  }
+
+  private void closePredecessor() {
+    StoreAuditor active = predecessor;
+    if (active != null) {
+      active.close();
+      predecessor = null;
+    }
+  }
+
+  private void releaseResources() {
+    closePredecessor();
+    reader.closeReader();
+    if (probe != null) {
+      probe.close();
+    }
+  }
+
+  private static ViewConfig getView(ClusterConfig cluster, String name) {
+    return cluster.findView(name).orElseThrow();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.catchup.agent.copy;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connector's reader of one store and its scrub, reopened after each failure. One thread. */
+final class StoreReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreReader.class);
+
+  private final CopyConfig config;
+  private final RowHasher hasher;
+  private final CopySink sink;
+  private final ScrubSchedule schedule;
+  private final RateLimiter scrubLimiter;
+  private @Nullable CopyReader reader;
+  private @Nullable Scrubber scrubber;
+
+  StoreReader(
+      CopyConfig config,
+      RowHasher hasher,
+      CopySink sink,
+      ScrubSchedule schedule,
+      RateLimiter scrubLimiter) {
+    this.config = config;
+    this.hasher = hasher;
+    this.sink = sink;
+    this.schedule = schedule;
+    this.scrubLimiter = scrubLimiter;
+  }
+
+  /**
+   * Brings the indexes up to date. After an exception the caller must call {@link #closeReader}.
+   */
+  ReadTime readChanges() throws IOException {
+    ReadTime readTime =
+        new ReadTime(
+            System.nanoTime(),
+            scrubber == null ? OptionalLong.empty() : scrubber.getCheckedNanos());
+    if (reader == null) {
+      reader = config.copy().openReader(config.shards(), hasher);
+    }
+    reader.readChanges(sink);
+    if (scrubber == null) {
+      scrubber = new Scrubber(reader, schedule, scrubLimiter);
+      scrubber.start();
+    }
+    return readTime;
+  }
+
+  /** Scans a shard for the names of {@code keys}; one that it no longer holds has no entry. */
+  Map<KeyId, String> findKeyNames(int shard, Set<KeyId> keys) throws IOException {
+    Map<KeyId, String> names = new HashMap<>();
+    if (reader != null) {
+      reader.listKeys(
+          shard,
+          key -> {
+            KeyId id = hasher.hashKey(key, 0, key.length);
+            if (keys.contains(id)) {
+              names.put(id, KeyNames.formatKey(key));
+            }
+          });
+    }
+    return names;
+  }
+
+  void closeReader() {
+    try (CopyReader _ = reader;
+        Scrubber _ = scrubber) {
+      reader = null;
+      scrubber = null;
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close the reader of view {}", config.view(), e);
+    }
+  }
+}

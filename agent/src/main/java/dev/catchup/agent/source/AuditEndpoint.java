@@ -1,0 +1,92 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.source.FollowedShard.SessionKey;
+import dev.catchup.agent.source.SourceRole.AuditedView;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage;
+import dev.catchup.core.round.SourceMessage.Refusal;
+import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.v1.AuditRequest;
+import dev.catchup.protocol.v1.AuditResponse;
+import dev.catchup.protocol.v1.AuditServiceGrpc;
+import dev.catchup.protocol.v1.CopyMessageProto;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the audit rounds that copy agents open. */
+public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditEndpoint.class);
+
+  private final SourceRole role;
+
+  public AuditEndpoint(SourceRole role) {
+    this.role = role;
+  }
+
+  @Override
+  public void exchangeMessages(AuditRequest request, StreamObserver<AuditResponse> observer) {
+    long arrivalNanos = System.nanoTime();
+    AuditResponse.Builder response = AuditResponse.newBuilder();
+    try {
+      for (CopyMessageProto message : request.getMessagesList()) {
+        if (Context.current().isCancelled()) {
+          return;
+        }
+        response.addMessages(
+            AuditCodec.encodeSourceMessage(replyToMessage(request, message, arrivalNanos)));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      observer.onError(Status.UNAVAILABLE.withDescription("the agent is stopping").asException());
+      return;
+    }
+    observer.onNext(response.build());
+    observer.onCompleted();
+  }
+
+  private SourceMessage replyToMessage(
+      AuditRequest request, CopyMessageProto message, long arrivalNanos)
+      throws InterruptedException {
+    AuditedView view = role.findView(request.getView());
+    FollowedShard shard = view == null ? null : view.replica().findShard(message.getShard());
+    if (view == null || shard == null) {
+      return createRefusal(
+          Reason.CONFIGURATION_MISMATCH, "its configuration does not give it this view and shard");
+    }
+    if (view.projectionFingerprint() != request.getProjectionFingerprint()) {
+      return createRefusal(
+          Reason.CONFIGURATION_MISMATCH,
+          "its projection or hash_seed differs from the copy agent's");
+    }
+    Problem problem = view.replica().getProblem();
+    if (problem != null) {
+      return new Refusal(problem);
+    }
+    SessionKey key = new SessionKey(request.getView(), request.getAgentName());
+    long snapshotNanos =
+        arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
+    try {
+      return switch (AuditCodec.decodeCopyMessage(message)) {
+        case Snapshot snapshot ->
+            shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
+        case Answer answer -> shard.acceptAnswer(key, answer);
+      };
+    } catch (RuntimeException e) {
+      // A failed invariant costs one view-shard one round, and leaves no doubtful state behind.
+      LOGGER.error("The round of view {}, shard {} failed", key.view(), message.getShard(), e);
+      shard.discardSession(key);
+      return createRefusal(Reason.INTERNAL_ERROR, "the round failed: " + e);
+    }
+  }
+
+  private static Refusal createRefusal(Reason reason, String detail) {
+    return new Refusal(new Problem(reason, detail));
+  }
+}

@@ -1,0 +1,209 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.audit.RoundContext;
+import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage;
+import dev.catchup.core.round.SourceMessage.Refusal;
+import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source.ResumePoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One source shard and its audit sessions, shared by its follower and by audit requests. */
+final class FollowedShard {
+  /** Identifies a session. After a move, the old and the new owner have one each. */
+  record SessionKey(String view, String agentName) {}
+
+  /** The last head through which the shard was read. */
+  private record Synchronization(long head, long requestedNanos, long timeMillis, String token) {}
+
+  private static final class Session {
+    final AuditSession audit;
+    long lastUseNanos;
+
+    Session(AuditSession audit) {
+      this.audit = audit;
+    }
+  }
+
+  /** A request waits this long for a head that was read after it arrived. */
+  private static final long SYNCHRONIZATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A shard this far behind is refused at once, so that it does not delay the rest of a batch. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long SESSION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long MAX_ENTRY_AGE_MILLIS = Duration.ofDays(3650).toMillis();
+
+  private final GapLimits limits;
+  private final Map<SessionKey, Session> sessions = new HashMap<>();
+  private @Nullable SourceShard state;
+  private @Nullable Synchronization synchronization;
+  private @Nullable Problem failure;
+  private @Nullable Duration compactionAge;
+
+  FollowedShard(GapLimits limits) {
+    this.limits = limits;
+  }
+
+  synchronized void beginHistory(SourceShard newState) {
+    sessions.values().forEach(session -> session.audit.releaseLimits());
+    sessions.clear();
+    if (state != null) {
+      state.releaseMemory();
+    }
+    state = newState;
+    synchronization = null;
+    failure = null;
+  }
+
+  synchronized void appendEntry(
+      long position,
+      KeyId key,
+      byte[] keyBytes,
+      long @Nullable [] fingerprints,
+      long commitTimeMillis) {
+    getState()
+        .appendEntry(position, key, keyBytes, fingerprints, estimateCommitNanos(commitTimeMillis));
+  }
+
+  synchronized void deleteAllRecords(long position, long commitTimeMillis) {
+    getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis));
+  }
+
+  synchronized void markCompacted(long position) {
+    getState().markCompacted(position);
+  }
+
+  synchronized void markSynchronized(long head, long requestedNanos, String token) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestedNanos);
+    synchronization =
+        new Synchronization(head, requestedNanos, System.currentTimeMillis() - ageMillis, token);
+    failure = null;
+    notifyAll();
+  }
+
+  synchronized void markUnavailable(Problem problem) {
+    failure = problem;
+    notifyAll();
+  }
+
+  synchronized void setCompactionAge(Duration age) {
+    compactionAge = age;
+  }
+
+  synchronized Optional<ResumePoint> findResumePoint() {
+    return Optional.ofNullable(synchronization)
+        .map(last -> new ResumePoint(getState().getHistoryId(), last.head(), last.token()));
+  }
+
+  /**
+   * Opens a round, once the shard has been read through a head that is newer than the snapshot.
+   * Anything that the copy holds above that head was never committed.
+   */
+  synchronized SourceMessage acceptSnapshot(
+      SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos)
+      throws InterruptedException {
+    while (true) {
+      Synchronization last = synchronization;
+      if (failure != null) {
+        return new Refusal(failure);
+      }
+      if (last == null) {
+        return new Refusal(
+            new Problem(Reason.REBUILDING, "it is reading the shard from the start"));
+      }
+      if (last.requestedNanos() - arrivalNanos >= 0
+          && getState().getHistoryFloor() <= last.head()) {
+        RoundContext context =
+            new RoundContext(
+                last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
+        return openSession(key, policy).acceptSnapshot(snapshot, context, System.nanoTime());
+      }
+      long remainingNanos = arrivalNanos + SYNCHRONIZATION_TIMEOUT_NANOS - System.nanoTime();
+      if (remainingNanos <= 0 || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
+        return new Refusal(
+            new Problem(
+                Reason.SOURCE_AGENT_BEHIND,
+                "it has not reached the source head since position " + last.head()));
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+  }
+
+  synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
+    Session session = sessions.get(key);
+    return session == null ? new Restart() : session.audit.acceptAnswer(answer, System.nanoTime());
+  }
+
+  synchronized void discardSession(SessionKey key) {
+    Session session = sessions.remove(key);
+    if (session != null) {
+      session.audit.releaseLimits();
+    }
+  }
+
+  /**
+   * Drops history older than {@code cutoffNanos}; if {@code keepsNeeded}, none that a copy needs.
+   */
+  synchronized void trimHistory(long cutoffNanos, boolean keepsNeeded) {
+    long maxPosition = synchronization == null ? Positions.MAX : synchronization.head();
+    for (Map.Entry<SessionKey, Session> entry : Map.copyOf(sessions).entrySet()) {
+      if (System.nanoTime() - entry.getValue().lastUseNanos > SESSION_TIMEOUT_NANOS) {
+        discardSession(entry.getKey());
+      } else if (keepsNeeded) {
+        maxPosition = Math.min(maxPosition, entry.getValue().audit.getLastWatermark());
+      }
+    }
+    if (state != null) {
+      state.trimHistory(cutoffNanos, maxPosition);
+    }
+  }
+
+  private AuditSession openSession(SessionKey key, ViewPolicy policy) {
+    Session session = sessions.get(key);
+    if (session == null || !session.audit.getPolicy().equals(policy)) {
+      discardSession(key);
+      session =
+          new Session(
+              new AuditSession(
+                  getState(), policy, limits, () -> ThreadLocalRandom.current().nextLong()));
+      sessions.put(key, session);
+    }
+    session.lastUseNanos = System.nanoTime();
+    return session.audit;
+  }
+
+  /**
+   * Places a commit on this process's monotonic clock. The entry lies above the last head, so it
+   * was committed between that read and now; the source's wall clock only chooses within that.
+   */
+  private long estimateCommitNanos(long commitTimeMillis) {
+    long nowNanos = System.nanoTime();
+    long ageMillis =
+        Math.clamp(System.currentTimeMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
+    long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    return synchronization == null
+        ? nowNanos - ageNanos
+        : nowNanos - Math.min(ageNanos, nowNanos - synchronization.requestedNanos());
+  }
+
+  private SourceShard getState() {
+    return Objects.requireNonNull(state, "the connector did not call beginHistory");
+  }
+}

@@ -1,0 +1,93 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads some shards of the source on one thread, at a fixed pace that spares the store. */
+final class SourceFollower implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceFollower.class);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+
+  private final String name;
+  private final Source source;
+  private final Map<Integer, FollowedShard> shards;
+  private final SourceSink sink;
+  private final Duration readInterval;
+  private final PeriodicThread thread;
+  private @Nullable SourceReader reader;
+  private @Nullable Problem lastFailure;
+
+  SourceFollower(
+      String name,
+      Source source,
+      Map<Integer, FollowedShard> shards,
+      SourceSink sink,
+      Duration readInterval) {
+    this.name = name;
+    this.source = source;
+    this.shards = shards;
+    this.sink = sink;
+    this.readInterval = readInterval;
+    thread = new PeriodicThread(name, this::readEntries, this::closeReader);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration readEntries() {
+    try {
+      if (reader == null) {
+        reader = source.openReader(name, shards.keySet(), collectResumePoints());
+      }
+      reader.readEntries(sink, READ_TIMEOUT);
+      lastFailure = null;
+    } catch (IOException e) {
+      failShards(new Problem(Reason.SOURCE_UNREACHABLE, String.valueOf(e.getMessage())), null);
+    } catch (RuntimeException e) {
+      failShards(new Problem(Reason.INTERNAL_ERROR, "reading the source failed: " + e), e);
+      closeReader();
+    }
+    return readInterval;
+  }
+
+  private Map<Integer, ResumePoint> collectResumePoints() {
+    Map<Integer, ResumePoint> points = new HashMap<>();
+    shards.forEach(
+        (number, shard) -> shard.findResumePoint().ifPresent(point -> points.put(number, point)));
+    return points;
+  }
+
+  private void failShards(Problem problem, @Nullable Exception cause) {
+    if (!problem.equals(lastFailure) && !thread.isClosed()) {
+      LOGGER.warn("{} cannot read the source: {}", name, problem.detail(), cause);
+    }
+    lastFailure = problem;
+    shards.values().forEach(shard -> shard.markUnavailable(problem));
+  }
+
+  private void closeReader() {
+    try (SourceReader _ = reader) {
+      reader = null;
+    } catch (IOException e) {
+      LOGGER.warn("{} cannot close its reader", name, e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.catchup.agent.source;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.ChunkPool;
+import dev.catchup.projection.Projection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fingerprints and the change history of a fixed set of shards, in a fixed set of projections.
+ */
+final class SourceReplica implements AutoCloseable {
+  /** Everything whose change makes the stored fingerprints useless. */
+  record Definition(
+      String sourceSignature, long hashSeed, Set<Integer> shards, List<Projection> projections) {
+    /** Returns whether a replica of this definition can serve {@code other}. */
+    boolean covers(Definition other) {
+      return sourceSignature.equals(other.sourceSignature)
+          && hashSeed == other.hashSeed
+          && shards.equals(other.shards)
+          && projections.containsAll(other.projections);
+    }
+  }
+
+  private static final int ENTRIES_PER_CHUNK = 256;
+  private static final int MAX_FOLLOWER_COUNT = 4;
+  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
+  private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
+
+  private final Definition definition;
+  private final AuditConfig audit;
+  private final HistoryFile historyFile;
+  private final ChunkPool pool;
+  private final Map<Integer, FollowedShard> shards = new HashMap<>();
+  private final List<SourceFollower> followers = new ArrayList<>();
+  private final PeriodicThread trimThread = new PeriodicThread("history-trim", this::trimHistory);
+  private final long startNanos = System.nanoTime();
+
+  SourceReplica(Definition definition, ClusterConfig cluster, AgentConfig agent) {
+    this.definition = definition;
+    audit = cluster.audit();
+    historyFile = new HistoryFile(agent.dataDirectory(), audit.historyMaxByteCount());
+    pool =
+        new ChunkPool(
+            historyFile,
+            ChangeHistory.computeChunkByteCount(
+                definition.projections().size(), ENTRIES_PER_CHUNK));
+    GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 3);
+    definition.shards().forEach(shard -> shards.put(shard, new FollowedShard(limits)));
+    for (Map<Integer, FollowedShard> part : partitionShards()) {
+      followers.add(
+          new SourceFollower(
+              agent.name() + "-" + followers.size(),
+              cluster.source().source(),
+              part,
+              new EntryIngester(part, definition.projections(), definition.hashSeed(), pool),
+              audit.roundInterval().dividedBy(2)));
+    }
+  }
+
+  void start() {
+    followers.forEach(SourceFollower::start);
+    trimThread.start();
+  }
+
+  Definition getDefinition() {
+    return definition;
+  }
+
+  @Nullable FollowedShard findShard(int shard) {
+    return shards.get(shard);
+  }
+
+  /** Returns what keeps the replica from judging any shard. */
+  @Nullable Problem getProblem() {
+    return historyFile.getProblem();
+  }
+
+  @Override
+  public void close() {
+    trimThread.close();
+    followers.forEach(SourceFollower::close);
+  }
+
+  private List<Map<Integer, FollowedShard>> partitionShards() {
+    int followerCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FOLLOWER_COUNT);
+    int partSize = Math.ceilDiv(shards.size(), followerCount);
+    return Lists.partition(shards.keySet().stream().sorted().toList(), partSize).stream()
+        .map(part -> Map.copyOf(Maps.filterKeys(shards, Set.copyOf(part)::contains)))
+        .toList();
+  }
+
+  private Duration trimHistory() {
+    long nowNanos = System.nanoTime();
+    long retentionNanos = audit.historyRetention().toNanos();
+    // Just after the start, the slowest copy may not have reported its watermark yet.
+    if (nowNanos - startNanos > retentionNanos) {
+      shards.values().forEach(shard -> shard.trimHistory(nowNanos - retentionNanos, true));
+    }
+    // Near the size limit the oldest entries go first, whichever copy still needs them.
+    long ageNanos = MAX_FORCED_RETENTION_NANOS;
+    while (pool.getUsedByteCount() > 0.9 * audit.historyMaxByteCount()
+        && ageNanos > TRIM_INTERVAL.toNanos()) {
+      long cutoffNanos = nowNanos - ageNanos;
+      shards.values().forEach(shard -> shard.trimHistory(cutoffNanos, false));
+      ageNanos -= ageNanos / 4;
+    }
+    return TRIM_INTERVAL;
+  }
+}

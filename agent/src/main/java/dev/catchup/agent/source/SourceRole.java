@@ -1,0 +1,65 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.support.SourceAssignment;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.config.WatermarkMode;
+import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.projection.Projection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the source replica of an agent in line with the configuration. */
+public final class SourceRole {
+  /** What judges the copies of one view. */
+  record AuditedView(SourceReplica replica, ViewPolicy policy, long projectionFingerprint) {}
+
+  private @Nullable SourceReplica replica;
+  private volatile Map<String, AuditedView> viewsByName = Map.of();
+
+  /** A new projection, source or set of shards makes the agent read the source from the start. */
+  public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
+    Set<Integer> shards =
+        agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
+    List<Projection> projections =
+        cluster.views().stream().map(ViewConfig::projection).distinct().toList();
+    SourceReplica.Definition definition =
+        new SourceReplica.Definition(
+            cluster.source().signature(), cluster.hashSeed(), shards, projections);
+    if (replica == null || !replica.getDefinition().covers(definition)) {
+      stopFollowing();
+      if (shards.isEmpty() || projections.isEmpty()) {
+        return;
+      }
+      replica = new SourceReplica(definition, cluster, agent);
+      replica.start();
+    }
+    Map<String, AuditedView> views = new HashMap<>();
+    for (ViewConfig view : cluster.views()) {
+      ViewPolicy policy =
+          new ViewPolicy(
+              replica.getDefinition().projections().indexOf(view.projection()),
+              view.watermark() == WatermarkMode.CONTIGUOUS,
+              view.gapTimeout());
+      long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
+      views.put(view.name(), new AuditedView(replica, policy, fingerprint));
+    }
+    viewsByName = views;
+  }
+
+  public synchronized void stopFollowing() {
+    viewsByName = Map.of();
+    if (replica != null) {
+      replica.close();
+      replica = null;
+    }
+  }
+
+  @Nullable AuditedView findView(String name) {
+    return viewsByName.get(name);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.catchup.agent.support;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A thread that repeats a step until it is closed, and survives the step's exceptions. */
+public final class PeriodicThread implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicThread.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** One iteration. */
+  public interface Step {
+    /** Returns the time from the start of this step to the start of the next. */
+    Duration runStep() throws InterruptedException;
+  }
+
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final Thread thread;
+
+  /** Creates the thread; {@code cleanup} runs on it after the last step. */
+  public PeriodicThread(String name, Step step, Runnable cleanup) {
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> runSteps(step, cleanup));
+  }
+
+  public PeriodicThread(String name, Step step) {
+    this(name, step, () -> {});
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Interrupts the present step, and waits for the thread to end. */
+  @Override
+  public void close() {
+    stopSignal.countDown();
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  public boolean isClosed() {
+    return stopSignal.getCount() == 0;
+  }
+
+  private void runSteps(Step step, Runnable cleanup) {
+    try {
+      long nextStartNanos;
+      do {
+        nextStartNanos = System.nanoTime() + runStepSafely(step).toNanos();
+      } while (!stopSignal.await(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+    } catch (InterruptedException e) {
+      LOGGER.debug("Stopped {}", thread.getName());
+    } finally {
+      Thread.interrupted(); // The cleanup may need to wait for other threads and sockets.
+      cleanup.run();
+    }
+  }
+
+  private Duration runStepSafely(Step step) throws InterruptedException {
+    try {
+      return step.runStep();
+    } catch (RuntimeException e) {
+      LOGGER.error("A step of {} failed", thread.getName(), e);
+      return RETRY_DELAY;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.catchup.agent.support;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Spreads shards over source agents by rendezvous hashing, so a new agent moves few of them. */
+public final class SourceAssignment {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private record Candidate(AgentConfig agent, long score) {}
+
+  private final List<AgentConfig> agents;
+  private final int shardCount;
+  private final int agentsPerShard;
+
+  public SourceAssignment(ClusterConfig cluster) {
+    agents = cluster.listSourceAgents();
+    shardCount = cluster.source().shardCount();
+    agentsPerShard = cluster.source().agentsPerShard();
+  }
+
+  /** Returns the agents that follow a shard, the preferred one first. */
+  public List<AgentConfig> listAgents(int shard) {
+    return agents.stream()
+        .map(agent -> new Candidate(agent, computeScore(agent, shard)))
+        .sorted(Comparator.comparingLong(Candidate::score))
+        .limit(agentsPerShard)
+        .map(Candidate::agent)
+        .toList();
+  }
+
+  public Set<Integer> listShards(AgentConfig agent) {
+    return IntStream.range(0, shardCount)
+        .filter(shard -> listAgents(shard).contains(agent))
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static long computeScore(AgentConfig agent, int shard) {
+    return HASHER.hashLongIntToLong(HASHER.hashCharsToLong(agent.name()), shard);
+  }
+}

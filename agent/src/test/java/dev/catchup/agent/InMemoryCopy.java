@@ -1,0 +1,106 @@
+package dev.catchup.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A store that is the list of its own changes. */
+final class InMemoryCopy implements Copy {
+  private sealed interface Change {
+    int shard();
+  }
+
+  private record Put(int shard, String key, String document, long position) implements Change {}
+
+  private record Watermark(int shard, long position) implements Change {}
+
+  private final List<Change> changes = new CopyOnWriteArrayList<>();
+  volatile boolean isUnreadable;
+  volatile boolean isScrubStuck;
+
+  void putRecord(int shard, String key, String document, long position) {
+    changes.add(new Put(shard, key, document, position));
+  }
+
+  void setWatermark(int shard, long position) {
+    changes.add(new Watermark(shard, position));
+  }
+
+  @Override
+  public boolean needsLivenessSignal() {
+    return false;
+  }
+
+  @Override
+  public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
+    return new Reader(shards, hasher);
+  }
+
+  private final class Reader implements CopyReader {
+    private final Set<Integer> shards;
+    private final RowHasher hasher;
+    private int nextIndex;
+
+    Reader(Set<Integer> shards, RowHasher hasher) {
+      this.shards = shards;
+      this.hasher = hasher;
+    }
+
+    @Override
+    public void readChanges(CopySink sink) throws IOException {
+      if (isUnreadable) {
+        throw new IOException("permission denied");
+      }
+      if (nextIndex == 0) {
+        shards.forEach(sink::resetShard);
+      }
+      for (; nextIndex < changes.size(); nextIndex++) {
+        if (shards.contains(changes.get(nextIndex).shard())) {
+          deliverChange(sink, changes.get(nextIndex));
+        }
+      }
+    }
+
+    @Override
+    public ScrubStep scrubStorage(long maxByteCount) {
+      return new ScrubStep(1, 1, !isScrubStuck);
+    }
+
+    @Override
+    public void listKeys(int shard, Consumer<byte[]> consumer) {
+      for (Change change : changes) {
+        if (change instanceof Put put && put.shard() == shard) {
+          consumer.accept(put.key().getBytes(UTF_8));
+        }
+      }
+    }
+
+    @Override
+    public void close() {}
+
+    private void deliverChange(CopySink sink, Change change) {
+      switch (change) {
+        case Watermark(int shard, long position) -> sink.setWatermark(shard, position);
+        case Put(int shard, String name, String document, long position) -> {
+          byte[] key = name.getBytes(UTF_8);
+          byte[] json = document.getBytes(UTF_8);
+          long rowHash =
+              hasher
+                  .createJsonRowHasher("_position", new BitSet())
+                  .hashRow(json, 0, json.length)
+                  .hash();
+          sink.putRecord(shard, hasher.hashKey(key, 0, key.length), position, rowHash);
+        }
+      }
+    }
+  }
+}

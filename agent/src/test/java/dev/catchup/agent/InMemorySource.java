@@ -1,0 +1,73 @@
+package dev.catchup.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A log per shard, in which the position of an entry is its index. */
+final class InMemorySource implements Source {
+  private record Entry(String key, String document, long timeMillis) {}
+
+  private final Map<Integer, List<Entry>> logs = new ConcurrentHashMap<>();
+  volatile boolean isUnreachable;
+
+  /** Returns the position of the new entry. */
+  long appendEntry(int shard, String key, String document) {
+    getLog(shard).add(new Entry(key, document, System.currentTimeMillis()));
+    return getLog(shard).size() - 1L;
+  }
+
+  @Override
+  public SourceReader openReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    Map<Integer, Integer> nextPositions = new HashMap<>();
+    resumePoints.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
+    return new SourceReader() {
+      @Override
+      public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+        if (isUnreachable) {
+          throw new IOException("connection refused");
+        }
+        for (int shard : shards) {
+          if (nextPositions.putIfAbsent(shard, 0) == null) {
+            sink.beginHistory(shard, "history", 0);
+          }
+          nextPositions.put(shard, deliverEntries(sink, shard, nextPositions.get(shard)));
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private int deliverEntries(SourceSink sink, int shard, int firstPosition) {
+    long requestedNanos = System.nanoTime();
+    int endPosition = getLog(shard).size();
+    for (int position = firstPosition; position < endPosition; position++) {
+      Entry entry = getLog(shard).get(position);
+      sink.appendEntry(
+          shard,
+          position,
+          entry.key().getBytes(UTF_8),
+          entry.document().getBytes(UTF_8),
+          entry.timeMillis());
+    }
+    sink.markSynchronized(shard, endPosition - 1L, requestedNanos, "");
+    return endPosition;
+  }
+
+  private List<Entry> getLog(int shard) {
+    return logs.computeIfAbsent(shard, _ -> new CopyOnWriteArrayList<>());
+  }
+}
