@@ -28,10 +28,7 @@ final class VerdictText {
     String predicate =
         switch (status) {
           case CAUGHT_UP -> "is caught up";
-          case LAGGING ->
-              "is "
-                  + formatSeconds(verdict.path("lag_seconds"))
-                  + " behind; no entry below its watermark is missing";
+          case LAGGING -> "is " + formatSeconds(verdict.path("lag_seconds")) + " behind";
           case MISSING -> "has wrong or absent records below its watermark";
           case UNKNOWN -> "cannot be verified: " + describeReason(verdict);
         };

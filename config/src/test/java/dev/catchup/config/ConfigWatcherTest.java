@@ -1,0 +1,92 @@
+package dev.catchup.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigWatcherTest {
+  private final List<String> deliveredNames = new CopyOnWriteArrayList<>();
+  @TempDir Path directory;
+  @TempDir Path stagingDirectory;
+  private Path file;
+  private ConfigWatcher watcher;
+
+  @BeforeEach
+  void createWatcher() throws IOException {
+    file = SampleConfig.writeText(directory, SampleConfig.readText());
+    watcher = new ConfigWatcher(file, _ -> true);
+  }
+
+  @AfterEach
+  void closeWatcher() {
+    watcher.close();
+  }
+
+  @Test
+  void deliversChangeMadeBeforePollingStarted() throws IOException {
+    renameCluster("second");
+
+    watcher.startPolling(config -> deliveredNames.add(config.name()));
+
+    assertThat(watcher.getInitialConfig().name()).isEqualTo("ledgerfield");
+    await().untilAsserted(() -> assertThat(deliveredNames).containsExactly("second"));
+  }
+
+  @Test
+  void deliversEachStableVersionOnce() throws IOException {
+    pollFile(3);
+    renameCluster("transient");
+    pollFile(1);
+    renameCluster("stable");
+    pollFile(5);
+
+    assertThat(deliveredNames).containsExactly("stable");
+  }
+
+  @Test
+  void ignoresInvalidAndDeletedFile() throws IOException {
+    renameCluster("[invalid");
+    pollFile(2);
+    Files.delete(file);
+    pollFile(2);
+    renameCluster("repaired");
+    pollFile(2);
+
+    assertThat(deliveredNames).containsExactly("repaired");
+  }
+
+  @Test
+  void continuesAfterConsumerFailure() throws IOException {
+    renameCluster("second");
+    pollFile(1);
+    watcher.pollFile(
+        _ -> {
+          throw new IllegalStateException("injected failure");
+        });
+    renameCluster("third");
+    pollFile(2);
+
+    assertThat(deliveredNames).containsExactly("third");
+  }
+
+  private void pollFile(int pollCount) {
+    for (int poll = 0; poll < pollCount; poll++) {
+      watcher.pollFile(config -> deliveredNames.add(config.name()));
+    }
+  }
+
+  private void renameCluster(String name) throws IOException {
+    Path stagedFile = SampleConfig.writeVariant(stagingDirectory, "ledgerfield", name);
+    Files.move(stagedFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.catchup.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.config.FakeConnectors.LogSource;
+import dev.catchup.spi.Source;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConnectorOptionsTest {
+  @TempDir Path directory;
+
+  @Test
+  void convertsEveryOptionType() throws IOException {
+    SourceConfig source =
+        loadSource(
+            "{topic: 1.10, batch_size: 1_000, secure: true, timeout: 2m, servers: [a, b],"
+                + " properties: {retries: 3}}");
+
+    assertThat(source.source())
+        .isEqualTo(
+            new LogSource(
+                "1.10",
+                Optional.of(1000L),
+                Optional.of(true),
+                Optional.of(Duration.ofMinutes(2)),
+                List.of("a", "b"),
+                Map.of("retries", "3")));
+  }
+
+  @Test
+  void resolvesReferences() throws IOException {
+    Files.writeString(directory.resolve("secret.txt"), "pa$$word\r\n");
+
+    SourceConfig source =
+        loadSource("{topic: a, servers: ['x${file:secret.txt}', '${env:PATH}', '$${env:PATH}']}");
+
+    assertThat(((LogSource) source.source()).servers())
+        .containsExactly("xpa$$word", System.getenv("PATH"), "${env:PATH}");
+    assertThat(source.signature()).doesNotContain("pa$$word");
+  }
+
+  @Test
+  void redactsSecretsInErrors() throws IOException {
+    Files.writeString(directory.resolve("secret.txt"), "correct horse");
+
+    assertThatThrownBy(() -> loadSource("{topic: '${file:secret.txt}'}"))
+        .hasMessageEndingWith("topic '<secret>' contains a space");
+    assertThatThrownBy(() -> loadSource("{topic: a, timeout: '${file:secret.txt}'}"))
+        .hasMessageEndingWith("but found '<secret>'");
+  }
+
+  @Test
+  void requiresOnlySecretsOfLocalAgent() throws IOException {
+    Path file = writeSourceOptions("{topic: '${file:absent.txt}'}");
+
+    assertThatThrownBy(() -> ConfigLoader.load(file, "source-0"::equals))
+        .isInstanceOf(ConfigException.class);
+    Source source = ConfigLoader.load(file, "copy-0"::equals).source().source();
+    assertThatIOException()
+        .isThrownBy(() -> source.openReader("copy-0", Set.of(0), Map.of()))
+        .withMessageEndingWith("absent.txt: no such file");
+  }
+
+  @Test
+  void changesSignatureOnlyWithValues() throws IOException {
+    Path secretFile = Files.writeString(directory.resolve("secret.txt"), "first");
+    String options = "{topic: a, timeout: 60s, properties: {password: '${file:secret.txt}'}}";
+    String signature = loadSource(options).signature();
+
+    assertThat(loadSource("{properties: {password: first}, timeout: 1m, topic: 'a'}").signature())
+        .isEqualTo(signature);
+    assertThat(loadSource(options.replace("60s", "61s")).signature()).isNotEqualTo(signature);
+    Files.writeString(secretFile, "second");
+    assertThat(loadSource(options).signature()).isNotEqualTo(signature);
+  }
+
+  private SourceConfig loadSource(String options) throws IOException {
+    return ConfigLoader.load(writeSourceOptions(options)).source();
+  }
+
+  private Path writeSourceOptions(String options) throws IOException {
+    return SampleConfig.writeVariant(directory, "topic: documents", options);
+  }
+}
