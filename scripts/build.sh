@@ -34,9 +34,9 @@ build_modules() {
   echo "catchup: building; the first build downloads dependencies and takes a few minutes" >&2
   # Dated before the build, so that a source edited during the build causes another one.
   touch .cache/build.start
-  if ! ./mvnw --batch-mode --threads 1C -DskipTests --also-make \
+  if ! ./mvnw --batch-mode --no-transfer-progress --threads 1C -DskipTests --also-make \
     --projects "$(IFS=,; echo "$*")" package >"$LOG_FILE" 2>&1 </dev/null; then
-    tail -n 30 "$LOG_FILE" >&2
+    grep -v -E '^\[(INFO\]|ERROR\] *$)' "$LOG_FILE" | tail -n 30 >&2
     echo "catchup: the build failed; the full log is $PWD/$LOG_FILE" >&2
     return 1
   fi

@@ -3,6 +3,7 @@ package dev.catchup.cli;
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
+import dev.catchup.cli.server.MonitorCommand;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.cli.terminal.TerminalText;
@@ -20,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "catchup",
     description = "Tells whether each replica, index and derived view has truly caught up.",
     footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
-    subcommands = {StatusCommand.class, FindingsCommand.class, CheckConfigCommand.class})
+    subcommands = {StatusCommand.class, FindingsCommand.class, CheckConfigCommand.class, MonitorCommand.class})
 public final class Main {
   @Option(
       names = {"-h", "--help"},

@@ -64,7 +64,8 @@ class LauncherTest {
   void runsDemoFromTestbed() throws Exception {
     assertThat(awaitResult(startLauncher("demo")).output().lines())
         .contains("-Dcatchup.home=" + project)
-        .endsWith(project + "/testbed/runner/target/lib/*", "dev.catchup.testbed.runner.Main", "demo");
+        .endsWith(
+            project + "/testbed/runner/target/lib/*", "dev.catchup.testbed.runner.Main", "demo");
     assertThat(readBuilds()).singleElement().asString().contains("cli,testbed/runner");
   }
 

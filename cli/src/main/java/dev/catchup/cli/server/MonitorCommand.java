@@ -1,0 +1,25 @@
+package dev.catchup.cli.server;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.monitor.Monitor;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** Runs a monitor. */
+@Command(
+    name = "monitor",
+    description = "Runs a monitor, which collects verdicts, stores findings and serves the API.")
+public final class MonitorCommand extends ServerCommand {
+  @Override
+  List<String> listNodeNames(ClusterConfig config) {
+    return config.monitors().stream().map(MonitorConfig::name).toList();
+  }
+
+  @Override
+  Server startServer(ClusterConfig config, String nodeName) throws IOException {
+    Monitor monitor = Monitor.start(config, nodeName);
+    return new Server(monitor::applyConfig, monitor::close);
+  }
+}
