@@ -21,7 +21,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "catchup",
     description = "Tells whether each replica, index and derived view has truly caught up.",
     footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
-    subcommands = {StatusCommand.class, FindingsCommand.class, CheckConfigCommand.class, MonitorCommand.class})
+    subcommands = {
+      StatusCommand.class,
+      FindingsCommand.class,
+      CheckConfigCommand.class,
+      MonitorCommand.class
+    })
 public final class Main {
   @Option(
       names = {"-h", "--help"},

@@ -20,6 +20,6 @@ public final class MonitorCommand extends ServerCommand {
   @Override
   Server startServer(ClusterConfig config, String nodeName) throws IOException {
     Monitor monitor = Monitor.start(config, nodeName);
-    return new Server(monitor::applyConfig, monitor::close);
+    return new Server(monitor::applyConfig, monitor);
   }
 }
