@@ -1,0 +1,25 @@
+package dev.catchup.testbed.checker;
+
+import dev.catchup.testbed.common.events.RunEvent;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The description of a finished run, from which its other files can be checked again.
+ *
+ * @param replyError the first reply that could not be decoded or stored, if any
+ */
+public record RunManifest(
+    RunSpec spec, List<RunEvent> events, long recordingEndTime, @Nullable String replyError) {
+  private static final String FILE_NAME = "run-v1.json";
+
+  static RunManifest readFile(Path directory) {
+    return JsonMapper.shared().readValue(directory.resolve(FILE_NAME), RunManifest.class);
+  }
+
+  void writeFile() {
+    JsonMapper.shared().writeValue(spec.directory().resolve(FILE_NAME), this);
+  }
+}

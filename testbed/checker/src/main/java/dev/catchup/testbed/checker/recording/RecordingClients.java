@@ -1,0 +1,180 @@
+package dev.catchup.testbed.checker.recording;
+
+import dev.catchup.testbed.checker.RunSpec;
+import dev.catchup.testbed.common.events.MonotonicClock;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the public API of every monitor until closed, and records each request and reply. */
+public final class RecordingClients implements AutoCloseable {
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+  /** The monitors take turns, so each is asked for its findings less often than this. */
+  private static final Duration FINDINGS_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_QUERIES_IN_FLIGHT_PER_MONITOR = 256;
+
+  private final RunSpec spec;
+  private final ReplyParser parser;
+  private final RecordingWriter writer;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<Integer, Semaphore> queryPermits = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
+  private volatile boolean isStopping;
+
+  /** {@code body} is null unless the monitor answered with status 200. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or shared; a copy would cost 8 MB.
+  private record Reply(Exchange exchange, byte @Nullable [] body) {}
+
+  private RecordingClients(RunSpec spec, WallClockOrigin origin) throws IOException {
+    this.spec = spec;
+    parser = new ReplyParser(spec, origin);
+    writer = new RecordingWriter(spec.directory());
+  }
+
+  public static RecordingClients start(RunSpec spec, WallClockOrigin origin) throws IOException {
+    var clients = new RecordingClients(spec, origin);
+    int monitorCount = spec.monitorUrls().size();
+    clients.startPolling(STATUS_INTERVAL.toNanos(), clients::pollStatus);
+    clients.startPolling(FINDINGS_INTERVAL.toNanos() * monitorCount, clients::pollFindings);
+    if (spec.statusQueriesPerSecond() > 0) {
+      long intervalNanos = Math.round(1e9 * monitorCount / spec.statusQueriesPerSecond());
+      clients.startPolling(intervalNanos, clients::startQuery);
+    }
+    return clients;
+  }
+
+  /** Returns the first failure to decode or store a successful reply. */
+  public Optional<String> getFirstError() {
+    return Optional.ofNullable(firstError.get());
+  }
+
+  @Override
+  public void close() throws IOException {
+    isStopping = true;
+    executor.close();
+    httpClient.shutdownNow();
+    writer.close();
+  }
+
+  /** Calls {@code poll} for each monitor at the interval, with the monitors' phases spread. */
+  private void startPolling(long intervalNanos, IntConsumer poll) {
+    int monitorCount = spec.monitorUrls().size();
+    for (int index = 0; index < monitorCount; index++) {
+      int monitor = index;
+      executor.execute(
+          () -> {
+            long dueTime = MonotonicClock.getNanos() + intervalNanos * monitor / monitorCount;
+            while (!isStopping) {
+              long now = MonotonicClock.getNanos();
+              if (now < dueTime) {
+                LockSupport.parkNanos(Math.min(dueTime - now, STATUS_INTERVAL.toNanos()));
+                continue;
+              }
+              runRecordingErrors(poll, monitor);
+              // After a timeout the schedule resumes without a burst of all missed requests.
+              dueTime = Math.max(dueTime, now - FINDINGS_INTERVAL.toNanos()) + intervalNanos;
+            }
+          });
+    }
+  }
+
+  private void runRecordingErrors(IntConsumer task, int monitor) {
+    try {
+      task.accept(monitor);
+    } catch (RuntimeException e) {
+      if (!isStopping) {
+        firstError.compareAndSet(null, "monitor " + monitor + ": " + e);
+      }
+    }
+  }
+
+  private void pollStatus(int monitor) {
+    Reply reply = sendRequest(monitor, "/api/v1/status");
+    if (reply.body() == null) {
+      writer.addFailure(reply.exchange(), 0, spec.countViewShards());
+    } else {
+      writer.addVerdicts(reply.exchange(), 0, parser.parseStatus(reply.body()));
+    }
+  }
+
+  private void pollFindings(int monitor) {
+    Reply reply = sendRequest(monitor, "/api/v1/findings?state=open");
+    if (reply.body() != null) {
+      writer.addFindings(reply.exchange(), parser.parseFindings(reply.body()));
+    }
+  }
+
+  /** Queries are open loop: a slow reply does not delay the next request. */
+  private void startQuery(int monitor) {
+    int viewShard = ThreadLocalRandom.current().nextInt(spec.countViewShards());
+    Semaphore permits =
+        queryPermits.computeIfAbsent(
+            monitor, _ -> new Semaphore(MAX_QUERIES_IN_FLIGHT_PER_MONITOR));
+    if (!permits.tryAcquire()) {
+      long now = MonotonicClock.getNanos();
+      writer.addFailure(new Exchange(monitor, now, now), viewShard, 1);
+      return;
+    }
+    executor.execute(
+        () -> {
+          runRecordingErrors(_ -> queryVerdict(monitor, viewShard), monitor);
+          permits.release();
+        });
+  }
+
+  private void queryVerdict(int monitor, int viewShard) {
+    String view = spec.views().get(viewShard / spec.shardCount()).name();
+    Reply reply =
+        sendRequest(monitor, "/api/v1/status/" + view + "/" + viewShard % spec.shardCount());
+    if (reply.body() == null) {
+      writer.addFailure(reply.exchange(), viewShard, 1);
+    } else {
+      List<@Nullable Verdict> verdicts =
+          Collections.singletonList(parser.parseVerdict(reply.body()));
+      writer.addVerdicts(reply.exchange(), viewShard, verdicts);
+    }
+  }
+
+  private Reply sendRequest(int monitor, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(spec.monitorUrls().get(monitor).resolve(path)).build();
+    long sendTime = MonotonicClock.getNanos();
+    // The request's own timeout would not cover a monitor that is paused in the middle of a body.
+    Future<HttpResponse<byte[]>> future =
+        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    byte[] body = null;
+    try {
+      HttpResponse<byte[]> response = future.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      body = response.statusCode() == 200 ? response.body() : null;
+    } catch (ExecutionException | TimeoutException e) {
+      future.cancel(true);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return new Reply(new Exchange(monitor, sendTime, MonotonicClock.getNanos()), body);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.catchup.testbed.checker.recording;
+
+import dev.catchup.testbed.checker.RunSpec;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Decodes the bodies of the monitors' HTTP API. Thread-safe. */
+final class ReplyParser {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  private final RunSpec spec;
+  private final WallClockOrigin origin;
+  private final List<String> viewNames;
+
+  record StatusJson(List<VerdictJson> verdicts) {}
+
+  record SourceJson(@Nullable Long position, @Nullable String time) {}
+
+  record VerdictJson(
+      String view,
+      int shard,
+      Status status,
+      @Nullable String reason,
+      @Nullable String host,
+      @Nullable Double ageSeconds,
+      @Nullable SourceJson source,
+      @Nullable Long verifiedPosition,
+      @Nullable Double lagSeconds,
+      @Nullable String storageCheckedAt,
+      List<Finding> findings) {}
+
+  record FindingsJson(List<FindingJson> findings) {}
+
+  record FindingJson(
+      String view,
+      int shard,
+      String id,
+      String kind,
+      long fromPosition,
+      long toPosition,
+      long recordCount,
+      @Nullable String firstKey) {}
+
+  ReplyParser(RunSpec spec, WallClockOrigin origin) {
+    this.spec = spec;
+    this.origin = origin;
+    viewNames = spec.views().stream().map(RunSpec.View::name).toList();
+  }
+
+  /** Returns one element per view-shard of the run; null if the reply omitted it. */
+  List<@Nullable Verdict> parseStatus(byte[] body) {
+    List<@Nullable Verdict> verdicts =
+        new ArrayList<>(Collections.<@Nullable Verdict>nCopies(spec.countViewShards(), null));
+    for (VerdictJson json : MAPPER.readValue(body, StatusJson.class).verdicts()) {
+      verdicts.set(findViewShard(json.view(), json.shard()), convertVerdict(json));
+    }
+    return verdicts;
+  }
+
+  Verdict parseVerdict(byte[] body) {
+    return convertVerdict(MAPPER.readValue(body, VerdictJson.class));
+  }
+
+  Map<Integer, List<Finding>> parseFindings(byte[] body) {
+    Map<Integer, List<Finding>> findings = new HashMap<>();
+    for (FindingJson json : MAPPER.readValue(body, FindingsJson.class).findings()) {
+      findings
+          .computeIfAbsent(findViewShard(json.view(), json.shard()), _ -> new ArrayList<>())
+          .add(
+              new Finding(
+                  json.id(),
+                  json.kind(),
+                  json.fromPosition(),
+                  json.toPosition(),
+                  json.recordCount(),
+                  json.firstKey()));
+    }
+    return findings;
+  }
+
+  private int findViewShard(String view, int shard) {
+    int viewIndex = viewNames.indexOf(view);
+    if (viewIndex < 0 || shard < 0 || shard >= spec.shardCount()) {
+      throw new IllegalArgumentException(
+          "reply names a view-shard outside the run: view=" + view + ", shard=" + shard);
+    }
+    return viewIndex * spec.shardCount() + shard;
+  }
+
+  private Verdict convertVerdict(VerdictJson json) {
+    SourceJson source = json.source() == null ? new SourceJson(null, null) : json.source();
+    return new Verdict(
+        new Verdict.Outcome(
+            json.status(), json.reason(), json.host(), List.copyOf(json.findings())),
+        convertSeconds(json.ageSeconds()),
+        convertPosition(source.position()),
+        convertInstant(source.time()),
+        convertPosition(json.verifiedPosition()),
+        convertSeconds(json.lagSeconds()),
+        convertInstant(json.storageCheckedAt()));
+  }
+
+  private static long convertSeconds(@Nullable Double seconds) {
+    return seconds == null ? Verdict.NONE : Math.round(seconds * 1e9);
+  }
+
+  private static long convertPosition(@Nullable Long position) {
+    return position == null ? Verdict.NONE : position;
+  }
+
+  private long convertInstant(@Nullable String instant) {
+    return instant == null
+        ? Verdict.NONE
+        : origin.convertToMonotonic(Instant.parse(instant).toEpochMilli());
+  }
+}

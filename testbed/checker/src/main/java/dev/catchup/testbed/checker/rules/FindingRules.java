@@ -1,0 +1,216 @@
+package dev.catchup.testbed.checker.rules;
+
+import dev.catchup.testbed.checker.recording.Exchange;
+import dev.catchup.testbed.checker.recording.Finding;
+import dev.catchup.testbed.checker.recording.Listing;
+import dev.catchup.testbed.checker.recording.Recording.ViewShardReplies;
+import dev.catchup.testbed.checker.recording.Sample;
+import dev.catchup.testbed.checker.truth.Gap;
+import dev.catchup.testbed.checker.truth.Limits;
+import dev.catchup.testbed.checker.truth.SortedSearch;
+import dev.catchup.testbed.checker.truth.ViewShardTruth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** P2 and P4: the findings of one view-shard name its gaps in time, exactly, and until repaired. */
+final class FindingRules {
+  private final ViewShardTruth truth;
+  private final List<Gap> gaps;
+  private final Reporter reporter;
+  private final GapMatcher matcher;
+
+  /** The replies that listed exactly these findings, ordered by send time. */
+  private final Map<List<Finding>, List<Exchange>> repliesByFindings = new HashMap<>();
+
+  private final Map<Finding, Lifetime> lifetimes = new HashMap<>();
+
+  /** For each gap, when a client first read a finding that names it. */
+  private final long[] detectionTimes;
+
+  /** The first reply and the last request that listed a finding. */
+  private record Lifetime(Exchange first, Exchange last) {
+    Lifetime merge(Lifetime other) {
+      return new Lifetime(
+          first.replyTime() <= other.first.replyTime() ? first : other.first,
+          last.sendTime() >= other.last.sendTime() ? last : other.last);
+    }
+  }
+
+  FindingRules(ViewShardTruth truth, Reporter reporter, ViewShardReplies replies) {
+    this.truth = truth;
+    this.reporter = reporter;
+    gaps = truth.gaps();
+    matcher = new GapMatcher(gaps);
+    detectionTimes = new long[gaps.size()];
+    Arrays.fill(detectionTimes, Limits.NEVER);
+    replies.listings().forEach(this::addListing);
+    for (Sample sample : replies.samples()) {
+      if (!"no_quorum".equals(sample.verdict().outcome().reason())) {
+        addListing(new Listing(sample.exchange(), sample.verdict().outcome().findings()));
+      }
+    }
+    repliesByFindings.forEach(
+        (findings, exchanges) -> {
+          exchanges.sort(Comparator.comparingLong(Exchange::sendTime));
+          Exchange first =
+              exchanges.stream().min(Comparator.comparingLong(Exchange::replyTime)).orElseThrow();
+          findings.forEach(
+              finding ->
+                  lifetimes.merge(
+                      finding, new Lifetime(first, exchanges.getLast()), Lifetime::merge));
+        });
+  }
+
+  /** Applies all rules, and passes the outcome of each gap to {@code detections}. */
+  void checkFindings(long recordingEndTime, DetectionLog detections) {
+    lifetimes.forEach(this::checkFinding);
+    repliesByFindings.forEach(this::checkDurability);
+    for (int index = 0; index < gaps.size(); index++) {
+      Gap gap = gaps.get(index);
+      long detectionTime = detectionTimes[index];
+      long unreportedUntil =
+          Math.min(Math.min(gap.end().earliest(), detectionTime), recordingEndTime);
+      long unreportedNanos =
+          truth.clockStops().measureOutside(gap.start().latest(), unreportedUntil);
+      boolean isOverdue =
+          gap.cause() != Gap.Cause.COMPACTED_ENTRY
+              && unreportedNanos > Limits.DETECTION_TIMEOUT + Limits.POLL_TOLERANCE;
+      if (isOverdue) {
+        reporter.report(
+            Rule.GAP_NOT_REPORTED,
+            () ->
+                "%s was in no finding for %s on P2's clock; first read: %s"
+                    .formatted(
+                        reporter.describeGap(gap),
+                        Reporter.formatDuration(unreportedNanos),
+                        reporter.formatTime(detectionTime)));
+      }
+      detections.addGap(gap, detectionTime, isOverdue);
+    }
+  }
+
+  private void addListing(Listing listing) {
+    repliesByFindings
+        .computeIfAbsent(listing.findings(), _ -> new ArrayList<>())
+        .add(listing.exchange());
+  }
+
+  private void checkFinding(Finding finding, Lifetime lifetime) {
+    BitSet matches = matcher.matchGaps(finding);
+    long firstReadTime = lifetime.first().replyTime();
+    matches.stream().forEach(index -> recordDetection(index, finding, lifetime));
+    // No journal tells which other records a flipped bit made unreadable, or when they were
+    // repaired.
+    boolean namesOnlyBitFlip = finding.recordCount() == 1 && !matches.isEmpty();
+    if (truth.firstBitFlipTime() <= firstReadTime && !namesOnlyBitFlip) {
+      return;
+    }
+    Predicate<Gap> isConfirmed =
+        gap -> gap.findConfirmationTime(truth.isContiguous()) <= firstReadTime;
+    long confirmedCount = countKeys(matches, isConfirmed);
+    if (confirmedCount < Math.max(1, finding.recordCount())) {
+      reporter.report(
+          Rule.FALSE_FINDING,
+          () ->
+              "%s, listed %s, but %d of those keys had a confirmable gap; %s"
+                  .formatted(
+                      reporter.describeExchange(lifetime.first()),
+                      finding,
+                      confirmedCount,
+                      describeCandidate(finding, matches)));
+    } else if (!matcher.hasExactPositions(finding, matches)) {
+      reporter.report(
+          Rule.INEXACT_FINDING,
+          () ->
+              finding
+                  + " has an end that is no position of its gaps; "
+                  + describeCandidate(finding, matches));
+    } else if (countKeys(matches, gap -> !isOverdueToClose(gap, lifetime.last()))
+        < finding.recordCount()) {
+      reporter.report(
+          Rule.FINDING_NOT_CLOSED,
+          () ->
+              "%s, still listed %s; %s"
+                  .formatted(
+                      reporter.describeExchange(lifetime.last()),
+                      finding,
+                      describeCandidate(finding, matches)));
+    }
+  }
+
+  /** A finding that is older than the gap names it from the first reply after the gap's start. */
+  private void recordDetection(int gapIndex, Finding finding, Lifetime lifetime) {
+    long startTime = gaps.get(gapIndex).start().earliest();
+    long detectionTime = lifetime.first().replyTime();
+    if (detectionTime < startTime) {
+      detectionTime =
+          repliesByFindings.entrySet().stream()
+              .filter(entry -> entry.getKey().contains(finding))
+              .flatMap(entry -> findFirstSentAfter(entry.getValue(), startTime))
+              .mapToLong(Exchange::replyTime)
+              .min()
+              .orElse(Limits.NEVER);
+    }
+    detectionTimes[gapIndex] = Math.min(detectionTimes[gapIndex], detectionTime);
+  }
+
+  private void checkDurability(List<Finding> findings, List<Exchange> exchanges) {
+    BitSet listedGaps = new BitSet();
+    findings.forEach(finding -> listedGaps.or(matcher.matchGaps(finding)));
+    for (int index = listedGaps.nextClearBit(0);
+        index < gaps.size();
+        index = listedGaps.nextClearBit(index + 1)) {
+      Gap gap = gaps.get(index);
+      long detectionTime = detectionTimes[index];
+      // A range may span a younger gap without counting it; that one need not stay listed.
+      if (gap.findConfirmationTime(truth.isContiguous()) > detectionTime) {
+        continue;
+      }
+      findFirstSentAfter(exchanges, detectionTime)
+          .filter(exchange -> exchange.replyTime() < gap.repair().earliest())
+          .forEach(
+              exchange ->
+                  reporter.report(
+                      Rule.FINDING_FORGOTTEN,
+                      () ->
+                          "%s, omitted the finding that a client read at %s for %s"
+                              .formatted(
+                                  reporter.describeExchange(exchange),
+                                  reporter.formatTime(detectionTime),
+                                  reporter.describeGap(gap))));
+    }
+  }
+
+  private boolean isOverdueToClose(Gap gap, Exchange exchange) {
+    return truth.clockStops().measureOutside(gap.repair().latest(), exchange.sendTime())
+        > gap.getCloseTimeout();
+  }
+
+  private long countKeys(BitSet gapIndexes, Predicate<Gap> condition) {
+    return gapIndexes.stream()
+        .mapToObj(gaps::get)
+        .filter(condition)
+        .map(Gap::key)
+        .distinct()
+        .count();
+  }
+
+  private String describeCandidate(Finding finding, BitSet matches) {
+    return Stream.concat(matches.stream().boxed(), matcher.listGapsOfFirstKey(finding).stream())
+        .findFirst()
+        .map(index -> "nearest is " + reporter.describeGap(gaps.get(index)))
+        .orElse("no gap has such a position or key");
+  }
+
+  private static Stream<Exchange> findFirstSentAfter(List<Exchange> exchanges, long time) {
+    int index = SortedSearch.findFirst(exchanges.size(), i -> exchanges.get(i).sendTime() > time);
+    return index < exchanges.size() ? Stream.of(exchanges.get(index)) : Stream.empty();
+  }
+}

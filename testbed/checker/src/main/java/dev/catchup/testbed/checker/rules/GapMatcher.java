@@ -1,0 +1,70 @@
+package dev.catchup.testbed.checker.rules;
+
+import dev.catchup.testbed.checker.recording.Finding;
+import dev.catchup.testbed.checker.truth.Gap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Tells which gaps of one view-shard a finding names. Gaps are identified by their index. */
+final class GapMatcher {
+  private final List<Gap> gaps;
+  private final NavigableMap<Long, List<Integer>> gapsByPosition = new TreeMap<>();
+  private final Map<String, List<Integer>> gapsByKey = new HashMap<>();
+
+  GapMatcher(List<Gap> gaps) {
+    this.gaps = gaps;
+    for (int index = 0; index < gaps.size(); index++) {
+      Gap gap = gaps.get(index);
+      gapsByKey.computeIfAbsent(gap.key(), _ -> new ArrayList<>(1)).add(index);
+      for (long position : gap.positions().toLongArray()) {
+        gapsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(index);
+      }
+    }
+  }
+
+  /** Returns the gaps in the finding's range; if it names a single key, only those of that key. */
+  BitSet matchGaps(Finding finding) {
+    BitSet matches = new BitSet();
+    if (finding.fromPosition() <= finding.toPosition()) {
+      gapsByPosition
+          .subMap(finding.fromPosition(), true, finding.toPosition(), true)
+          .values()
+          .stream()
+          .flatMap(List::stream)
+          .filter(index -> isKeyPossible(finding, gaps.get(index)))
+          .forEach(matches::set);
+    }
+    listGapsOfFirstKey(finding).stream()
+        .filter(index -> !gaps.get(index).hasExpectedEntry())
+        .forEach(matches::set);
+    return matches;
+  }
+
+  List<Integer> listGapsOfFirstKey(Finding finding) {
+    return finding.firstKey() == null
+        ? List.of()
+        : gapsByKey.getOrDefault(finding.firstKey(), List.of());
+  }
+
+  /** Whether both ends of the finding are positions of its gaps, and a single record has one. */
+  boolean hasExactPositions(Finding finding, BitSet matches) {
+    if (matches.stream().anyMatch(index -> !gaps.get(index).hasExpectedEntry())) {
+      return true;
+    }
+    return (finding.recordCount() > 1 || finding.fromPosition() == finding.toPosition())
+        && gapsByPosition.containsKey(finding.fromPosition())
+        && gapsByPosition.containsKey(finding.toPosition());
+  }
+
+  private static boolean isKeyPossible(Finding finding, Gap gap) {
+    return finding.recordCount() > 1
+        || finding.firstKey() == null
+        || gap.cause() == Gap.Cause.BIT_FLIP
+        || finding.firstKey().equals(gap.key());
+  }
+}

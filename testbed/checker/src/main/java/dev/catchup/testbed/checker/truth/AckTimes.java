@@ -1,0 +1,49 @@
+package dev.catchup.testbed.checker.truth;
+
+import dev.catchup.testbed.common.events.MonotonicClock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Upper bounds of commit times, from the producer's acknowledgements. Thread-safe. */
+public final class AckTimes {
+  /** Acknowledgements are rounded up to this resolution, which bounds the memory per shard. */
+  private static final long RESOLUTION_NANOS = 50_000_000;
+
+  private final ShardAcks[] shards;
+
+  public AckTimes(int shardCount) {
+    shards = new ShardAcks[shardCount];
+    Arrays.setAll(shards, _ -> new ShardAcks());
+  }
+
+  /** Records that all entries of {@code shard} through {@code position} are committed by now. */
+  public void recordAck(int shard, long position) {
+    shards[shard].addAck(position, MonotonicClock.getNanos());
+  }
+
+  long findAckTime(int shard, long position) {
+    return shards[shard].findAckTime(position);
+  }
+
+  private static final class ShardAcks {
+    private final LongArrayList positions = new LongArrayList();
+    private final LongArrayList times = new LongArrayList();
+
+    synchronized void addAck(long position, long time) {
+      if (!positions.isEmpty() && position <= positions.topLong()) {
+        return;
+      }
+      if (!times.isEmpty() && time <= times.topLong()) {
+        positions.set(positions.size() - 1, position);
+      } else {
+        positions.add(position);
+        times.add(time + RESOLUTION_NANOS);
+      }
+    }
+
+    synchronized long findAckTime(long position) {
+      int index = SortedSearch.findFirst(positions.size(), i -> positions.getLong(i) >= position);
+      return index < times.size() ? times.getLong(index) : Limits.NEVER;
+    }
+  }
+}

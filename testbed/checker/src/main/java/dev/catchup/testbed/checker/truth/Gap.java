@@ -1,0 +1,50 @@
+package dev.catchup.testbed.checker.truth;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Set;
+
+/**
+ * A period in which one key was not correct through the watermark, and did not move forward.
+ *
+ * @param positions ascending; each was the entry that the copy should have reflected at some time
+ * @param hasExpectedEntry false if the source had no entry for the key, so no position is exact
+ * @param repair from when the key may have been correct through the lowest position to when it was
+ *     certainly correct through the highest; a watermark rewind ends a gap without a repair
+ */
+public record Gap(
+    String key,
+    LongList positions,
+    boolean hasExpectedEntry,
+    Cause cause,
+    Moment start,
+    Moment end,
+    Moment repair,
+    Set<Integer> faultIds) {
+
+  /** What left the key incorrect. */
+  public enum Cause {
+    /** The watermark passed an entry that is lost or still in flight. */
+    UNAPPLIED_ENTRY,
+    /** Likewise, but compaction may have removed the entry, which makes it lag. */
+    COMPACTED_ENTRY,
+    /** The rows changed outside the apply path. */
+    ENGINE_DAMAGE,
+    BIT_FLIP
+  }
+
+  /** Returns the earliest time at which a finding may name this gap, or NEVER. */
+  public long findConfirmationTime(boolean isContiguous) {
+    boolean canBeInFlight =
+        cause == Cause.COMPACTED_ENTRY || (cause == Cause.UNAPPLIED_ENTRY && !isContiguous);
+    long time = start.earliest() + (canBeInFlight ? Limits.GAP_TIMEOUT : 0);
+    return time <= end.latest() ? time : Limits.NEVER;
+  }
+
+  public long getCloseTimeout() {
+    return cause == Cause.BIT_FLIP ? Limits.BIT_FLIP_CLOSE_TIMEOUT : Limits.CLOSE_TIMEOUT;
+  }
+
+  Gap withTimes(Moment newStart, Moment newEnd, Moment newRepair) {
+    return new Gap(key, positions, hasExpectedEntry, cause, newStart, newEnd, newRepair, faultIds);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.catchup.testbed.checker.truth;
+
+import dev.catchup.testbed.checker.RunSpec;
+import dev.catchup.testbed.checker.recording.WallClockOrigin;
+import dev.catchup.testbed.common.copyhost.CopyHostClient;
+import dev.catchup.testbed.common.copyhost.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads the source log and the stores, and writes one {@link ShardLog} file per shard. */
+public final class GroundTruthCollector implements AutoCloseable {
+  private static final int MAX_READER_COUNT = 12;
+  private static final int SHARDS_PER_READ = 8;
+
+  private final RunSpec spec;
+  private final WallClockOrigin origin;
+  private final AckTimes ackTimes;
+  private final Map<Integer, ShardLogBuilder> followedShards = new ConcurrentHashMap<>();
+  private final CompletableFuture<?> follower;
+  private volatile boolean isFollowing = true;
+
+  /** Must be created before the timed load, because compaction removes overwritten entries. */
+  public GroundTruthCollector(RunSpec spec, WallClockOrigin origin, AckTimes ackTimes) {
+    this.spec = spec;
+    this.origin = origin;
+    this.ackTimes = ackTimes;
+    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+      reader.readHeads(listShards()).forEach(ackTimes::recordAck);
+    }
+    follower =
+        spec.isLogCompacted()
+            ? startThread(this::followLog)
+            : CompletableFuture.completedFuture(null);
+  }
+
+  /** Call when the load has stopped and the copies are at rest. */
+  public void collectShards(FaultLog faultLog) {
+    close();
+    Queue<List<Integer>> shardGroups =
+        new ConcurrentLinkedQueue<>(
+            listShards().stream().gather(Gatherers.windowFixed(SHARDS_PER_READ)).toList());
+    int readerCount =
+        Math.min(
+            Math.min(MAX_READER_COUNT, shardGroups.size()),
+            Runtime.getRuntime().availableProcessors());
+    Stream.generate(() -> startThread(() -> collectGroups(shardGroups, faultLog)))
+        .limit(readerCount)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Override
+  public void close() {
+    isFollowing = false;
+    follower.join();
+  }
+
+  private void followLog() {
+    listShards().forEach(shard -> followedShards.put(shard, new ShardLogBuilder()));
+    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+      reader.assignShards(followedShards);
+      while (isFollowing) {
+        reader.pollEntries();
+      }
+    }
+  }
+
+  private void collectGroups(Queue<List<Integer>> shardGroups, FaultLog faultLog) {
+    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+      for (List<Integer> group = shardGroups.poll(); group != null; group = shardGroups.poll()) {
+        Map<Integer, ShardLogBuilder> builders =
+            group.stream().collect(Collectors.toMap(shard -> shard, this::takeBuilder));
+        reader.assignShards(builders);
+        reader.readToHeads();
+        builders.forEach((shard, builder) -> finishShard(shard, builder, faultLog));
+      }
+    }
+  }
+
+  private ShardLogBuilder takeBuilder(int shard) {
+    ShardLogBuilder builder = followedShards.remove(shard);
+    return builder == null ? new ShardLogBuilder() : builder;
+  }
+
+  private void finishShard(int shard, ShardLogBuilder builder, FaultLog faultLog) {
+    spec.views().parallelStream()
+        .map(RunSpec.View::name)
+        .forEach(
+            view ->
+                Projection.findForView(view)
+                    .ifPresent(
+                        projection -> {
+                          int host = faultLog.getOwners(view, shard).getLast().store().index();
+                          try {
+                            builder.compareStore(view, projection, readRows(host, view, shard));
+                          } catch (IOException e) {
+                            builder.addReadError(view, e.toString());
+                          }
+                        }));
+    try {
+      builder
+          .build(position -> ackTimes.findAckTime(shard, position))
+          .writeFile(spec.directory(), shard);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Map<String, List<String>> readRows(int host, String view, int shard) throws IOException {
+    Map<String, List<String>> rows = new HashMap<>();
+    new CopyHostClient(spec.copyHostUrls().get(host).getPort())
+        .dumpShard(
+            View.parseName(view),
+            shard,
+            row -> rows.computeIfAbsent(row.key(), _ -> new ArrayList<>(1)).add(row.json()));
+    return rows;
+  }
+
+  private List<Integer> listShards() {
+    return IntStream.range(0, spec.shardCount()).boxed().toList();
+  }
+
+  private static CompletableFuture<Void> startThread(Runnable task) {
+    return CompletableFuture.runAsync(
+        task, Thread.ofPlatform().name("ground-truth").daemon()::start);
+  }
+}
