@@ -2,6 +2,7 @@ package dev.catchup.cli;
 
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.StatusCommand;
+import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
 import dev.catchup.cli.terminal.CommandException;
@@ -25,7 +26,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       FindingsCommand.class,
       CheckConfigCommand.class,
-      MonitorCommand.class
+      MonitorCommand.class,
+      AgentCommand.class
     })
 public final class Main {
   @Option(
