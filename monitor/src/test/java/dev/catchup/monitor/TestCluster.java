@@ -26,6 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.awaitility.core.ThrowingRunnable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,8 +82,11 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Stops them concurrently, because Armeria takes two seconds to stop. */
   void stopMonitors(int... indexes) {
-    Arrays.stream(indexes).forEach(index -> monitors.remove(index).close());
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Arrays.stream(indexes).forEach(index -> executor.execute(monitors.remove(index)::close));
+    }
   }
 
   void setShardCount(int newShardCount) {
@@ -109,7 +114,7 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    monitors.values().forEach(Monitor::close);
+    stopMonitors(monitors.keySet().stream().mapToInt(index -> index).toArray());
     agent.close();
     client.shutdownNow();
   }

@@ -1,0 +1,143 @@
+package dev.catchup.core.verdict;
+
+import static dev.catchup.core.verdict.MonitorFixture.OWNER;
+import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
+import static dev.catchup.core.verdict.MonitorFixture.buildResult;
+import static dev.catchup.core.verdict.MonitorFixture.createGap;
+import static dev.catchup.core.verdict.MonitorFixture.createGroup;
+import static dev.catchup.core.verdict.MonitorFixture.createReport;
+import static dev.catchup.core.verdict.MonitorFixture.createSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.GapGroup;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FindingReconcilerTest {
+  private final MonitorFixture monitor = new MonitorFixture();
+
+  @Test
+  void shrinksAFindingOnAPartialRepairAndIgnoresItsAge() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+
+    assertThat(monitor.commitResult(buildResult(1, 2, createGroup(1, 10, 19, true, 1_000))))
+        .isZero();
+    monitor.commitResult(buildResult(1, 3, createGroup(1, 15, 19, true, 2_000)));
+
+    assertOpenFindings(1L);
+    assertThat(monitor.state.listOpenFindings().getFirst().group().recordCount()).isEqualTo(5);
+  }
+
+  @Test
+  void rebindsAFindingToTheGroupOfANewTracker() {
+    monitor.commitResult(buildResult(1, 9, createGap(1, 41)));
+    long firstSeenMillis = monitor.state.listOpenFindings().getFirst().firstSeenMillis();
+
+    monitor.commitResult(buildResult(2, 1, createGap(1, 30), createGap(2, 41)));
+
+    assertOpenFindings(1L, 2L);
+    Finding finding = monitor.state.listOpenFindings().getFirst();
+    assertThat(finding.group()).isEqualTo(createGap(2, 41));
+    assertThat(finding.firstSeenMillis()).isEqualTo(firstSeenMillis);
+  }
+
+  @Test
+  void closesAFindingOnlyOnALaterCompleteResult() {
+    monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
+
+    monitor.commitResult(buildResult(1, 4));
+    monitor.commitResult(buildResult(1, 6).withComplete(false));
+    monitor.recordReport(OWNER, createReport(VIEW_SHARD, buildResult(2, 1).build(), 1_000));
+    monitor.commitBatches();
+    assertOpenFindings(1L);
+
+    monitor.commitResult(buildResult(1, 7));
+    assertResolutions(Resolution.REPAIRED);
+    assertThat(monitor.commitResult(buildResult(1, 6, createGap(1, 41)))).isZero();
+  }
+
+  @Test
+  void keepsAFindingThatANewTrackerCannotRuleOut() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+
+    monitor.commitResult(buildResult(2, 1).withWatermark(40));
+    monitor.commitResult(buildResult(2, 2, createGroup(7, 41, 41, false, 0)));
+    monitor.commitResult(buildResult(2, 3, createGroup(8, 30, 50, false, 0)));
+    assertOpenFindings(1L);
+
+    monitor.commitResult(buildResult(2, 4, createGroup(9, 30, 40, false, 0)));
+    assertResolutions(Resolution.REPAIRED);
+  }
+
+  @Test
+  void mergesARangeOnlyAfterItsSuccessorsAreCommitted() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+    monitor.recordResult(buildResult(2, 1, createGap(7, 12), createGap(8, 17)));
+
+    monitor.state.applyBatch(monitor.planBatch().orElseThrow(), monitor.nowNanos);
+    assertOpenFindings(1L, 2L, 3L);
+    monitor.commitBatches();
+
+    assertOpenFindings(2L, 3L);
+    assertResolutions(Resolution.MERGED);
+  }
+
+  @Test
+  void closesAFindingOfAnotherHistoryOnlyOnceTheCopyIsVerified() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+
+    monitor.commitResult(
+        buildResult(2, 1, createGroup(7, 900, 900, false, 0)).withHistoryId("history-2"));
+    assertOpenFindings(1L);
+
+    monitor.commitResult(buildResult(2, 2).withHistoryId("history-2").withWatermark(5));
+    assertResolutions(Resolution.REPAIRED);
+  }
+
+  @Test
+  void ignoresABatchThatWasDerivedFromAnEarlierVersion() {
+    monitor.recordResult(buildResult(1, 1, createGap(1, 41)));
+    Batch delayed = monitor.planBatch().orElseThrow();
+    monitor.commitBatches();
+    monitor.commitResult(buildResult(1, 2));
+
+    monitor.state.applyBatch(delayed, monitor.nowNanos);
+
+    assertOpenFindings();
+  }
+
+  @Test
+  void commitsALoneFindingDuringAFlood() {
+    ViewShard other = new ViewShard("search", 1);
+    monitor.state.applySettings(createSettings(Map.of(VIEW_SHARD, OWNER, other, OWNER)));
+    monitor.commitBatches();
+    GapGroup[] flood =
+        LongStream.range(0, 5_000).mapToObj(id -> createGap(id, id)).toArray(GapGroup[]::new);
+    monitor.recordResult(buildResult(1, 1, flood));
+    monitor.recordReport(
+        OWNER, createReport(other, buildResult(2, 1, createGap(1, 41)).build(), 0));
+
+    for (int batchIndex = 0; batchIndex < 2; batchIndex++) {
+      Batch batch = monitor.planBatch().orElseThrow();
+      assertThat(batch.commands()).hasSize(Batch.MAX_COMMAND_COUNT);
+      monitor.state.applyBatch(batch, monitor.nowNanos);
+    }
+
+    assertThat(monitor.state.listOpenFindings().getLast().viewShard()).isEqualTo(other);
+    monitor.commitBatches();
+    assertThat(monitor.state.listOpenFindings()).hasSize(5_001);
+  }
+
+  private void assertOpenFindings(Long... expectedIds) {
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(Finding::id)
+        .containsExactly(expectedIds);
+  }
+
+  private void assertResolutions(Resolution... expected) {
+    assertThat(monitor.state.listClosedFindings())
+        .extracting(ClosedFinding::resolution)
+        .containsExactly(expected);
+  }
+}

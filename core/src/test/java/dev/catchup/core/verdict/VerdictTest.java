@@ -1,0 +1,148 @@
+package dev.catchup.core.verdict;
+
+import static dev.catchup.core.verdict.MonitorFixture.HEAD;
+import static dev.catchup.core.verdict.MonitorFixture.OWNER;
+import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
+import static dev.catchup.core.verdict.MonitorFixture.buildResult;
+import static dev.catchup.core.verdict.MonitorFixture.createGap;
+import static dev.catchup.core.verdict.MonitorFixture.createGroup;
+import static dev.catchup.core.verdict.MonitorFixture.createReport;
+import static dev.catchup.core.verdict.MonitorFixture.createSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class VerdictTest {
+  private final MonitorFixture monitor = new MonitorFixture();
+
+  @Test
+  void distinguishesNeverReportedCaughtUpAndLagging() {
+    assertUnknown(Reason.NEVER_REPORTED);
+    monitor.recordResult(buildResult(1, 1).withLagMillis(5_000));
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    monitor.recordResult(buildResult(1, 2).withLagMillis(5_001));
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.LAGGING);
+  }
+
+  @Test
+  void datesEvidenceFromTheRequestAndExpiresItOnRead() {
+    monitor.advanceMillis(7_000);
+    monitor.state.recordReports(
+        OWNER,
+        List.of(createReport(VIEW_SHARD, buildResult(1, 1).build(), 3_000)),
+        0,
+        monitor.nowNanos);
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    monitor.advanceMillis(1);
+    assertUnknown(Reason.EVIDENCE_EXPIRED);
+    assertThat(monitor.getVerdict().measurement().ageMillis()).isEqualTo(10_001);
+  }
+
+  @Test
+  void reportsMissingOnlyAfterTheCommit() {
+    monitor.recordResult(buildResult(1, 1, createGap(1, 41)));
+    assertUnknown(Reason.GAP_UNCONFIRMED);
+
+    monitor.commitBatches();
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+    assertThat(monitor.getVerdict().unconfirmedGaps()).isEmpty();
+  }
+
+  @Test
+  void reportsAnUnconfirmedGapAfterTwoSeconds() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 41, 41, false, 2_000)));
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    monitor.commitResult(buildResult(1, 2, createGroup(1, 41, 41, false, 2_001)));
+    assertUnknown(Reason.GAP_UNCONFIRMED);
+  }
+
+  @Test
+  void ranksAFindingBelowAFailureAndAboveAScrubProblem() {
+    AuditResult result = buildResult(1, 1, createGap(1, 41)).build();
+    Problem scrubProblem = new Problem(Reason.SCRUB_OVERDUE, "");
+    monitor.recordReport(
+        OWNER, new ViewShardReport("search", 0, result, 0, "", null, 0, 0, scrubProblem));
+    monitor.commitBatches();
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+
+    Problem failure = new Problem(Reason.REBUILDING, "");
+    monitor.recordReport(
+        OWNER, new ViewShardReport("search", 0, null, 0, "", failure, 300, -1, null));
+    assertUnknown(Reason.REBUILDING);
+    assertThat(monitor.getVerdict().problemAgeMillis()).isEqualTo(300);
+    assertThat(monitor.getVerdict().findings()).hasSize(1);
+    assertThat(monitor.getVerdict().measurement().verifiedPosition()).isEqualTo(40);
+  }
+
+  @Test
+  void neverCallsAnUnprovenCopyHealthy() {
+    monitor.recordResult(buildResult(1, 1).withComplete(false));
+    assertUnknown(Reason.UNVERIFIED);
+    monitor.recordResult(buildResult(1, 2).withWatermark(HEAD + 1));
+    assertUnknown(Reason.WATERMARK_AHEAD_OF_SOURCE);
+  }
+
+  @Test
+  void capsTheVerifiedPositionOfEvidenceOlderThanAFinding() {
+    MonitorFixture leader = new MonitorFixture();
+    leader.recordResult(buildResult(1, 2, createGap(1, 41)));
+    monitor.recordResult(buildResult(1, 1));
+
+    monitor.state.applyBatch(leader.planBatch().orElseThrow(), monitor.nowNanos);
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+    assertThat(monitor.getVerdict().measurement().verifiedPosition()).isEqualTo(40);
+  }
+
+  @Test
+  void ignoresThePreviousOwnerAfterAMove() {
+    monitor.recordResult(buildResult(1, 1));
+    monitor.state.applySettings(createSettings(Map.of(VIEW_SHARD, "copy-1")));
+    monitor.commitBatches();
+
+    monitor.recordResult(buildResult(1, 2));
+
+    assertUnknown(Reason.NEVER_REPORTED);
+    assertThat(monitor.getVerdict().measurement().verifiedPosition()).isEqualTo(Positions.NONE);
+  }
+
+  @Test
+  void returnsGapsWithAdvancedAgesAfterAFailedCall() {
+    monitor.commitResult(
+        buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 50, false, 30_000)));
+    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos)).isEmpty();
+
+    monitor.state.recordCallFailure(OWNER, "connection refused", monitor.nowNanos);
+    monitor.advanceMillis(4_000);
+
+    assertUnknown(Reason.COPY_AGENT_UNREACHABLE);
+    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).gaps())
+        .extracting(GapGroup::ageMillis)
+        .containsExactly(4_000L, 34_000L);
+  }
+
+  @Test
+  void delaysRevertingAnInventoryFromANewerConfiguration() {
+    monitor.state.applyBatch(
+        new Batch(1, 0, List.of(new Command.AssignOwner(VIEW_SHARD, "copy-1"))), monitor.nowNanos);
+
+    assertThat(monitor.commitBatches()).isZero();
+    monitor.advanceMillis(InventoryReconciler.REVERT_DELAY.toMillis());
+    assertThat(monitor.commitBatches()).isOne();
+    assertThat(monitor.getVerdict().owner()).isEqualTo(OWNER);
+  }
+
+  private void assertUnknown(Reason expectedReason) {
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(expectedReason);
+  }
+}

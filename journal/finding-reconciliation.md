@@ -1,0 +1,27 @@
+# How audit results become durable findings
+
+## Problem
+
+Source agents confirm gaps, but their state can be lost, and any monitor can become the leader while it holds
+older evidence than its predecessor. A finding must not close, reopen or shrink on such evidence. The choices
+below come from reasoning about those cases; no alternative was built or measured.
+
+## Decisions
+
+- **The leader derives commands from the difference between the latest result and the findings.** There is no
+  queue of events to lose: after a failed proposal or an election, the same difference is derived again.
+- **A batch names the state version that it was derived from,** and has no effect on another. A proposal that
+  timed out may still commit later; without this check it could reopen a closed finding or reuse an ID.
+- **Evidence must be at least as new as the view-shard's last change.** Within one tracker, round numbers
+  decide. Across trackers, the snapshot must be dated after this monitor applied the change, which needs only
+  its own monotonic clock and costs at most one round. The mark is kept per view-shard, not per finding,
+  because a closed finding would take its mark with it and an older result could then reopen it.
+- **A new tracker's silence proves nothing by itself.** It closes a finding only with a complete result that
+  judged the finding's positions and lists no group that could contain its records (`RepairRule`).
+- **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch
+  per flooded view-shard.
+- **A monitor waits a minute before it reverts an inventory that used to match its own file.** Otherwise an
+  election during a configuration rollout would undo the rollout and archive the findings of a new view. A
+  monitor that restarts with an old file has no such memory, and proposes that file if it becomes the leader.
+
+`FindingDurabilityPropertyTest` checks durability with delayed results, tracker restarts and late batches.
