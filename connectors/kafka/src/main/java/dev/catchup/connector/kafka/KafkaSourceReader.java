@@ -1,0 +1,111 @@
+package dev.catchup.connector.kafka;
+
+import dev.catchup.connector.kafka.TopicWatcher.Snapshot;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a topic by name, and starts new histories when it is re-created. */
+final class KafkaSourceReader implements SourceReader {
+  private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
+
+  private final KafkaSettings settings;
+  private final String clientId;
+  private final Set<Integer> shards;
+  private final Completions completions = new Completions();
+  private final TopicWatcher watcher;
+  private Map<Integer, ResumePoint> resumePoints;
+  private @Nullable TopicReader topicReader;
+
+  KafkaSourceReader(
+      KafkaSettings settings,
+      String clientId,
+      Set<Integer> shards,
+      Map<Integer, ResumePoint> resumePoints)
+      throws IOException {
+    this.settings = settings;
+    this.clientId = clientId;
+    this.shards = Set.copyOf(shards);
+    this.resumePoints = Map.copyOf(resumePoints);
+    try {
+      watcher = new TopicWatcher(settings.createAdmin(clientId), settings.getTopic(), completions);
+    } catch (KafkaException e) {
+      throw createReadException(e);
+    }
+  }
+
+  @Override
+  public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      Snapshot snapshot = awaitSnapshot(deadlineNanos);
+      if (snapshot != null) {
+        if (snapshot.policy().isCompacted()) {
+          sink.setCompactionAge(snapshot.policy().minCompactionLag());
+        }
+        selectTopicReader(snapshot).readToHeads(snapshot, deadlineNanos, sink);
+      }
+    } catch (KafkaException e) {
+      throw createReadException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading topic " + settings.getTopic());
+    }
+    String failure = watcher.getFailure();
+    if (failure != null) {
+      throw new IOException(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeTopicReader();
+    watcher.close();
+  }
+
+  private @Nullable Snapshot awaitSnapshot(long deadlineNanos) throws InterruptedException {
+    completions.runCallbacks(Duration.ZERO);
+    if (watcher.getFailure() != null) {
+      watcher.requestSnapshot();
+    }
+    while (watcher.getSnapshot() == null
+        && watcher.getFailure() == null
+        && deadlineNanos - System.nanoTime() > 0) {
+      watcher.requestSnapshot();
+      completions.runCallbacks(SNAPSHOT_POLL_TIMEOUT);
+    }
+    return watcher.getSnapshot();
+  }
+
+  private TopicReader selectTopicReader(Snapshot snapshot) {
+    if (topicReader == null || !topicReader.isReaderOf(snapshot)) {
+      closeTopicReader();
+      topicReader =
+          new TopicReader(
+              settings, clientId, snapshot.description().topicId(), shards, watcher, completions);
+      topicReader.resumeFrom(resumePoints);
+      resumePoints = Map.of();
+    }
+    return topicReader;
+  }
+
+  private void closeTopicReader() {
+    if (topicReader != null) {
+      topicReader.close();
+      topicReader = null;
+    }
+  }
+
+  private IOException createReadException(KafkaException cause) {
+    String detail = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+    return new IOException(
+        "cannot read topic '" + settings.getTopic() + "': " + cause.getMessage() + detail, cause);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.catchup.connector.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.spi.SourceSink;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Fetches the partitions that are behind their head; all others stay paused. */
+final class PartitionFetcher implements AutoCloseable {
+  private final Consumer<byte[], byte[]> consumer;
+  private final String topic;
+  private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
+  private final Set<TopicPartition> resumedPartitions = new HashSet<>();
+
+  PartitionFetcher(
+      Consumer<byte[], byte[]> consumer, String topic, String topicId, Set<Integer> shards) {
+    this.consumer = consumer;
+    this.topic = topic;
+    for (int shard : shards) {
+      TopicPartition partition = new TopicPartition(topic, shard);
+      logs.put(partition, new PartitionLog(partition, topicId, consumer));
+    }
+    consumer.assign(logs.keySet());
+    consumer.pause(logs.keySet());
+    // A poll fails while any partition has no position, even a paused one.
+    logs.keySet().forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  Collection<PartitionLog> getLogs() {
+    return logs.values();
+  }
+
+  /** Polls once. Returns false, without any request, if no partition needs records. */
+  boolean fetchRecords(Duration timeout, CleanupPolicy policy, SourceSink sink) {
+    updatePausedPartitions();
+    if (resumedPartitions.isEmpty()) {
+      return false;
+    }
+    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, sink);
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                getLog(partition).acceptRecords(records.records(partition), next, policy, sink));
+    return true;
+  }
+
+  @Override
+  public void close() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private void updatePausedPartitions() {
+    logs.forEach(
+        (partition, log) -> {
+          if (log.needsRecords() && resumedPartitions.add(partition)) {
+            consumer.resume(List.of(partition));
+          } else if (!log.needsRecords() && resumedPartitions.remove(partition)) {
+            consumer.pause(List.of(partition));
+          }
+        });
+  }
+
+  private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout, SourceSink sink) {
+    try {
+      return consumer.poll(timeout);
+    } catch (OffsetOutOfRangeException e) {
+      for (TopicPartition partition : e.partitions()) {
+        if (e instanceof LogTruncationException) {
+          getLog(partition).recordTruncation();
+        }
+        failPartition(partition, "the log was trimmed or truncated at the read offset", sink);
+      }
+    } catch (KafkaException e) {
+      failPartition(findPartition(e), "fetch failed: " + e.getMessage(), sink);
+    }
+    return ConsumerRecords.empty();
+  }
+
+  /** The client names the partition of a corrupt batch only in its message. */
+  private TopicPartition findPartition(KafkaException failure) {
+    Matcher matcher =
+        Pattern.compile("partition " + Pattern.quote(topic) + "-(\\d+)")
+            .matcher(String.valueOf(failure.getMessage()));
+    if (!matcher.find()) {
+      throw failure;
+    }
+    return new TopicPartition(topic, Integer.parseInt(matcher.group(1)));
+  }
+
+  private void failPartition(TopicPartition partition, String cause, SourceSink sink) {
+    getLog(partition).resetPosition();
+    // Only an unassignment drops the buffered response, which would fail every later poll.
+    Set<TopicPartition> otherPartitions = new HashSet<>(logs.keySet());
+    otherPartitions.remove(partition);
+    consumer.assign(otherPartitions);
+    consumer.assign(logs.keySet());
+    consumer.pause(List.of(partition));
+    consumer.seek(partition, 0);
+    resumedPartitions.remove(partition);
+    sink.markUnavailable(partition.partition(), "partition " + partition + ": " + cause);
+  }
+
+  private PartitionLog getLog(TopicPartition partition) {
+    return requireNonNull(logs.get(partition));
+  }
+}

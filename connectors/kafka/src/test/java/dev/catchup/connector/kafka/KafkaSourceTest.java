@@ -1,0 +1,267 @@
+package dev.catchup.connector.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.SourceConnectorContract;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaSourceTest extends SourceConnectorContract {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
+
+  private static TestCluster cluster;
+  private static Admin admin;
+
+  private String topic;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 3);
+    admin =
+        Admin.create(
+            Map.of("bootstrap.servers", cluster.getBootstrapServers(), "request.timeout.ms", 3000));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close(Duration.ZERO);
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createDefaultTopic() throws Exception {
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 3);
+    useNewTopic(List.of(0), COMPACTED);
+  }
+
+  @Override
+  protected Source getSource() {
+    return configureSource(Map.of());
+  }
+
+  @Override
+  protected void commitEntry(int shard, String key, String document) throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, shard, key, document)).get();
+    }
+  }
+
+  @Override
+  protected void recreateStore() throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(List.of(0), COMPACTED);
+  }
+
+  @Test
+  void deliversOnlyCommittedTransactionsAndPassesMarkers() throws Exception {
+    try (SourceReader reader = openReader(Map.of());
+        var producer = createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "aborted", DOCUMENT)).get();
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.head).isEqualTo(Positions.BEFORE_FIRST);
+      producer.abortTransaction();
+      sink.readUntil(reader, () -> shard.head == 1);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "committed", DOCUMENT)).get();
+      producer.commitTransaction();
+      sink.readUntil(reader, () -> shard.head == 3);
+      assertThat(shard.entries).containsExactly("committed=" + DOCUMENT);
+      assertThat(shard.compactedPosition).isEqualTo(Positions.NONE);
+    }
+  }
+
+  @Test
+  void marksCompactedLogThroughItsHead() throws Exception {
+    useNewTopic(
+        List.of(0),
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              commitEntry(0, "key", DOCUMENT);
+              ShardState shard = readAndClose(Map.of());
+              return shard.entries.size() <= shard.head;
+            });
+    assertThat(sink.getShard(0).compactedPosition).isEqualTo(sink.getShard(0).head);
+    assertThat(sink.getShard(0).firstPosition).isZero();
+    assertThat(sink.getCompactionAge()).isZero();
+  }
+
+  @Test
+  void rebuildsFromLogStartWhenUnreadEntriesWereTrimmed() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      commitEntry(0, "a", DOCUMENT);
+      commitEntry(0, "b", DOCUMENT);
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.firstPosition).isEqualTo(1);
+      assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
+    }
+  }
+
+  @Test
+  void rebuildsWhenResumePointIsOlderThanTombstoneRetention() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+    ShardState oldShard = readAndClose(Map.of());
+    commitEntry(0, "b", DOCUMENT);
+    long timeMillis = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    String token = new ResumeToken(1, 0, timeMillis).formatToken();
+    ShardState shard = readAndClose(Map.of(0, new ResumePoint(oldShard.historyId, 0, token)));
+    assertThat(shard).isNotSameAs(oldShard);
+    assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+  }
+
+  @Test
+  void deliversNullKeyAsUndecodableRecord() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, null, DOCUMENT);
+    assertThat(readAndClose(Map.of()).entries).containsExactly("<kafka record without a key>=");
+  }
+
+  @Test
+  void marksShardWithoutPartitionUnavailable() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+    try (SourceReader reader = getSource().openReader("reader", Set.of(0, 2), Map.of())) {
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(1);
+      assertThat(sink.getShard(2).unavailableDetail).contains("only 2 partitions");
+    }
+  }
+
+  @Test
+  void reportsAbsentTopicWithoutCreatingIt() throws Exception {
+    topic = "absent";
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+    }
+    assertThat(sink.getLastFailure()).hasMessageContaining("topic 'absent'");
+    assertThat(admin.listTopics().names().get()).doesNotContain(topic);
+  }
+
+  @Test
+  void rejectsOverrideOfIsolationLevel() {
+    assertThatThrownBy(() -> configureSource(Map.of("isolation.level", "read_uncommitted")))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageContaining("isolation.level");
+  }
+
+  @Test
+  void keepsHistoryWhenStoppedLeaderFailsOver() throws Exception {
+    useNewTopic(List.of(1, 2), COMPACTED);
+    commitEntry(0, "a", DOCUMENT);
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      cluster.signalBroker(1, "STOP");
+      try {
+        assertThat(sink.readToHead(reader, 1).unavailableDetail).isNull();
+        sink.readUntil(reader, () -> shard.unavailableDetail != null);
+        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        commitEntry(0, "b", DOCUMENT);
+        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+      } finally {
+        cluster.signalBroker(1, "CONT");
+      }
+    }
+  }
+
+  @Test
+  void beginsNewHistoryWhenUncleanLeaderReusesOffset() throws Exception {
+    useNewTopic(List.of(1, 2), COMPACTED);
+    commitEntry(0, "a", DOCUMENT);
+    cluster.killBroker(2);
+    commitEntry(0, "lost", DOCUMENT);
+    try (SourceReader reader = openReader(Map.of())) {
+      String oldHistoryId = sink.readToHead(reader, 0).historyId;
+      cluster.killBroker(1);
+      cluster.startBroker(2);
+      Set<TopicPartition> partitions = Set.of(new TopicPartition(topic, 0));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                admin.electLeaders(ElectionType.UNCLEAN, partitions).partitions().get();
+                var description = admin.describeTopics(List.of(topic)).allTopicNames().get();
+                return description.get(topic).partitions().getFirst().leader().id() == 2;
+              });
+      commitEntry(0, "b", DOCUMENT);
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.historyId).isNotEqualTo(oldHistoryId);
+      assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+    } finally {
+      cluster.killBroker(1);
+      cluster.startBroker(1);
+    }
+  }
+
+  private Source configureSource(Map<String, String> properties) {
+    String servers = cluster.getBootstrapServers();
+    return new KafkaSourceConnector()
+        .configure(
+            new MapOptions(
+                Map.of("bootstrap_servers", servers, "topic", topic, "properties", properties)));
+  }
+
+  private void useNewTopic(List<Integer> firstShardReplicas, Map<String, String> config)
+      throws Exception {
+    topic = "topic-" + UUID.randomUUID();
+    createTopic(firstShardReplicas, config);
+  }
+
+  private void createTopic(List<Integer> firstShardReplicas, Map<String, String> config)
+      throws Exception {
+    List<Integer> secondShardReplicas = List.of(0, 2).subList(0, firstShardReplicas.size());
+    NewTopic newTopic = new NewTopic(topic, Map.of(0, firstShardReplicas, 1, secondShardReplicas));
+    admin.createTopics(List.of(newTopic.configs(config))).all().get();
+    Map<TopicPartition, OffsetSpec> specs =
+        Map.of(new TopicPartition(topic, 0), OffsetSpec.latest());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> admin.listOffsets(specs).all().get() != null);
+  }
+
+  private static KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
+    Map<String, Object> properties = new HashMap<>(overrides);
+    properties.put("bootstrap.servers", cluster.getBootstrapServers());
+    properties.put("request.timeout.ms", 3000);
+    return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+  }
+}
