@@ -32,3 +32,19 @@ time, shared by all requests that arrived before it began; a request never joins
 
 The argument assumes that a monitor's log contains what that monitor acknowledged. A monitor with an old or
 empty disk must not answer `GetLogPosition` until it has caught up.
+
+## Measurement
+
+Three monitors, one fake agent with 20,000 view-shards and an open-loop HTTP/2 client ran in one JVM, on a
+shared 32-core machine with a load average of about 19. The harness was temporary and is not in the tree. All
+queries went to one monitor.
+
+| Load | p50 | p99 |
+|---|---|---|
+| 2,000 verdicts/s, first 3 s of a cold JVM | 10.8 ms | 464 ms |
+| 10,000 verdicts/s, next 3 s | 7.3 ms | 45 ms |
+| 10,000 verdicts/s, three more runs of 3 s | 2.4 to 3.1 ms | 19 to 23 ms |
+
+The full status (8.2 MB) took 496 ms at first, then 116 to 217 ms. The goal of 10 ms at p99 was not met, and
+the tail was not profiled. One suspect is the state's write lock, which this agent holds for 20,000 reports at
+a time.

@@ -67,6 +67,7 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     // A follower that is down must not prevent purging; it receives a snapshot when it returns.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
   }
