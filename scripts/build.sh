@@ -34,8 +34,9 @@ build_modules() {
   echo "catchup: building; the first build downloads dependencies and takes a few minutes" >&2
   # Dated before the build, so that a source edited during the build causes another one.
   touch .cache/build.start
+  # An incremental build would keep the output of deleted resources and protobuf messages.
   if ! ./mvnw --batch-mode --no-transfer-progress --threads 1C -DskipTests --also-make \
-    --projects "$(IFS=,; echo "$*")" package >"$LOG_FILE" 2>&1 </dev/null; then
+    --projects "$(IFS=,; echo "$*")" clean package >"$LOG_FILE" 2>&1 </dev/null; then
     grep -v -E '^\[(INFO\]|ERROR\] *$)' "$LOG_FILE" | tail -n 30 >&2
     echo "catchup: the build failed; the full log is $PWD/$LOG_FILE" >&2
     return 1
