@@ -29,6 +29,10 @@ final class ManifestTailer implements Closeable {
   private LogFile file;
   private LogReader reader;
   private long logNumber;
+
+  /** Advances without {@link #logNumber} while only other column families are written. */
+  private long minLogNumberToKeep;
+
   private long lastSequence;
 
   /** True until the edit that lists all files, which starts each MANIFEST, has been read. */
@@ -84,7 +88,7 @@ final class ManifestTailer implements Closeable {
 
   /** Returns the number of the first WAL file that may hold unflushed writes. */
   long getLogNumber() {
-    return logNumber;
+    return Math.max(logNumber, minLogNumberToKeep);
   }
 
   /** Returns the highest sequence number that any SST file has held. */
@@ -130,6 +134,7 @@ final class ManifestTailer implements Closeable {
 
   private void applyEdit(VersionEdit edit, Consumer<FileChange> consumer) throws IOException {
     lastSequence = Math.max(lastSequence, edit.lastSequence);
+    minLogNumberToKeep = Math.max(minLogNumberToKeep, edit.minLogNumberToKeep);
     if (edit.columnFamily != 0) {
       return;
     }

@@ -5,9 +5,12 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractRocksIterator;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIteratorInterface;
 
 /**
  * Iterates over a key range and steps over damaged blocks.
@@ -15,47 +18,59 @@ import org.rocksdb.RocksIteratorInterface;
  * <p>The engine does not expose block boundaries, but a seek fails exactly when it needs a damaged
  * block. The end of the damage is therefore found by a search over keys, read as numbers.
  */
-final class RangeReader {
-  /** Visits the key at which the iterator stands. */
-  interface KeyVisitor {
-    void visitKey(byte[] key) throws IOException;
-  }
-
+final class RangeReader<T extends AbstractRocksIterator<?>> {
   /** How many bytes longer than the last readable key a block boundary may be. */
   private static final int EXTRA_KEY_LENGTH = 64;
 
   /** The resolution at which readable blocks between two damaged ones are searched. */
   private static final int PROBE_COUNT = 256;
 
-  private final RocksIteratorInterface iterator;
-  private final Supplier<byte[]> keySupplier;
+  /** Each seek gets a new iterator: one that failed can report success for the same block. */
+  private final Supplier<T> iteratorFactory;
 
-  RangeReader(RocksIteratorInterface iterator, Supplier<byte[]> keySupplier) {
-    this.iterator = iterator;
-    this.keySupplier = keySupplier;
+  private final Function<T, byte[]> keyGetter;
+
+  RangeReader(Supplier<T> iteratorFactory, Function<T, byte[]> keyGetter) {
+    this.iteratorFactory = iteratorFactory;
+    this.keyGetter = keyGetter;
   }
 
-  /** Visits the readable keys of {@code range} in order, and returns the ranges that it skipped. */
-  List<KeyRange> readRange(KeyRange range, KeyVisitor visitor) throws IOException {
+  /**
+   * Passes each readable key of {@code range}, and the iterator that is at it, to {@code visitor}.
+   *
+   * @return the ranges that were skipped
+   */
+  List<KeyRange> readRange(KeyRange range, BiConsumer<byte[], T> visitor) throws IOException {
     List<KeyRange> skippedRanges = new ArrayList<>();
     byte[] start = range.getStart();
     while (Arrays.compareUnsigned(start, range.getEnd()) < 0) {
-      byte[] lastKey = null;
-      for (iterator.seek(start); iterator.isValid(); iterator.next()) {
-        lastKey = keySupplier.get();
-        if (Arrays.compareUnsigned(lastKey, range.getEnd()) >= 0) {
-          return skippedRanges;
-        }
-        visitor.visitKey(lastKey);
-      }
-      if (isIteratorIntact()) {
+      byte[] damageStart = readUntilDamage(start, range.getEnd(), visitor);
+      if (damageStart == null) {
         break;
       }
-      byte[] damageStart = lastKey == null ? start : KeyRange.computeSuccessor(lastKey);
       start = findDamageEnd(damageStart, range.getEnd());
       skippedRanges.add(new KeyRange(damageStart, start));
     }
     return skippedRanges;
+  }
+
+  /** Returns the lowest key that could not be read, or null if {@code end} was reached. */
+  private byte @Nullable [] readUntilDamage(byte[] start, byte[] end, BiConsumer<byte[], T> visitor)
+      throws IOException {
+    try (T iterator = iteratorFactory.get()) {
+      byte[] lastKey = null;
+      for (iterator.seek(start); iterator.isValid(); iterator.next()) {
+        lastKey = keyGetter.apply(iterator);
+        if (Arrays.compareUnsigned(lastKey, end) >= 0) {
+          return null;
+        }
+        visitor.accept(lastKey, iterator);
+      }
+      if (isIntact(iterator)) {
+        return null;
+      }
+      return lastKey == null ? start : KeyRange.computeSuccessor(lastKey);
+    }
   }
 
   /** Returns the lowest key after {@code start} to which a seek succeeds, or {@code end}. */
@@ -91,11 +106,13 @@ final class RangeReader {
   }
 
   private boolean canSeek(BigInteger key, int length) throws IOException {
-    iterator.seek(decodeKey(key, length));
-    return isIteratorIntact();
+    try (T iterator = iteratorFactory.get()) {
+      iterator.seek(decodeKey(key, length));
+      return isIntact(iterator);
+    }
   }
 
-  private boolean isIteratorIntact() throws IOException {
+  private boolean isIntact(T iterator) throws IOException {
     try {
       iterator.status();
       return true;

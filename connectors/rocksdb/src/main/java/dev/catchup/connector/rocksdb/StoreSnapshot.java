@@ -11,9 +11,10 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -23,6 +24,9 @@ import org.rocksdb.Slice;
 
 /** A read-only handle of the engine. It keeps its files open, so compactions do not affect it. */
 final class StoreSnapshot implements AutoCloseable {
+  /** The engine refuses a database that has more levels than its options allow. */
+  private static final int MAX_LEVEL_COUNT = 64;
+
   private final Path directory;
   private final Options options;
   private final RocksDB database;
@@ -68,16 +72,11 @@ final class StoreSnapshot implements AutoCloseable {
   boolean readRange(KeyRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
     List<KeyRange> skippedRanges;
     try (Slice upperBound = new Slice(range.getEnd());
-        ReadOptions readOptions = new ReadOptions();
-        RocksIterator iterator =
-            database.newIterator(
-                readOptions
-                    .setFillCache(false)
-                    .setTotalOrderSeek(true)
-                    .setIterateUpperBound(upperBound))) {
+        ReadOptions readOptions = new ReadOptions()) {
+      readOptions.setFillCache(false).setTotalOrderSeek(true).setIterateUpperBound(upperBound);
       skippedRanges =
-          new RangeReader(iterator, iterator::key)
-              .readRange(range, key -> consumer.accept(key, iterator.value()));
+          new RangeReader<>(() -> database.newIterator(readOptions), RocksIterator::key)
+              .readRange(range, (key, iterator) -> consumer.accept(key, iterator.value()));
     }
     for (KeyRange skippedRange : skippedRanges) {
       readAroundDamage(skippedRange, consumer);
@@ -91,16 +90,11 @@ final class StoreSnapshot implements AutoCloseable {
    * @return false if damage prevents the lookup
    */
   boolean readKey(byte[] key, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    try {
-      byte[] value = database.get(key);
-      if (value != null) {
-        consumer.accept(key, value);
-      }
-      return true;
-    } catch (RocksDBException e) {
-      EngineErrors.requireDamage(e);
-      return false;
+    boolean isIntact = readKeyIfIntact(key, consumer);
+    if (!isIntact) {
+      recordMissingFiles(KeyRange.createClosed(key, key));
     }
+    return isIntact;
   }
 
   /** Returns the files that a read needed and did not find, whether lost or compacted. */
@@ -122,19 +116,43 @@ final class StoreSnapshot implements AutoCloseable {
   private void readAroundDamage(KeyRange range, BiConsumer<byte[], byte[]> consumer)
       throws IOException {
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
-      if (Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY)
-          && range.overlapsRange(KeyRange.createClosed(file.smallestKey(), file.largestKey()))) {
-        Path path = directory.resolve(Path.of(file.fileName()).getFileName());
-        TableReader.readKeys(path, range, keys::add);
-        if (!Files.exists(path)) {
-          missingFileNames.add(path.getFileName().toString());
-        }
-      }
+    for (Path path : findFiles(range)) {
+      TableReader.readKeys(path, range, keys::add);
     }
+    recordMissingFiles(range);
     for (byte[] key : keys) {
-      readKey(key, consumer);
+      readKeyIfIntact(key, consumer);
     }
+  }
+
+  private boolean readKeyIfIntact(byte[] key, BiConsumer<byte[], byte[]> consumer)
+      throws IOException {
+    try {
+      byte[] value = database.get(key);
+      if (value != null) {
+        consumer.accept(key, value);
+      }
+      return true;
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return false;
+    }
+  }
+
+  private void recordMissingFiles(KeyRange range) {
+    findFiles(range).stream()
+        .filter(Files::notExists)
+        .forEach(path -> missingFileNames.add(path.getFileName().toString()));
+  }
+
+  private List<Path> findFiles(KeyRange range) {
+    return database.getLiveFilesMetaData().stream()
+        .filter(file -> Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY))
+        .filter(
+            file ->
+                range.overlapsRange(KeyRange.createClosed(file.smallestKey(), file.largestKey())))
+        .map(file -> directory.resolve(Path.of(file.fileName()).getFileName()))
+        .toList();
   }
 
   private static Options createOptions(WriterOptions writerOptions) {
@@ -142,15 +160,18 @@ final class StoreSnapshot implements AutoCloseable {
     properties.setProperty("merge_operator", writerOptions.mergeOperator());
     // An application's own merge operator cannot be loaded; reading its operands then fails.
     try (DBOptions databaseOptions = new DBOptions();
+        BloomFilter filterPolicy = new BloomFilter();
         ColumnFamilyOptions familyOptions =
             Objects.requireNonNullElseGet(
                 ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
                 ColumnFamilyOptions::new)) {
+      // Any built-in policy enables the stored filters, which let a lookup bypass a damaged block.
+      familyOptions.setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filterPolicy));
       // Without paranoid checks, a damaged or missing file fails only the reads that need it.
       return new Options(databaseOptions, familyOptions)
           .setParanoidChecks(false)
           .setMaxOpenFiles(-1)
-          .setNumLevels(64);
+          .setNumLevels(MAX_LEVEL_COUNT);
     }
   }
 }

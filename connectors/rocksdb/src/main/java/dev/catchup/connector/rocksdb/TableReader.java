@@ -3,6 +3,7 @@ package dev.catchup.connector.rocksdb;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -27,15 +28,14 @@ final class TableReader {
   }
 
   /** Visits the readable keys in {@code range}, and returns the ranges that are not readable. */
-  static List<KeyRange> readKeys(Path path, KeyRange range, RangeReader.KeyVisitor visitor)
+  static List<KeyRange> readKeys(Path path, KeyRange range, Consumer<byte[]> consumer)
       throws IOException {
     try (Options options = new Options();
         SstFileReader reader = new SstFileReader(options);
         ReadOptions readOptions = new ReadOptions().setFillCache(false)) {
       reader.open(path.toString());
-      try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
-        return new RangeReader(iterator, iterator::key).readRange(range, visitor);
-      }
+      return new RangeReader<>(() -> reader.newIterator(readOptions), SstFileReaderIterator::key)
+          .readRange(range, (key, _) -> consumer.accept(key));
     } catch (RocksDBException e) {
       EngineErrors.requireDamage(e);
       return List.of(range);

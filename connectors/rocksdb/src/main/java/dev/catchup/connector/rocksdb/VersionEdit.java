@@ -32,6 +32,7 @@ final class VersionEdit {
   final List<Long> deletedFileNumbers = new ArrayList<>();
   long columnFamily;
   long logNumber = ABSENT;
+  long minLogNumberToKeep = ABSENT;
   long lastSequence = ABSENT;
 
   /** The number of edits that must follow before this one takes effect. */
@@ -47,6 +48,7 @@ final class VersionEdit {
   private void decodeField(int tag, ByteDecoder decoder) throws IOException {
     switch (tag) {
       case LOG_NUMBER -> logNumber = decoder.readVarint();
+      case MIN_LOG_NUMBER_TO_KEEP -> minLogNumberToKeep = decoder.readVarint();
       case LAST_SEQUENCE -> lastSequence = decoder.readVarint();
       case COLUMN_FAMILY -> columnFamily = decoder.readVarint();
       case IN_ATOMIC_GROUP -> remainingGroupSize = decoder.readVarint();
@@ -59,8 +61,7 @@ final class VersionEdit {
         decoder.readVarint(); // level
         decoder.readLengthPrefixed();
       }
-      case NEXT_FILE_NUMBER, PREVIOUS_LOG_NUMBER, MIN_LOG_NUMBER_TO_KEEP, MAX_COLUMN_FAMILY ->
-          decoder.readVarint();
+      case NEXT_FILE_NUMBER, PREVIOUS_LOG_NUMBER, MAX_COLUMN_FAMILY -> decoder.readVarint();
       case COMPARATOR, COLUMN_FAMILY_ADD -> decoder.readLengthPrefixed();
       case COLUMN_FAMILY_DROP -> {}
       case BLOB_FILE_ADDITION ->

@@ -26,7 +26,7 @@ final class WalFiles implements Closeable {
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})\\.log");
 
   /** Bounds the descriptors and the disk space that a stalled reader keeps from the writer. */
-  private static final int MAX_FILE_COUNT = 256;
+  static final int MAX_FILE_COUNT = 256;
 
   private final Path directory;
   private final NavigableMap<Long, LogFile> files = new TreeMap<>();

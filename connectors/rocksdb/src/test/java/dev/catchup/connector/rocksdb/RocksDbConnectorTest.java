@@ -1,0 +1,149 @@
+package dev.catchup.connector.rocksdb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RocksDbConnectorTest extends StoreTestBase {
+  private static final Projection PROJECTION =
+      new Projection(
+          null,
+          null,
+          List.of(
+              new FieldDeclaration("folder", FieldType.STRING),
+              new FieldDeclaration("title", FieldType.STRING)));
+
+  private final RowHasher hasher = Hashers.createRowHasher(PROJECTION, 7);
+
+  @ParameterizedTest
+  @CsvSource({
+    "key_layout, d/{shard}/, must contain {key}",
+    "key_layout, d/{shard}/{owner}/{key}, not one of the view's fields",
+    "key_layout, d/{key}/{shard}, first placeholder",
+    "key_layout, d/{shard}{key}, needs a separator",
+    "key_layout, d/{shard}0/{key}, digit after",
+    "key_layout, d/{shard}/{key, unmatched brace",
+    "key_layout, d/{shard}/{key}/{key}, repeats {key}",
+    "watermark_key, w/{shard}/{key}, other than {shard}",
+    "watermark_key, watermark, if and only if",
+    "watermark_value, next, last_applied or next_to_read"
+  })
+  void rejectsAnInvalidOption(String name, String value, String expectedMessage) {
+    assertThatThrownBy(() -> configureCopy(Map.of(name, value)))
+        .isInstanceOfSatisfying(
+            InvalidOptionException.class, e -> assertThat(e.getOptionName()).isEqualTo(name))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsFieldsFromTheKeyAndKeepsEveryRow() throws Exception {
+    openStore();
+    String value = "{\"_position\":5,\"title\":\"t\",\"folder\":\"not read\"}";
+    store.put("d/0/inbox/a/0", value);
+    store.put("d/0/inbox/a/1/2", value);
+    store.put("d/0/misfit", value);
+    Row row = new Row(hashKey("a"), 5, hasher.hashString(0, "inbox") + hasher.hashString(1, "t"));
+    Row misfitRow = new Row(hashKey("d/0/misfit"), 5, hasher.hashString(1, "t"));
+    try (CopyFollower follower = follow(Map.of("key_layout", "d/{shard}/{folder}/{key}/{*}"))) {
+      assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(row, row, misfitRow);
+      List<String> keys = new ArrayList<>();
+      follower.getReader().listKeys(0, key -> keys.add(new String(key, UTF_8)));
+      assertThat(keys).containsExactlyInAnyOrder("a", "a", "d/0/misfit");
+
+      store.getDatabase().delete(TestStore.encode("d/0/inbox/a/0"));
+      follower.readChanges();
+      assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(row, misfitRow);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "last_applied, 10, 10",
+    "next_to_read, 10, 9",
+    "next_to_read, 0, -1",
+    "last_applied, x, -1"
+  })
+  void convertsAWatermarkUnderTheRowPrefix(String meaning, String value, long expectedWatermark)
+      throws Exception {
+    openStore();
+    store.put("d/0/_cursor", value);
+    store.flush();
+    try (CopyFollower follower =
+        follow(Map.of("watermark_key", "d/{shard}/_cursor", "watermark_value", meaning))) {
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(expectedWatermark);
+      assertThat(follower.getSink().getRows(0)).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsTheLastWatermarkWhenItsBlockIsDamaged() throws Exception {
+    openStore();
+    store.put("w/0", "123456");
+    store.flush();
+    try (CopyFollower follower = follow(Map.of("watermark_key", "w/{shard}"))) {
+      TestStore.flipBit(store.listTableFiles().getFirst(), "123456");
+      follower.completeScrubPass();
+      follower.readChanges();
+      assertThat(follower.getSink().getResetCount()).isEqualTo(2);
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(123456);
+    }
+  }
+
+  @Test
+  void readsALayoutWithoutShardsOrWatermarks() throws Exception {
+    openStore();
+    store.put("doc:a.json.json", "{}");
+    try (CopyFollower follower = follow(Map.of("key_layout", "doc:{key}.json"))) {
+      assertThat(follower.getSink().getRows(0))
+          .containsExactly(new Row(hashKey("a.json"), Positions.NONE, 0));
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(Positions.NONE);
+    }
+  }
+
+  @Test
+  void refusesBlobFiles() throws Exception {
+    openStore(options -> options.setEnableBlobFiles(true));
+    store.put("d/0/a", "{}");
+    store.flush();
+    assertThatThrownBy(mirror::readEntries).hasMessageContaining("enable_blob_files");
+  }
+
+  private CopyFollower follow(Map<String, String> options) throws IOException {
+    CopyFollower follower = new CopyFollower(configureCopy(options), Set.of(0), hasher);
+    follower.readChanges();
+    return follower;
+  }
+
+  private Copy configureCopy(Map<String, String> overrides) {
+    Map<String, Object> options = new HashMap<>(overrides);
+    options.put("path", temporaryDirectory.resolve("store"));
+    options.putIfAbsent("key_layout", "d/{shard}/{key}");
+    return new RocksDbConnector().configure(new MapOptions(options), PROJECTION.getFields());
+  }
+
+  private KeyId hashKey(String key) {
+    return hasher.hashKey(key.getBytes(UTF_8), 0, key.length());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.catchup.connector.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+
+class ScrubTest extends StoreTestBase {
+  /** The most 100-byte values that a 4 KiB block holds. */
+  private static final int MAX_BLOCK_ENTRY_COUNT = 41;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesExactlyTheEntriesThatTheStoreCannotServe(boolean hasBloomFilter) throws Exception {
+    openUncachedStore(hasBloomFilter);
+    putEntries(1, 2000, "old");
+    store.getDatabase().compactRange();
+    putEntries(0, 500, "new");
+    for (int i = 0; i < 2000; i += 5) {
+      store.put("d/1/key-%05d".formatted(i), "%-100s".formatted("sparse-" + i));
+    }
+    store.flush();
+    Set<String> keys = mirror.readEntries().keySet();
+    Path file = store.listTableFiles().getLast();
+    for (String text : List.of("sparse-1000", "sparse-1500", "new-0-00000", "sparse-1995")) {
+      int previousCount = mirror.readEntries().size();
+      TestStore.flipBit(file, text);
+      mirror.completeScrubPass();
+      assertThat(mirror.readEntries())
+          .hasSizeLessThan(previousCount)
+          .isEqualTo(store.readServableEntries(keys));
+    }
+  }
+
+  @Test
+  void scansOnlyTheDamagedShardOnceAndSeesRepairs() throws Exception {
+    openUncachedStore(false);
+    for (int shard = 0; shard < StoreMirror.SHARD_COUNT; shard++) {
+      putEntries(shard, 1000, "initial");
+    }
+    store.flush();
+    mirror.readEntries();
+    TestStore.flipBit(store.listTableFiles().getFirst(), "initial-2-00500");
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries())
+        .doesNotContainKey("d/2/key-00500")
+        .hasSizeGreaterThanOrEqualTo(4000 - MAX_BLOCK_ENTRY_COUNT);
+    assertThat(mirror.resetShards).containsExactly(2);
+
+    mirror.completeScrubPass();
+    mirror.readEntries();
+    assertThat(mirror.resetShards).isEmpty();
+
+    putEntries(2, 1000, "repaired");
+    assertThat(mirror.readEntries()).hasSize(4000);
+    store.flush();
+    mirror.reopen();
+    assertThat(mirror.readEntries()).hasSize(4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seesABlockThatBecomesReadableAgain(boolean isSeenByScrub) throws Exception {
+    openUncachedStore(false);
+    putEntries(0, 1000, "initial");
+    store.flush();
+    Path file = store.listTableFiles().getFirst();
+    long offset = TestStore.flipBit(file, "initial-0-00500");
+    if (isSeenByScrub) {
+      mirror.completeScrubPass();
+    }
+    assertThat(mirror.readEntries()).doesNotContainKey("d/0/key-00500");
+    TestStore.flipBit(file, offset);
+    mirror.completeScrubPass();
+    assertMirrorMatchesStore();
+  }
+
+  @Test
+  void removesAllEntriesOfAFileWhoseFooterIsDamaged() throws Exception {
+    openUncachedStore(false);
+    putEntries(0, 100, "lost");
+    store.flush();
+    putEntries(1, 100, "intact");
+    store.flush();
+    mirror.readEntries();
+    Path file = store.listTableFiles().getFirst();
+    TestStore.flipBit(file, Files.size(file) - 1);
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries().values()).hasSize(100).allMatch(v -> v.startsWith("intact"));
+  }
+
+  @Test
+  void removesADamagedWalRecordUntilItsFlush() throws Exception {
+    openStore();
+    putEntries(0, 1000, "unflushed");
+    mirror.readEntries();
+    TestStore.flipBit(store.findNewestWal(), "unflushed-0-00500");
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries()).hasSize(999).doesNotContainKey("d/0/key-00500");
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries()).hasSize(999);
+    assertThat(mirror.resetShards).isEmpty();
+    store.flush();
+    assertMirrorMatchesStore();
+  }
+
+  @Test
+  void readsEveryByteOfFilesThatAreNotCached() throws Exception {
+    openStore(options -> options.setUseDirectIoForFlushAndCompaction(true).setUseDirectReads(true));
+    putEntries(0, 5000, "initial");
+    store.flush();
+    assertThat(mirror.completeScrubPass()).isEqualTo(Files.size(store.listTableFiles().getFirst()));
+    assertMirrorMatchesStore();
+  }
+
+  private void openUncachedStore(boolean hasBloomFilter) throws Exception {
+    BlockBasedTableConfig tableConfig = new BlockBasedTableConfig().setNoBlockCache(true);
+    if (hasBloomFilter) {
+      tableConfig.setFilterPolicy(new BloomFilter(10));
+    }
+    openStore(options -> options.setTableFormatConfig(tableConfig).setDisableAutoCompactions(true));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.catchup.connector.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.spi.CopyReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a database, and holds the delivered entries as text. */
+final class StoreMirror implements EntryListener, Closeable {
+  static final int SHARD_COUNT = 4;
+
+  final List<Integer> resetShards = new ArrayList<>();
+  long entryCallCount;
+
+  private final Map<Integer, Map<String, String>> entriesByShard = new HashMap<>();
+  private final Path directory;
+  private StoreFollower follower;
+  private Scrubber scrubber;
+
+  StoreMirror(Path directory) throws IOException {
+    this.directory = directory;
+    open(null);
+  }
+
+  /** Reads once and returns all entries. The counters then describe that read. */
+  Map<String, String> readEntries() throws IOException {
+    resetShards.clear();
+    entryCallCount = 0;
+    follower.readChanges(this);
+    Map<String, String> entries = new TreeMap<>();
+    entriesByShard.values().forEach(entries::putAll);
+    return entries;
+  }
+
+  long completeScrubPass() throws IOException {
+    CopyReader.ScrubStep step = scrubber.scrubFiles(Long.MAX_VALUE);
+    assertThat(step.isPassComplete()).isTrue();
+    return step.readByteCount();
+  }
+
+  byte[] suspend() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ReaderCheckpoint.write(follower.createCheckpoint(), new DataOutputStream(output));
+    close();
+    return output.toByteArray();
+  }
+
+  void resume(byte[] checkpoint) throws IOException {
+    open(ReaderCheckpoint.read(new DataInputStream(new ByteArrayInputStream(checkpoint))));
+  }
+
+  void reopen() throws IOException {
+    close();
+    open(null);
+  }
+
+  @Override
+  public void resetShard(int shard) {
+    resetShards.add(shard);
+    entriesByShard.put(shard, new HashMap<>());
+  }
+
+  @Override
+  public void putEntry(int shard, Bytes key, Bytes value) {
+    entryCallCount++;
+    entriesByShard.get(shard).put(key.decodeText(), value.decodeText());
+  }
+
+  @Override
+  public void deleteEntry(int shard, Bytes key) {
+    entryCallCount++;
+    entriesByShard.get(shard).remove(key.decodeText());
+  }
+
+  @Override
+  public void close() throws IOException {
+    follower.close();
+    scrubber.close();
+  }
+
+  private void open(@Nullable ReaderCheckpoint checkpoint) throws IOException {
+    KeySpace keySpace =
+        new KeySpace(
+            new KeyLayout("key_layout", "d/{shard}/{key}"),
+            new KeyLayout("watermark_key", "w/{shard}"),
+            IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet()));
+    DamageLog damageLog = new DamageLog();
+    follower = new StoreFollower(directory, keySpace, damageLog, checkpoint);
+    scrubber = new Scrubber(directory, damageLog);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.catchup.connector.rocksdb;
+
+import static dev.catchup.connector.contract.CopyFollower.waitUntil;
+import static dev.catchup.connector.rocksdb.TestStore.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RemoveEmptyValueCompactionFilter;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+/** Changes that leave no WAL entry. */
+class UnloggedChangeTest extends StoreTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"d/1/key-00005", "d/2/new"})
+  void scansOnlyTheShardOfAnIngestedFile(String key) throws Exception {
+    openStore();
+    putEntries(1, 10, "initial");
+    mirror.readEntries();
+    store.ingestEntry(key, "ingested");
+    store.put("d/0/later", "x");
+    assertThat(mirror.readEntries()).containsEntry(key, "ingested").isEqualTo(store.readEntries());
+    assertThat(mirror.resetShards).containsExactly(key.charAt(2) - '0');
+    mirror.completeScrubPass();
+    assertMirrorMatchesWithoutScan();
+  }
+
+  @Test
+  void reflectsCompactionFilterDrops() throws Exception {
+    try (var filter = new RemoveEmptyValueCompactionFilter()) {
+      openStore(options -> options.setCompactionFilter(filter));
+      store.put("d/0/dropped", "");
+      store.put("d/0/kept", "x");
+      store.flush();
+      assertThat(mirror.readEntries()).hasSize(2);
+      store.getDatabase().compactRange();
+      waitUntil(() -> assertThat(mirror.readEntries()).containsOnlyKeys("d/0/kept"));
+      store.stop();
+    }
+  }
+
+  @Test
+  void reflectsDeleteFilesInRanges() throws Exception {
+    openStore();
+    putEntries(1, 10, "initial");
+    store.getDatabase().compactRange();
+    putEntries(2, 10, "initial");
+    mirror.readEntries();
+    RocksDB database = store.getDatabase();
+    database.deleteFilesInRanges(
+        database.getDefaultColumnFamily(), List.of(encode("d/1/"), encode("d/2/")), false);
+    assertThat(mirror.readEntries()).hasSize(10).isEqualTo(store.readEntries());
+    assertThat(mirror.resetShards).containsExactly(1);
+  }
+
+  @Test
+  void failsWhileWritesWithoutWalAreUnflushed() throws Exception {
+    openStore();
+    mirror.readEntries();
+    putWithoutWal("d/0/unlogged");
+    store.put("w/0", "1");
+    assertThatThrownBy(mirror::readEntries).hasMessageContaining("disableWAL");
+    mirror.reopen();
+    assertThatThrownBy(mirror::readEntries).hasMessageContaining("disableWAL");
+    store.flush();
+    mirror.reopen();
+    assertThat(mirror.readEntries()).containsOnlyKeys("d/0/unlogged", "w/0");
+  }
+
+  @Test
+  void reflectsATrailingWriteWithoutWalAfterItsFlush() throws Exception {
+    openStore();
+    store.put("d/0/a", "logged");
+    mirror.readEntries();
+    putWithoutWal("d/0/a");
+    store.flush();
+    assertThat(mirror.readEntries()).containsEntry("d/0/a", "unlogged");
+    store.put("d/0/b", "logged");
+    store.flush();
+    assertMirrorMatchesWithoutScan();
+  }
+
+  @Test
+  void reflectsAnSstFileThatIsDeletedAndRestored() throws Exception {
+    openStore(options -> options.setDisableAutoCompactions(true));
+    putEntries(1, 10, "lost");
+    store.flush();
+    putEntries(1, 3, "newer");
+    putEntries(2, 10, "intact");
+    store.flush();
+    mirror.readEntries();
+    Path file = store.listTableFiles().getFirst();
+    Path backup = Files.move(file, temporaryDirectory.resolve("backup"));
+    assertThat(mirror.readEntries().values()).hasSize(13).noneMatch(v -> v.startsWith("lost"));
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries()).hasSize(13);
+    assertThat(mirror.resetShards).isEmpty();
+    Files.move(backup, file);
+    assertMirrorMatchesStore();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void reflectsARestoredCopy(boolean isFlushed, boolean isReopened) throws Exception {
+    openStore();
+    putEntries(0, 10, "old");
+    Path backup = temporaryDirectory.resolve("backup");
+    TestStore.copyFiles(store.directory, backup);
+    Map<String, String> expected = store.readEntries();
+    putEntries(0, 20, "new");
+    if (isFlushed) {
+      store.flush();
+    }
+    mirror.readEntries();
+    store.stop();
+    TestStore.copyFiles(backup, store.directory);
+    if (isReopened) {
+      store.open();
+    }
+    assertThat(mirror.readEntries()).isEqualTo(expected);
+  }
+
+  @Test
+  void failsOnAnEmptyDirectory() throws Exception {
+    openStore();
+    mirror.readEntries();
+    store.stop();
+    TestStore.deleteFiles(store.directory);
+    assertThatThrownBy(mirror::readEntries)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no CURRENT file");
+  }
+
+  private void putWithoutWal(String key) throws RocksDBException {
+    try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
+      store.getDatabase().put(options, encode(key), encode("unlogged"));
+    }
+  }
+}

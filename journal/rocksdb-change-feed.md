@@ -1,0 +1,57 @@
+# Following RocksDB from another process
+
+## Problem
+
+The copy's digest must come from what the storage holds, at up to 1M applies/s, with no code in the
+writer. Most changes are in the WAL, but ingestion, compaction filters, file deletion and `disableWAL`
+are not, and a bit flip is in no log at all.
+
+## Reading changes
+
+| Option | Cost | Result |
+|---|---|---|
+| Secondary instance and `getUpdatesSince` | 0.25 cores at 30k changes/s in an earlier experiment; catch-up alone reaches 0.27-0.36M changes/s | Rejected: below the peak rate, and it skips a lost WAL silently |
+| Parsing the WAL and the MANIFEST | 0.016 cores in the same experiment | Chosen |
+
+The price is owning two small formats. Unknown tags are errors, never skipped, unless RocksDB marks them
+as ignorable. Parsing turned out to be under a tenth of the cost of following; the rest is hashing the
+JSON (figures in `docs/connectors/rocksdb.md`).
+
+## Hand-over between a scan and the WAL
+
+An ordinary read-only handle replays the WAL itself, which is slow, and its state is incomplete if a
+flush deletes a WAL file while it opens. Pointing `wal_dir` at an empty directory gives a handle with
+only the flushed state. The connector then replays its own open WAL files from the log number that it
+saw before opening. Puts and deletes are idempotent, so the overlap is harmless, and no sequence numbers
+need to match. A randomized test with a writer process that is killed repeatedly requires every read to
+equal the exact state of its watermark.
+
+A reader for the SST format was considered and not built. It would give block boundaries directly, but
+needs every compression codec and index variant, and could not evaluate Bloom filters, so it could not
+say what the store still serves.
+
+## Changes without a WAL entry
+
+The shape of a MANIFEST edit classifies it. Files added while the log number advances are a flush; files
+added alone are an ingestion; files deleted alone are `DeleteFilesInRanges`; both together are a
+compaction. A filter drop and an ordinary compaction look the same, since both lower the entry count.
+The `OPTIONS` file, however, names the filter, so only stores that have one pay for paced rescans.
+
+A lost WAL file and a `disableWAL` write are both a gap in sequence numbers. If the MANIFEST has reached
+the end of the gap, the data is in SST files and a scan fixes it. If not, the data exists only in the
+writer's memory, and the read fails rather than report a watermark without its data.
+
+## Damage
+
+The scrub calls `SstFileReader.verifyChecksum`, so it supports whatever the engine writes. It reaches
+about 3 GB per CPU-second, short of the 5 GB aimed for, and cannot pause within a file. A failed file is
+remembered with a checksum of its content, so it causes a new scan only if it changes again.
+
+To step over a block without its boundaries, the connector searches for the lowest key to which a seek
+succeeds. In the skipped range it lists the keys of each file separately and asks the engine for each.
+A test compares the result with point lookups on the writer's handle, and exposed two wrong assumptions:
+
+- Reusing one iterator for the search lost a whole shard: after a failed seek, further seeks into the
+  same damaged block sometimes reported success. Each probe now uses a new iterator.
+- A handle without a filter policy ignores the stored Bloom filters. It reported older records under a
+  damaged block as unreadable, although the writer served them.
