@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 public enum FaultKind {
   SKIP_ENTRY("view shard", "count pick"),
   SKIP_DELETE("view shard", "count pick"),
-  SKIP_KEY("view shard", "count pick duration"),
+  SKIP_KEY("view shard", "count pick"),
   CRASH_AFTER_CURSOR("view shard", "count pick duration"),
   DELETE_RECORD("view shard", "count pick"),
   CORRUPT_RECORD("view shard", "count pick"),

@@ -25,7 +25,7 @@ import org.snakeyaml.engine.v2.nodes.Node;
  */
 public final class ScenarioParser {
   static final int MAX_RATE = 10_000_000;
-  private static final int MAX_SHARD_COUNT = 20_000;
+  public static final int MAX_SHARD_COUNT = 20_000;
   private static final int MAX_NODE_COUNT = 1_000;
   private static final int MAX_VALUE_BYTES = 500_000;
   private static final String DEFAULT_APPLIER = "default";

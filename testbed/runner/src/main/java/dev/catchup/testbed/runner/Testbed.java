@@ -1,0 +1,90 @@
+package dev.catchup.testbed.runner;
+
+import dev.catchup.testbed.common.events.MonotonicClock;
+import dev.catchup.testbed.common.events.RunEvent;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.runner.cluster.Cluster;
+import dev.catchup.testbed.runner.cluster.ClusterOptions;
+import dev.catchup.testbed.runner.cluster.ClusterStartup;
+import dev.catchup.testbed.runner.fault.FaultSchedule;
+import dev.catchup.testbed.runner.fault.FaultScheduler;
+import dev.catchup.testbed.runner.load.LoadGenerator;
+import dev.catchup.testbed.runner.process.LocalLauncher;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A cluster with its load generator and its faults; the part that runs and demos have in common.
+ */
+public final class Testbed implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Testbed.class);
+
+  private final Cluster cluster;
+  private final FaultSchedule schedule;
+  private final LoadGenerator load;
+  private @Nullable FaultScheduler faults;
+
+  public Testbed(Scenario scenario, ClusterOptions options) throws IOException {
+    cluster = new Cluster(scenario, options, new LocalLauncher());
+    schedule = new FaultSchedule(scenario);
+    load =
+        new LoadGenerator(
+            scenario, schedule.findChangedRates(), cluster.getLayout().getBootstrapServers());
+  }
+
+  /** Starts the stores, and returns when every copy holds the initial records. */
+  public void startStores() throws IOException, InterruptedException {
+    ClusterStartup startup = new ClusterStartup(cluster);
+    startup.startSource();
+    LOGGER.info(
+        "Writing {} initial records", cluster.getScenario().workload().initialRecordCount());
+    load.writeInitialRecords();
+    startup.startCopies();
+  }
+
+  /** Attaches the auditor to the stores, and returns when it has verified every copy. */
+  public void startAuditor() throws IOException, InterruptedException {
+    new ClusterStartup(cluster).startAuditor();
+  }
+
+  /** Starts the timed load and the fault schedule; {@code events} receives the fault log. */
+  public FaultScheduler startWorkload(
+      LoadGenerator.CommitListener commitListener, Consumer<RunEvent> events) {
+    events.accept(new RunEvent.LoadStarted(MonotonicClock.getNanos()));
+    load.startLoad(commitListener);
+    FaultScheduler scheduler = new FaultScheduler(schedule, cluster, load, events);
+    faults = scheduler;
+    scheduler.startSchedule();
+    return scheduler;
+  }
+
+  /** Throws if a node crashed, a write failed or a fault could not be injected. */
+  public void requireNoFailure() throws IOException, InterruptedException {
+    cluster.requireNoCrash();
+    load.requireNoFailure();
+    if (faults != null) {
+      faults.requireNoFailure();
+    }
+  }
+
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  public LoadGenerator getLoad() {
+    return load;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (cluster;
+        load) {
+      if (faults != null) {
+        faults.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.catchup.testbed.runner.cluster;
+
+import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.common.scenario.Names;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.runner.network.Endpoint;
+import dev.catchup.testbed.runner.support.AtomicFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Writes the one configuration file that all monitors and agents share. */
+record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement placement) {
+  private static final YAMLMapper YAML = new YAMLMapper();
+
+  synchronized void writeConfig() throws IOException {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("cluster", "testbed");
+    config.put(
+        "monitors", layout.listNodes(Role.MONITOR).stream().map(this::declareMonitor).toList());
+    config.put("source", declareSource());
+    config.put("views", declareViews());
+    config.put(
+        "agents",
+        layout.listNodes(Role.SOURCE_AGENT, Role.COPY_AGENT).stream()
+            .map(this::declareAgent)
+            .toList());
+    AtomicFiles.replaceFile(layout.getAuditorConfigFile(), YAML.writeValueAsString(config));
+  }
+
+  private Map<String, Object> declareSource() {
+    Map<String, Object> source = new LinkedHashMap<>();
+    source.put("connector", "kafka");
+    source.put("shards", scenario.topology().shardCount());
+    source.put(
+        "options",
+        new TreeMap<>(
+            Map.of("bootstrap_servers", layout.getBootstrapServers(), "topic", SourceTopic.NAME)));
+    return source;
+  }
+
+  private Map<String, Object> declareViews() {
+    Map<String, Object> views = new LinkedHashMap<>();
+    for (View view : View.values()) {
+      views.put(view.getName(), view.createViewDeclaration(scenario.getApplierSettings(view)));
+    }
+    return views;
+  }
+
+  private Map<String, Object> declareMonitor(Node node) {
+    Map<String, Object> monitor = declareNode(node);
+    putAddresses(monitor, "http_", layout.getServiceEndpoint(node));
+    putAddresses(monitor, "raft_", layout.getRaftEndpoint(node));
+    return monitor;
+  }
+
+  private Map<String, Object> declareAgent(Node node) {
+    Map<String, Object> agent = declareNode(node);
+    putAddresses(agent, "", layout.getServiceEndpoint(node));
+    if (node.role() == Role.SOURCE_AGENT) {
+      agent.put("source", true);
+    } else {
+      agent.put("copies", declareCopies(new Node(Role.COPY_HOST, node.index())));
+    }
+    return agent;
+  }
+
+  private List<Map<String, Object>> declareCopies(Node copyHost) {
+    String healthUrl = layout.createCopyHostClient(copyHost).getHealthUrl();
+    List<Map<String, Object>> copies = new ArrayList<>();
+    for (View view : View.values()) {
+      List<Integer> shards = placement.listShards(view, copyHost);
+      if (!shards.isEmpty()) {
+        copies.add(
+            view.createCopyDeclaration(shards, layout.getDataDirectory(copyHost), healthUrl));
+      }
+    }
+    return copies;
+  }
+
+  private Map<String, Object> declareNode(Node node) {
+    Map<String, Object> declaration = new LinkedHashMap<>();
+    declaration.put("name", Names.formatNode(node));
+    declaration.put("data_directory", layout.getDataDirectory(node).toString());
+    return declaration;
+  }
+
+  private static void putAddresses(
+      Map<String, Object> declaration, String keyPrefix, Endpoint endpoint) {
+    declaration.put(keyPrefix + "address", endpoint.getAdvertisedAddress());
+    if (endpoint.isProxied()) {
+      declaration.put(keyPrefix + "listen_address", endpoint.getListenAddress());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.catchup.testbed.runner.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.runner.network.Endpoint;
+import dev.catchup.testbed.runner.network.PartitionTable;
+import dev.catchup.testbed.runner.network.PortAllocator;
+import dev.catchup.testbed.runner.network.TcpProxy;
+import dev.catchup.testbed.runner.process.NodeLauncher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The nodes of one testbed and what they share. Closing it kills every node. */
+public final class Cluster implements AutoCloseable {
+  private final PortAllocator ports = new PortAllocator();
+  private final PartitionTable partitions = new PartitionTable();
+  private final Map<Node, ManagedNode> nodes = new LinkedHashMap<>();
+  private final List<TcpProxy> proxies = new ArrayList<>();
+  private final Scenario scenario;
+  private final NodeLauncher launcher;
+  private final ClusterLayout layout;
+  private final Placement placement;
+  private final AuditorConfigWriter auditorConfigWriter;
+  private final SourceTopic topic;
+
+  /**
+   * Allocates ports and writes the auditor's configuration; {@link ClusterStartup} starts nodes.
+   */
+  public Cluster(Scenario scenario, ClusterOptions options, NodeLauncher launcher)
+      throws IOException {
+    this.scenario = scenario;
+    this.launcher = launcher;
+    layout = new ClusterLayout(scenario, options.workDirectory(), ports, options.apiPort());
+    placement = new Placement(scenario.topology());
+    auditorConfigWriter = new AuditorConfigWriter(scenario, layout, placement);
+    auditorConfigWriter.writeConfig();
+    NodePrograms programs = new NodePrograms(scenario, options, layout, placement, launcher);
+    for (Node node : layout.listNodes(Role.values())) {
+      nodes.put(node, new ManagedNode(node, programs, layout.getLogFile(node)));
+    }
+    topic = new SourceTopic(scenario.topology(), layout.getBootstrapServers());
+  }
+
+  void startProxies() throws IOException {
+    for (Node node : nodes.keySet()) {
+      for (Endpoint endpoint : layout.getEndpoints(node)) {
+        if (endpoint.isProxied()) {
+          proxies.add(new TcpProxy(node, endpoint, partitions, this::getNodesByPid));
+        }
+      }
+    }
+  }
+
+  public Scenario getScenario() {
+    return scenario;
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  public PartitionTable getPartitions() {
+    return partitions;
+  }
+
+  public SourceTopic getTopic() {
+    return topic;
+  }
+
+  public ManagedNode getNode(Node node) {
+    return requireNonNull(nodes.get(node));
+  }
+
+  public MonitorClient createMonitorClient() {
+    return new MonitorClient(layout.listHttpUrls(Role.MONITOR));
+  }
+
+  public Map<Long, Node> getNodesByPid() {
+    Map<Long, Node> nodesByPid = new HashMap<>();
+    nodes.forEach(
+        (node, managedNode) -> managedNode.findPid().ifPresent(pid -> nodesByPid.put(pid, node)));
+    return nodesByPid;
+  }
+
+  /** Publishes the present placement; monitors and agents reload the file. */
+  public void rewriteAuditorConfig() throws IOException {
+    auditorConfigWriter.writeConfig();
+  }
+
+  /** Throws if any node exited without having been killed by the testbed. */
+  public void requireNoCrash() throws IOException, InterruptedException {
+    for (ManagedNode node : nodes.values()) {
+      node.requireNoCrash();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports;
+        launcher;
+        topic) {
+      for (TcpProxy proxy : proxies) {
+        proxy.close();
+      }
+    }
+  }
+}

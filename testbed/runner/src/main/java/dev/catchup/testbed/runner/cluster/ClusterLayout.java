@@ -1,0 +1,140 @@
+package dev.catchup.testbed.runner.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.testbed.common.copyhost.CopyHostClient;
+import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.common.scenario.FaultKind;
+import dev.catchup.testbed.common.scenario.Names;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.common.scenario.Topology;
+import dev.catchup.testbed.runner.network.Endpoint;
+import dev.catchup.testbed.runner.network.PortAllocator;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
+public final class ClusterLayout {
+  private final Topology topology;
+  private final Path workDirectory;
+  private final Map<Node, List<Endpoint>> endpoints = new LinkedHashMap<>();
+
+  /** Allocates the ports; the HTTP port of monitor 0 is {@code apiPort} unless that is null. */
+  ClusterLayout(
+      Scenario scenario, Path workDirectory, PortAllocator ports, @Nullable Integer apiPort)
+      throws IOException {
+    this.topology = scenario.topology();
+    this.workDirectory = workDirectory.toAbsolutePath();
+    for (Node node : listNodes(Role.values())) {
+      // Only the copy agent and the runner connect to a copy host, and no partition cuts either.
+      boolean isProxied = scenario.hasFault(FaultKind.PARTITION) && node.role() != Role.COPY_HOST;
+      List<Endpoint> nodeEndpoints = new ArrayList<>();
+      if (apiPort != null && node.equals(new Node(Role.MONITOR, 0))) {
+        nodeEndpoints.add(new Endpoint(ports.reservePort(apiPort), apiPort));
+      } else {
+        nodeEndpoints.add(allocateEndpoint(ports, isProxied));
+      }
+      if (node.role() == Role.SOURCE || node.role() == Role.MONITOR) {
+        nodeEndpoints.add(allocateEndpoint(ports, isProxied));
+      }
+      endpoints.put(node, List.copyOf(nodeEndpoints));
+    }
+    Files.createDirectories(getLogDirectory());
+    Files.createDirectories(getConfigDirectory());
+    Files.createDirectories(getJournalDirectory());
+  }
+
+  private static Endpoint allocateEndpoint(PortAllocator ports, boolean isProxied)
+      throws IOException {
+    int listenPort = ports.allocatePort();
+    return new Endpoint(listenPort, isProxied ? ports.allocatePort() : listenPort);
+  }
+
+  public List<Node> listNodes(Role... roles) {
+    return Stream.of(roles)
+        .flatMap(
+            role ->
+                IntStream.range(0, topology.getNodeCount(role))
+                    .mapToObj(index -> new Node(role, index)))
+        .toList();
+  }
+
+  List<Endpoint> getEndpoints(Node node) {
+    return requireNonNull(endpoints.get(node));
+  }
+
+  /** Returns the listener for clients: Kafka, HTTP or gRPC. */
+  Endpoint getServiceEndpoint(Node node) {
+    return getEndpoints(node).getFirst();
+  }
+
+  /** Returns the Raft listener of a monitor, or the controller listener of a broker. */
+  Endpoint getRaftEndpoint(Node node) {
+    return getEndpoints(node).get(1);
+  }
+
+  public String getBootstrapServers() {
+    return listNodes(Role.SOURCE).stream()
+        .map(node -> getServiceEndpoint(node).getAdvertisedAddress())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns the base URL of each monitor or copy host, by node index. */
+  public List<URI> listHttpUrls(Role role) {
+    return listNodes(role).stream()
+        .map(node -> URI.create("http://" + getServiceEndpoint(node).getListenAddress()))
+        .toList();
+  }
+
+  public CopyHostClient createCopyHostClient(Node copyHost) {
+    return new CopyHostClient(getServiceEndpoint(copyHost).listenPort());
+  }
+
+  public Path getWorkDirectory() {
+    return workDirectory;
+  }
+
+  public Path getDataDirectory(Node node) {
+    return workDirectory.resolve("data").resolve(Names.formatNode(node));
+  }
+
+  public Path getJournalDirectory() {
+    return workDirectory.resolve("journal");
+  }
+
+  public Path getLogDirectory() {
+    return workDirectory.resolve("logs");
+  }
+
+  Path getLogFile(Node node) {
+    return getLogDirectory().resolve(Names.formatNode(node) + ".log");
+  }
+
+  Path getConfigDirectory() {
+    return workDirectory.resolve("config");
+  }
+
+  Path getConfigFile(Node node, String extension) {
+    return getConfigDirectory().resolve(Names.formatNode(node) + "." + extension);
+  }
+
+  public Path getAuditorConfigFile() {
+    return getConfigDirectory().resolve("catchup.yaml");
+  }
+
+  /** Returns the file that holds the wall clock offset of {@code node}, in milliseconds. */
+  public Path getClockOffsetFile(Node node) {
+    return getConfigFile(node, "clock-offset");
+  }
+}

@@ -1,0 +1,20 @@
+package dev.catchup.testbed.runner.cluster;
+
+import dev.catchup.testbed.common.events.Node.Role;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a testbed that are not part of its scenario.
+ *
+ * @param projectDirectory the checkout that holds the built product and testbed
+ * @param apiPort the HTTP port of monitor 0, or null for any free port
+ * @param javaOptions additional JVM options by role, which override the testbed's own
+ */
+public record ClusterOptions(
+    Path projectDirectory,
+    Path workDirectory,
+    @Nullable Integer apiPort,
+    Map<Role, List<String>> javaOptions) {}

@@ -1,0 +1,61 @@
+package dev.catchup.testbed.runner.cluster;
+
+import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.common.scenario.Topology;
+import dev.catchup.testbed.common.scenario.Workload;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses the heap size, collector and compiler of each role from the scenario and the machine. */
+record JvmSizing(Scenario scenario, Machine machine) {
+  private static final long MIB = 1 << 20;
+  private static final long COPY_HOST_BYTES_PER_RECORD = 600;
+  private static final long AGENT_HEAP_BYTES_PER_RECORD = 100;
+  private static final long MAX_SIZED_DURATION_SECONDS = 3_600;
+
+  List<String> createJvmOptions(Role role) {
+    List<String> options = new ArrayList<>();
+    long heapBytes =
+        Math.min(estimateHeapBytes(role), Math.max(512 * MIB, machine.memoryBytes() / 8));
+    options.add("-Xms128m");
+    options.add("-Xmx" + heapBytes / MIB + "m");
+    // The default limit is the heap size, which says nothing of an agent's off-heap index.
+    options.add("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 / MIB + "m");
+    if (machine.isSmall()) {
+      // Optimizing compilation in a dozen JVMs would occupy the cores for minutes.
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    } else {
+      options.add(role == Role.COPY_HOST ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
+      options.addAll(List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
+    }
+    return options;
+  }
+
+  private long estimateHeapBytes(Role role) {
+    Topology topology = scenario.topology();
+    long shardCount = topology.shardCount();
+    long recordCount = estimateRecordCount();
+    long hostRecordCount =
+        recordCount
+            * Math.min(View.values().length, topology.copyHostCount())
+            / topology.copyHostCount();
+    return switch (role) {
+      case SOURCE -> 768 * MIB + shardCount * MIB * 6 / 10;
+      case COPY_HOST -> 1024 * MIB + hostRecordCount * COPY_HOST_BYTES_PER_RECORD;
+      case SOURCE_AGENT ->
+          1024 * MIB + shardCount * MIB / 2 + recordCount * AGENT_HEAP_BYTES_PER_RECORD;
+      case COPY_AGENT ->
+          1024 * MIB + shardCount * MIB / 8 + hostRecordCount * AGENT_HEAP_BYTES_PER_RECORD;
+      case MONITOR -> 512 * MIB + shardCount * MIB * 4 / 10;
+    };
+  }
+
+  private long estimateRecordCount() {
+    Workload workload = scenario.workload();
+    long seconds = Math.min(scenario.duration().toSeconds(), MAX_SIZED_DURATION_SECONDS);
+    return workload.initialRecordCount()
+        + (long) (workload.getTotalWritesPerSecond() * workload.mix().insert() * (double) seconds);
+  }
+}

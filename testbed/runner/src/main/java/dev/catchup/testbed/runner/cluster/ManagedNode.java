@@ -1,0 +1,123 @@
+package dev.catchup.testbed.runner.cluster;
+
+import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.scenario.Names;
+import dev.catchup.testbed.runner.process.NodeProcess;
+import dev.catchup.testbed.runner.support.Commands;
+import dev.catchup.testbed.runner.support.Concurrency;
+import dev.catchup.testbed.runner.support.TestbedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of one node. Faults may overlap, so kills and pauses are counted: the node runs
+ * again when each has been undone. Thread-safe.
+ */
+public final class ManagedNode {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final int LOG_EXCERPT_LINE_COUNT = 8;
+
+  private final Node node;
+  private final NodePrograms programs;
+  private final Path logFile;
+  private volatile @Nullable NodeProcess process;
+  private volatile int interruptionCount;
+  private int killCount = 1;
+  private int pauseCount;
+
+  ManagedNode(Node node, NodePrograms programs, Path logFile) {
+    this.node = node;
+    this.programs = programs;
+    this.logFile = logFile;
+  }
+
+  /** Starts the node for the first time, or undoes one {@link #killNode}. */
+  public synchronized void startNode() throws IOException, InterruptedException {
+    if (--killCount == 0) {
+      process = programs.startProgram(node);
+      if (pauseCount > 0) {
+        signalPause(true);
+      }
+    }
+  }
+
+  public synchronized void killNode() throws InterruptedException {
+    killCount++;
+    interruptionCount++;
+    NodeProcess killedProcess = process;
+    process = null;
+    if (killedProcess != null) {
+      killedProcess.killProcess();
+    }
+  }
+
+  public synchronized void pauseNode() throws IOException, InterruptedException {
+    interruptionCount++;
+    if (pauseCount++ == 0) {
+      signalPause(true);
+    }
+  }
+
+  public synchronized void resumeNode() throws IOException, InterruptedException {
+    if (--pauseCount == 0) {
+      signalPause(false);
+    }
+  }
+
+  private void signalPause(boolean isPaused) throws IOException, InterruptedException {
+    NodeProcess currentProcess = process;
+    if (currentProcess != null) {
+      currentProcess.setPaused(isPaused);
+    }
+  }
+
+  /** Returns how often the node was killed or paused; a change explains a failed request. */
+  public int getInterruptionCount() {
+    return interruptionCount;
+  }
+
+  private synchronized boolean isSuspended() {
+    return killCount > 0 || pauseCount > 0;
+  }
+
+  /** Waits until the node serves requests. The timeout does not run while a fault holds it down. */
+  public void waitUntilReady() throws IOException, InterruptedException {
+    int previousInterruptionCount;
+    do {
+      previousInterruptionCount = interruptionCount;
+      if (Concurrency.pollUntil(START_TIMEOUT, this::isReady)) {
+        return;
+      }
+    } while (isSuspended() || previousInterruptionCount != interruptionCount);
+    throw new TestbedException(
+        "%s is not ready after %d s; see %s"
+            .formatted(Names.formatNode(node), START_TIMEOUT.toSeconds(), logFile));
+  }
+
+  private boolean isReady() throws IOException, InterruptedException {
+    requireNoCrash();
+    return !isSuspended() && programs.isReady(node);
+  }
+
+  /** Throws if the process exited without having been killed by the testbed. */
+  void requireNoCrash() throws IOException, InterruptedException {
+    NodeProcess currentProcess = process;
+    // killNode clears the field before it kills, so the second read excludes a concurrent kill.
+    if (currentProcess != null && !currentProcess.isAlive() && currentProcess.equals(process)) {
+      String logExcerpt =
+          Commands.runCommand(
+              "tail", "-n", Integer.toString(LOG_EXCERPT_LINE_COUNT), logFile.toString());
+      throw new TestbedException(
+          "%s exited with code %d; %s ends with:%n%s"
+              .formatted(
+                  Names.formatNode(node), currentProcess.waitForExit(), logFile, logExcerpt));
+    }
+  }
+
+  Optional<Long> findPid() {
+    return Optional.ofNullable(process).map(NodeProcess::getPid);
+  }
+}

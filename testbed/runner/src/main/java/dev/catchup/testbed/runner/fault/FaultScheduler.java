@@ -1,0 +1,139 @@
+package dev.catchup.testbed.runner.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.testbed.common.events.RunEvent;
+import dev.catchup.testbed.common.scenario.Fault;
+import dev.catchup.testbed.common.scenario.FaultKind;
+import dev.catchup.testbed.runner.cluster.Cluster;
+import dev.catchup.testbed.runner.load.LoadGenerator;
+import dev.catchup.testbed.runner.load.RateChange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fires a scenario's faults on time. Faults with equal times fire one by one, in file order. */
+public final class FaultScheduler implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultScheduler.class);
+  private static final int MAX_LOGGED_REPEAT_TIMES = 10;
+
+  private final FaultSchedule schedule;
+  private final FaultTasks tasks = new FaultTasks();
+  private final LoadGenerator load;
+  private final NodeFaults nodeFaults;
+  private final DiskFaults diskFaults;
+  private final DataFaults dataFaults;
+  private final SourceFaults sourceFaults;
+  private final AtomicInteger firedCount = new AtomicInteger();
+  private final AtomicLong maxDelayNanos = new AtomicLong();
+  private final long startNanos = System.nanoTime();
+
+  /**
+   * How well the schedule was kept.
+   *
+   * @param maxDelaySeconds the longest time from a fault's scheduled time until it began
+   */
+  public record Statistics(int firedCount, double maxDelaySeconds) {}
+
+  /** Creates a scheduler whose time 0 is now; {@code events} receives the fault log. */
+  public FaultScheduler(
+      FaultSchedule schedule, Cluster cluster, LoadGenerator load, Consumer<RunEvent> events) {
+    this.schedule = schedule;
+    this.load = load;
+    FaultContext context = new FaultContext(cluster, load, events, tasks);
+    nodeFaults = new NodeFaults(context);
+    diskFaults = new DiskFaults(context, nodeFaults);
+    dataFaults = new DataFaults(context, nodeFaults);
+    sourceFaults = new SourceFaults(context, dataFaults);
+  }
+
+  public void startSchedule() {
+    schedule.listFirings(FaultKind.RESTORE_OLD_DISK).forEach(diskFaults::scheduleSnapshot);
+    tasks.startTask(
+        "schedule",
+        () -> {
+          for (Map.Entry<Duration, List<Firing>> group : schedule.groupByTime().entrySet()) {
+            if (!tasks.sleepWhileRunning(
+                group.getKey().minusNanos(System.nanoTime() - startNanos))) {
+              return;
+            }
+            tasks.startTask("group", () -> fireInOrder(group.getValue()));
+          }
+        });
+  }
+
+  private void fireInOrder(List<Firing> firings) {
+    for (Firing firing : firings) {
+      firedCount.incrementAndGet();
+      maxDelayNanos.accumulateAndGet(
+          System.nanoTime() - startNanos - firing.time().toNanos(), Math::max);
+      if (firing.fault().repeat().times() <= MAX_LOGGED_REPEAT_TIMES
+          || firing.time().equals(firing.fault().at())) {
+        LOGGER.info("Fault at {} s: {}", firing.time().toSeconds(), firing.describeFiring());
+      }
+      tasks.runTask(firing.describeFiring(), () -> fireFault(firing));
+    }
+  }
+
+  private void fireFault(Firing firing) throws IOException, InterruptedException {
+    Fault fault = firing.fault();
+    switch (fault.kind()) {
+      case SKIP_ENTRY, SKIP_DELETE, SKIP_KEY, CRASH_AFTER_CURSOR -> dataFaults.skipEntries(firing);
+      case DELETE_RECORD, CORRUPT_RECORD, INSERT_UNEXPECTED_RECORD, DUPLICATE_RECORD ->
+          dataFaults.damageRecords(firing);
+      case RESTORE_OLD_SNAPSHOT, ADVANCE_WATERMARK -> dataFaults.moveCursor(firing);
+      case REWIND_WATERMARK, DELAY_APPLY, STALL_WORKER -> dataFaults.sendToOwners(firing);
+      case FLIP_STORED_BIT -> {
+        if (fault.target() == null) {
+          dataFaults.damageRecords(firing);
+        } else {
+          sourceFaults.flipReplicaBits(firing);
+        }
+      }
+      case REPAIR -> {
+        if (fault.view() == null) {
+          sourceFaults.repairReplicas(firing);
+        }
+        if (fault.target() == null) {
+          dataFaults.repairRecords(firing);
+        }
+      }
+      case SET_RATE -> {
+        RateChange change =
+            new RateChange(
+                requireNonNull(fault.writesPerSecond()), fault.count(), fault.duration());
+        firing.shards().forEach(shard -> load.changeRate(shard, change));
+      }
+      case SOURCE_FAILOVER -> sourceFaults.failOverLeaders(firing);
+      case MOVE_SHARD -> dataFaults.moveShards(firing);
+      case KILL -> nodeFaults.killTargets(firing, _ -> {});
+      case PAUSE -> nodeFaults.pauseTargets(firing);
+      case PARTITION -> nodeFaults.partitionTargets(firing);
+      case WIPE_DISK -> diskFaults.wipeDisks(firing);
+      case RESTORE_OLD_DISK -> diskFaults.restoreDisks(firing);
+      case SKEW_CLOCK -> nodeFaults.skewClocks(firing);
+    }
+  }
+
+  /** Throws if a fault could not be injected. */
+  public void requireNoFailure() {
+    tasks.requireNoFailure();
+  }
+
+  /** Undoes the node faults that are still in force, and returns when all nodes are ready. */
+  public Statistics finishSchedule() throws IOException, InterruptedException {
+    tasks.completeTasks();
+    return new Statistics(firedCount.get(), maxDelayNanos.get() / 1e9);
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.catchup.testbed.runner.load;
+
+import dev.catchup.testbed.common.scenario.Durations;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.apache.kafka.clients.producer.RecordMetadata;
+
+/** The clock and the counters of the timed load. Times are seconds since its start. Thread-safe. */
+final class LoadMeter {
+  /** A write that is acknowledged later than this after the end of the load does not count. */
+  static final double GRACE_SECONDS = 5;
+
+  private final long startNanos = System.nanoTime();
+  private final double endTime;
+  private final LoadGenerator.CommitListener commitListener;
+  private final LongAdder acknowledgedCount = new LongAdder();
+  private final Histogram latencyMicros = new ConcurrentHistogram(3);
+
+  LoadMeter(Duration duration, LoadGenerator.CommitListener commitListener) {
+    this.endTime = Durations.convertToSeconds(duration);
+    this.commitListener = commitListener;
+  }
+
+  double getTime() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  boolean isGracePeriodOver(double time) {
+    return time > endTime + GRACE_SECONDS;
+  }
+
+  void recordAcknowledgement(ShardLoad.DueWrite write, RecordMetadata metadata) {
+    commitListener.recordCommit(metadata.partition(), metadata.offset());
+    if (write.isScheduled()) {
+      double time = getTime();
+      latencyMicros.recordValue((long) ((time - write.time()) * 1e6));
+      if (!isGracePeriodOver(time)) {
+        acknowledgedCount.increment();
+      }
+    }
+  }
+
+  long getAcknowledgedCount() {
+    return acknowledgedCount.sum();
+  }
+
+  LoadResult createResult(long requestedCount) {
+    return new LoadResult(
+        requestedCount / endTime,
+        getAcknowledgedCount() / endTime,
+        new LoadResult.Latency(
+            latencyMicros.getValueAtPercentile(50) / 1e3,
+            latencyMicros.getValueAtPercentile(99) / 1e3,
+            latencyMicros.getMaxValue() / 1e3));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.catchup.testbed.runner.run;
+
+import dev.catchup.testbed.checker.Checker;
+import dev.catchup.testbed.checker.RunSpec;
+import dev.catchup.testbed.common.copyhost.ApplierSettings;
+import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.common.scenario.Topology;
+import dev.catchup.testbed.runner.Testbed;
+import dev.catchup.testbed.runner.cluster.Cluster;
+import dev.catchup.testbed.runner.cluster.ClusterLayout;
+import dev.catchup.testbed.runner.cluster.SourceTopic;
+import dev.catchup.testbed.runner.fault.FaultScheduler;
+import dev.catchup.testbed.runner.load.LoadResult;
+import dev.catchup.testbed.runner.usage.RoleUsage;
+import dev.catchup.testbed.runner.usage.UsageSampler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one scenario on a testbed under the checker. */
+final class ScenarioRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioRun.class);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  private static final long PROGRESS_INTERVAL_SECONDS = 10;
+
+  private final Testbed testbed;
+  private final Cluster cluster;
+  private final Scenario scenario;
+  private final UsageSampler usageSampler;
+  private long loadStartNanos;
+  private long progressSeconds;
+
+  ScenarioRun(Testbed testbed) {
+    this.testbed = testbed;
+    cluster = testbed.getCluster();
+    scenario = cluster.getScenario();
+    usageSampler = new UsageSampler(cluster::getNodesByPid);
+  }
+
+  RunReport runScenario() throws IOException, InterruptedException {
+    testbed.startStores();
+    testbed.startAuditor();
+    try (Checker checker = Checker.start(createRunSpec())) {
+      for (View view : View.values()) {
+        for (int shard = 0; shard < scenario.topology().shardCount(); shard++) {
+          checker.recordEvent(cluster.getPlacement().createOwnerEvent(view, shard));
+        }
+      }
+      LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
+      Map<String, RoleUsage> usageBeforeLoad = usageSampler.sampleUsage();
+      loadStartNanos = System.nanoTime();
+      FaultScheduler faults = testbed.startWorkload(checker::recordCommit, checker::recordEvent);
+      superviseUntil(scenario.duration());
+      Map<String, RoleUsage> loadUsage =
+          UsageSampler.subtractTotals(usageSampler.sampleUsage(), usageBeforeLoad);
+      LOGGER.info(
+          "The load has stopped; reading verdicts for {} s more",
+          Scenario.OBSERVATION_PERIOD.toSeconds());
+      superviseUntil(scenario.duration().plus(Scenario.OBSERVATION_PERIOD));
+      Map<String, RoleUsage> totalUsage =
+          UsageSampler.subtractTotals(usageSampler.sampleUsage(), Map.of());
+      FaultScheduler.Statistics faultStatistics = faults.finishSchedule();
+      LoadResult load = testbed.getLoad().stopLoad();
+      LOGGER.info("Checking the recorded verdicts");
+      return new RunReport(checker.finish(), load, faultStatistics, loadUsage, totalUsage);
+    }
+  }
+
+  private RunSpec createRunSpec() {
+    ClusterLayout layout = cluster.getLayout();
+    Topology topology = scenario.topology();
+    List<RunSpec.View> views =
+        Stream.of(View.values())
+            .map(
+                view ->
+                    new RunSpec.View(
+                        view.getName(),
+                        scenario.getApplierSettings(view).watermark()
+                            == ApplierSettings.WatermarkMode.CONTIGUOUS))
+            .toList();
+    return new RunSpec(
+        layout.getWorkDirectory().resolve("checker"),
+        layout.getJournalDirectory(),
+        layout.getBootstrapServers(),
+        SourceTopic.NAME,
+        topology.shardCount(),
+        topology.logRetention() != null,
+        views,
+        layout.listHttpUrls(Role.MONITOR),
+        layout.listHttpUrls(Role.COPY_HOST),
+        topology.sourceNodeCount(),
+        topology.getNodeCount(Role.SOURCE_AGENT),
+        scenario.workload().statusQueriesPerSecond());
+  }
+
+  /** Samples usage and watches for failures until {@code endTime} after the start of the load. */
+  private void superviseUntil(Duration endTime) throws IOException, InterruptedException {
+    while (getElapsedTime().plus(SAMPLE_INTERVAL).compareTo(endTime) < 0) {
+      Thread.sleep(SAMPLE_INTERVAL);
+      testbed.requireNoFailure();
+      usageSampler.sampleUsage();
+      if (getElapsedTime().toSeconds() >= progressSeconds + PROGRESS_INTERVAL_SECONDS) {
+        progressSeconds += PROGRESS_INTERVAL_SECONDS;
+        LOGGER.info(
+            "  {} s: {} writes, monitor-0 reports {}",
+            getElapsedTime().toSeconds(),
+            testbed.getLoad().getAcknowledgedCount(),
+            cluster.createMonitorClient().describeSummary(0));
+      }
+    }
+    Thread.sleep(endTime.minus(getElapsedTime()));
+  }
+
+  private Duration getElapsedTime() {
+    return Duration.ofNanos(System.nanoTime() - loadStartNanos);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.catchup.testbed.runner.run;
+
+import dev.catchup.testbed.checker.CheckResult;
+import dev.catchup.testbed.checker.Violation;
+import dev.catchup.testbed.runner.load.LoadResult;
+import java.io.PrintStream;
+
+/** Prints a report for a terminal. */
+record SummaryPrinter(PrintStream output) {
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 20;
+  private static final double MEGABYTE = 1e6;
+
+  void printSummary(RunReport report) {
+    CheckResult check = report.check();
+    LoadResult load = report.load();
+    output.printf(
+        "%nLoad: %.0f of %.0f writes/s, latency p50 %.0f ms, p99 %.0f ms%n",
+        load.achievedWritesPerSecond(),
+        load.requestedWritesPerSecond(),
+        load.writeLatencyMillis().p50(),
+        load.writeLatencyMillis().p99());
+    output.printf(
+        "Verdicts: %d samples of %d view-shards, %.3f%% fresh%n",
+        check.sampleCount(), check.viewShardCount(), check.freshVerdictFraction() * 100);
+    output.printf(
+        "Faults: %d fired, at most %.2f s late; outcomes %s%n",
+        report.faultSchedule().firedCount(),
+        report.faultSchedule().maxDelaySeconds(),
+        check.faults().outcomeCounts());
+    output.printf("%n%-18s %8s %8s %8s %8s%n", "Detection (s)", "count", "p50", "p99", "max");
+    check
+        .detectionSeconds()
+        .forEach(
+            (faultClass, seconds) ->
+                output.printf(
+                    "%-18s %8d %8.1f %8.1f %8.1f%n",
+                    faultClass, seconds.count(), seconds.p50(), seconds.p99(), seconds.max()));
+    output.printf(
+        "%n%-18s %8s %14s %10s %14s%n",
+        "During the load", "CPU (s)", "peak RSS (MB)", "sent (MB)", "received (MB)");
+    report
+        .loadUsage()
+        .forEach(
+            (role, usage) ->
+                output.printf(
+                    "%-18s %8.1f %14.0f %10.1f %14.1f%n",
+                    role,
+                    usage.cpuSeconds(),
+                    usage.peakRssBytes() / MEGABYTE,
+                    usage.networkSentBytes() / MEGABYTE,
+                    usage.networkReceivedBytes() / MEGABYTE));
+    output.println();
+    report.listViolations().stream()
+        .limit(MAX_PRINTED_VIOLATION_COUNT)
+        .forEach(this::printViolation);
+    output.println(report.hasPassed() ? "PASSED" : "FAILED " + check.violationCounts());
+  }
+
+  private void printViolation(Violation violation) {
+    String viewShard =
+        violation.view().isEmpty() ? "" : " " + violation.view() + "/" + violation.shard();
+    output.printf(
+        "%s/%s%s: %s%n", violation.check(), violation.rule(), viewShard, violation.message());
+  }
+}

@@ -1,0 +1,13 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{HH:mm:ss} %msg%n</pattern>
+    </encoder>
+  </appender>
+  <!-- The Kafka clients warn of every retry, and the testbed kills brokers on purpose. -->
+  <logger name="org.apache.kafka" level="ERROR"/>
+  <root level="INFO">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>
