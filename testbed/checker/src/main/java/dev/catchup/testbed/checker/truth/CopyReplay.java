@@ -164,6 +164,7 @@ final class CopyReplay implements StoreHistory.Listener {
                   listEqualPositions(keyId, damage.storedPosition()),
                   true,
                   Gap.Cause.BIT_FLIP,
+                  writeMoment.earliest(),
                   writeMoment,
                   Moment.NEVER,
                   Moment.NEVER,

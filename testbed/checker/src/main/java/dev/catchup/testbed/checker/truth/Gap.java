@@ -8,6 +8,8 @@ import java.util.Set;
  *
  * @param positions ascending; each was the entry that the copy should have reflected at some time
  * @param hasExpectedEntry false if the source had no entry for the key, so no position is exact
+ * @param ageStartTime the earliest time from which an auditor may count the age; before start if
+ *     the key had an earlier gap whose end the auditor may not have seen
  * @param repair from when the key may have been correct through the lowest position to when it was
  *     certainly correct through the highest; a watermark rewind ends a gap without a repair
  */
@@ -16,6 +18,7 @@ public record Gap(
     LongList positions,
     boolean hasExpectedEntry,
     Cause cause,
+    long ageStartTime,
     Moment start,
     Moment end,
     Moment repair,
@@ -36,7 +39,7 @@ public record Gap(
   public long findConfirmationTime(boolean isContiguous) {
     boolean canBeInFlight =
         cause == Cause.COMPACTED_ENTRY || (cause == Cause.UNAPPLIED_ENTRY && !isContiguous);
-    long time = start.earliest() + (canBeInFlight ? Limits.GAP_TIMEOUT : 0);
+    long time = Math.max(start.earliest(), ageStartTime + (canBeInFlight ? Limits.GAP_TIMEOUT : 0));
     return time <= end.latest() ? time : Limits.NEVER;
   }
 
@@ -45,6 +48,15 @@ public record Gap(
   }
 
   Gap withTimes(Moment newStart, Moment newEnd, Moment newRepair) {
-    return new Gap(key, positions, hasExpectedEntry, cause, newStart, newEnd, newRepair, faultIds);
+    return new Gap(
+        key,
+        positions,
+        hasExpectedEntry,
+        cause,
+        ageStartTime,
+        newStart,
+        newEnd,
+        newRepair,
+        faultIds);
   }
 }

@@ -26,6 +26,10 @@ final class GapTracker {
       new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<KeyDamage> damageByKey = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap faultIdBySkippedEntry = new Int2IntOpenHashMap();
+
+  /** Each key's last gap, if it ended by a rewind or a repeated source value, not by a write. */
+  private final Int2ObjectOpenHashMap<TrackedGap> suspendedGaps = new Int2ObjectOpenHashMap<>();
+
   private final List<TrackedGap> endedGaps = new ArrayList<>();
 
   /** The entry at the lower of the watermark and the head, as of the previous write. */
@@ -40,6 +44,7 @@ final class GapTracker {
     final Set<Integer> faultIds = new HashSet<>();
     Gap.Cause cause = Gap.Cause.UNAPPLIED_ENTRY;
     @Nullable KeyDamage damage;
+    long ageStartTime;
     int lowestEntry;
     int highestEntry;
     Moment end = Moment.NEVER;
@@ -49,6 +54,7 @@ final class GapTracker {
     TrackedGap(int keyId, Moment start) {
       this.keyId = keyId;
       this.start = start;
+      ageStartTime = start.earliest();
     }
   }
 
@@ -80,6 +86,7 @@ final class GapTracker {
     }
     if (isNewerVersion) {
       endGap(keyId, moment);
+      suspendedGaps.remove(keyId);
     }
   }
 
@@ -120,11 +127,18 @@ final class GapTracker {
     TrackedGap gap = openGaps.get(keyId);
     if (gap == null) {
       gap = new TrackedGap(keyId, moment);
+
       int unreflectedEntry = state.getUnreflectedEntry(keyId);
       gap.highestEntry =
           chains.findLastEntryThrough(
               unreflectedEntry < 0 ? chains.getFirstEntry(keyId) : unreflectedEntry, claimedEntry);
       gap.lowestEntry = findFirstEqualEntry(gap.highestEntry);
+      TrackedGap previous = suspendedGaps.remove(keyId);
+      if (previous != null) {
+        gap.ageStartTime = previous.ageStartTime;
+        gap.lowestEntry =
+            Math.min(gap.lowestEntry, Math.max(previous.lowestEntry, unreflectedEntry));
+      }
       if (isLogCompacted
           && gap.highestEntry >= 0
           && chains.getNextEntry(gap.highestEntry) <= state.getHeadEntry()) {
@@ -162,6 +176,7 @@ final class GapTracker {
       return;
     }
     gap.end = moment;
+    suspendedGaps.put(keyId, gap);
     int firstEntry = gap.lowestEntry < 0 ? chains.getFirstEntry(keyId) : gap.lowestEntry;
     for (int entry = firstEntry; entry <= claimedEntry; entry = chains.getNextEntry(entry)) {
       gap.highestEntry = Math.max(gap.highestEntry, entry);
@@ -171,7 +186,7 @@ final class GapTracker {
     }
     if (isContiguous
         || !gap.faultIds.isEmpty()
-        || moment.latest() - gap.start.earliest() >= MIN_RETAINED_NANOS) {
+        || moment.latest() - gap.ageStartTime >= MIN_RETAINED_NANOS) {
       endedGaps.add(gap);
     }
   }
@@ -212,6 +227,7 @@ final class GapTracker {
         positions,
         gap.lowestEntry >= 0,
         gap.cause,
+        gap.ageStartTime,
         gap.start,
         gap.end,
         new Moment(gap.earliestRepairTime, gap.latestRepairTime),

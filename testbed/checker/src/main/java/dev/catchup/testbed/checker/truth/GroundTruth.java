@@ -173,6 +173,10 @@ public final class GroundTruth {
                           .mapToLong(DiskReplaced::time)
                           .findFirst()
                           .orElse(Limits.NEVER);
+                  Moment start =
+                      new Moment(
+                          event.time() - Limits.POLL_TOLERANCE,
+                          event.time() + Limits.POLL_TOLERANCE);
                   Moment end = new Moment(replacementTime, Limits.NEVER);
                   String key = log.keys().get(log.keyIds().getInt(log.findIndex(event.position())));
                   return new Gap(
@@ -180,9 +184,8 @@ public final class GroundTruth {
                       LongList.of(event.position()),
                       true,
                       Gap.Cause.BIT_FLIP,
-                      new Moment(
-                          event.time() - Limits.POLL_TOLERANCE,
-                          event.time() + Limits.POLL_TOLERANCE),
+                      start.earliest(),
+                      start,
                       end,
                       end,
                       Set.of(event.faultId()));
