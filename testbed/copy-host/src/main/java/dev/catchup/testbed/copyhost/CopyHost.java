@@ -15,14 +15,15 @@ import dev.catchup.testbed.copyhost.store.RocksStore;
 import dev.catchup.testbed.copyhost.store.ViewStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.lucene.util.IOUtils;
 
 /** The stores, appliers and HTTP API of one copy host. */
@@ -31,7 +32,7 @@ public final class CopyHost implements Closeable {
   private final Map<View, FaultInjector> injectors = new EnumMap<>(View.class);
 
   /** In the order in which they must be closed. */
-  private final Deque<Closeable> resources = new ArrayDeque<>();
+  private final Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
 
   private int httpPort;
 
@@ -42,8 +43,7 @@ public final class CopyHost implements Closeable {
     CopyHost host = new CopyHost();
     List<DamageRegistry> registries = new ArrayList<>();
     KeyMatcher keyMatcher = new KeyMatcher(registries);
-    for (CopyHostSettings.ViewSettings viewSettings : settings.views()) {
-      ViewApplier applier = host.openView(settings, viewSettings, keyMatcher);
+    for (ViewApplier applier : host.openViews(settings, keyMatcher)) {
       registries.add(applier.getDamage());
       host.appliers.put(applier.getView(), applier);
       host.injectors.put(applier.getView(), new FaultInjector(applier, source, keyMatcher));
@@ -79,6 +79,20 @@ public final class CopyHost implements Closeable {
 
   List<ShardProgress> getProgress() {
     return appliers.values().stream().flatMap(applier -> applier.getProgress().stream()).toList();
+  }
+
+  /** Opens in parallel, because each database replays its WAL after a kill. */
+  private List<ViewApplier> openViews(CopyHostSettings settings, KeyMatcher keyMatcher) {
+    return settings.views().parallelStream()
+        .map(
+            viewSettings -> {
+              try {
+                return openView(settings, viewSettings, keyMatcher);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            })
+        .toList();
   }
 
   private ViewApplier openView(

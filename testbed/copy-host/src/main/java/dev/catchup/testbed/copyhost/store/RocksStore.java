@@ -1,6 +1,5 @@
 package dev.catchup.testbed.copyhost.store;
 
-import static dev.catchup.testbed.common.copyhost.CopyHostJson.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.testbed.common.copyhost.StoredRow;
@@ -84,6 +83,8 @@ public final class RocksStore implements ViewStore {
         .setWalTtlSeconds(WAL_TTL_SECONDS)
         .setWalSizeLimitMB(WAL_SIZE_LIMIT_MEGABYTES)
         .setMaxWriteBufferNumber(4)
+        // Spinning workers would take cores from the other processes of the testbed.
+        .setEnableWriteThreadAdaptiveYield(false)
         .setMaxBackgroundJobs(4)
         .setLevel0FileNumCompactionTrigger(8)
         .setMaxBytesForLevelBase(512L << 20)
@@ -196,9 +197,7 @@ public final class RocksStore implements ViewStore {
   private void addRecord(WriteBatch batch, RecordWrite write) throws RocksDBException {
     List<byte[]> rows = write.rows();
     String folder =
-        isKeyedByFolder && !rows.isEmpty()
-            ? MAPPER.readValue(rows.getFirst(), RowProjector.ListingRow.class).folder()
-            : "";
+        isKeyedByFolder && !rows.isEmpty() ? RowProjector.readFolder(rows.getFirst()) : "";
     RowLayout previous = replaceLayout(write, new RowLayout(folder, rows.size()));
     int firstObsoleteIndex = previous.folder().equals(folder) ? rows.size() : 0;
     for (int i = firstObsoleteIndex; i < previous.rowCount(); i++) {

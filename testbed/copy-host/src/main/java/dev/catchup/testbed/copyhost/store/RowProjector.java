@@ -6,12 +6,15 @@ import dev.catchup.testbed.common.copyhost.View;
 import dev.catchup.testbed.common.document.Document;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.ObjectReader;
 
 /** Turns a source document into a view's rows. The first member of each row is a string. */
 public final class RowProjector {
   record ListingRow(String title, String folder, long updatedAt) {}
 
   record SearchRow(String title, String body, String owner) {}
+
+  private static final ObjectReader LISTING_READER = MAPPER.readerFor(ListingRow.class);
 
   private RowProjector() {}
 
@@ -32,6 +35,10 @@ public final class RowProjector {
   public static int findFirstStringValue(String json) {
     String delimiter = "\":\"";
     return json.indexOf(delimiter) + delimiter.length();
+  }
+
+  static String readFolder(byte[] listingRow) {
+    return LISTING_READER.<ListingRow>readValue(listingRow).folder();
   }
 
   private static List<byte[]> projectListing(Document document) {
