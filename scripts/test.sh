@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Runs the linters and every test. Further arguments go to Maven, such as: -pl core -am
-# The Maven wrapper downloads Maven and all that the tests need, including the Kafka broker.
+# The Maven wrapper downloads Maven, the libraries and the Kafka broker; micromamba the other servers.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # shellcheck source=scripts/jdk.sh
 source scripts/jdk.sh
 select_jdk
+
+scripts/install-servers.sh
 
 # The tests of one module can start several servers, so each build thread gets four cores.
 thread_count=$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))
