@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.agent.support.Environment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
@@ -13,7 +14,6 @@ import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * One view-shard on its copy agent: the session, and the choice of source agent. The store's thread
  * changes the index, holding this object's lock, while a round runs on another thread.
  */
-final class AuditedShard {
+public final class AuditedShard {
   /**
    * An open round.
    *
    * @param isFlooded whether it is expected to be slow, and so must not share a batch with others
    */
-  record Round(AuditedShard shard, AgentConfig sourceAgent, Snapshot snapshot, boolean isFlooded) {}
+  public record Round(
+      AuditedShard shard, AgentConfig sourceAgent, Snapshot snapshot, boolean isFlooded) {}
 
   private static final long FLOOD_GAP_COUNT = 256;
 
@@ -36,54 +37,58 @@ final class AuditedShard {
 
   private final int number;
   private final ShardOutcome outcome;
-  private final CopySession session = new CopySession(ThreadLocalRandom.current().nextLong());
+  private final CopySession session;
+  private final Environment environment;
   private List<AgentConfig> sourceAgents = List.of();
   private int sourceAgentIndex;
   private int consecutiveFailureCount;
   private @Nullable Problem lastRefusal;
   private boolean isInRound;
   private boolean isFlooded;
-  private long nextRoundNanos = System.nanoTime();
+  private long nextRoundNanos;
 
-  AuditedShard(int number, ShardOutcome outcome) {
+  public AuditedShard(int number, ShardOutcome outcome, Environment environment) {
     this.number = number;
     this.outcome = outcome;
+    this.environment = environment;
+    session = new CopySession(environment.generateId());
+    nextRoundNanos = environment.readNanos();
   }
 
   int getNumber() {
     return number;
   }
 
-  ShardOutcome getOutcome() {
+  public ShardOutcome getOutcome() {
     return outcome;
   }
 
   /** The caller must hold this object's lock while it uses the index. */
-  CopyIndex getIndex() {
+  public CopyIndex getIndex() {
     return session.getIndex();
   }
 
-  synchronized void reset() {
+  public synchronized void reset() {
     session.reset();
   }
 
-  synchronized void setWatermark(long position) {
+  public synchronized void setWatermark(long position) {
     session.setWatermark(position);
   }
 
   /** Replaces the source agents. One that does not know the session asks for a restart. */
-  synchronized void setSourceAgents(List<AgentConfig> agents) {
+  public synchronized void setSourceAgents(List<AgentConfig> agents) {
     sourceAgents = agents;
   }
 
   /** Opens a round unless one is open. Must be called between two reads of the store. */
-  synchronized Optional<Round> openRound() {
+  public synchronized Optional<Round> openRound() {
     if (sourceAgents.isEmpty()) {
       outcome.recordFailure(
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the configuration has no source agent"));
       return Optional.empty();
     }
-    if (isInRound || System.nanoTime() - nextRoundNanos < 0) {
+    if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
     Snapshot snapshot = session.takeSnapshot(session.isStarting() ? outcome.getKnownGaps() : null);
@@ -94,31 +99,32 @@ final class AuditedShard {
   }
 
   /** Returns empty, and ends the round, if its snapshot is no longer pinned. */
-  synchronized Optional<Answer> answerQuery(Query query, int recordBudget) {
+  public synchronized Optional<Answer> answerQuery(Query query, int recordBudget) {
     Optional<Answer> answer = session.answerQuery(query, recordBudget);
     isInRound = answer.isPresent();
     return answer;
   }
 
-  synchronized void finishRound(Judgement judgement, ReadTime readTime, String sourceAgent) {
+  public synchronized void finishRound(Judgement judgement, ReadTime readTime, String sourceAgent) {
     AuditResult result = judgement.result();
     session.acceptJudgement(judgement);
     outcome.recordResult(result, readTime, sourceAgent);
     isFlooded = result.gaps().stream().mapToLong(GapGroup::recordCount).sum() > FLOOD_GAP_COUNT;
     boolean isConfirmed = result.gaps().stream().anyMatch(GapGroup::isConfirmed);
-    nextRoundNanos = System.nanoTime() + (isFlooded && isConfirmed ? FLOOD_INTERVAL_NANOS : 0);
+    nextRoundNanos =
+        environment.readNanos() + (isFlooded && isConfirmed ? FLOOD_INTERVAL_NANOS : 0);
     consecutiveFailureCount = 0;
     lastRefusal = null;
     isInRound = false;
   }
 
   /** Ends the round without a result; the next one starts a new session. */
-  synchronized void abandonRound() {
+  public synchronized void abandonRound() {
     isInRound = false;
   }
 
   /** Moves on to the next source agent. The failure is reported once all of them have failed. */
-  synchronized void failRound(Problem problem) {
+  public synchronized void failRound(Problem problem) {
     isInRound = false;
     sourceAgentIndex = (sourceAgentIndex + 1) % Math.max(1, sourceAgents.size());
     // An agent that answers knows more about the cause than one that does not.

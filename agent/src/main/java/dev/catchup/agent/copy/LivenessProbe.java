@@ -66,6 +66,6 @@ final class LivenessProbe implements AutoCloseable {
     String address = url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
     Problem problem =
         new Problem(Reason.COPY_UNREACHABLE, "the health_url at " + address + " " + outcome);
-    failure = Failure.continueFailure(failure, problem);
+    failure = Failure.continueFailure(failure, problem, System.nanoTime());
   }
 }

@@ -8,4 +8,4 @@ import java.util.OptionalLong;
  * @param startNanos the read reflects storage as of this time, or later
  * @param storageCheckedNanos the start of the last complete scrub whose outcome the read reflects
  */
-record ReadTime(long startNanos, OptionalLong storageCheckedNanos) {}
+public record ReadTime(long startNanos, OptionalLong storageCheckedNanos) {}

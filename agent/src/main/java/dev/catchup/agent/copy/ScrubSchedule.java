@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A bit that flips just behind one pass may be the last that the next pass reaches. So what
  * bounds detection is the time from the start of one pass to the end of the next.
  */
-final class ScrubSchedule {
+public final class ScrubSchedule {
   private static final double PASS_PERIODS = 0.1;
   private static final double DETECTION_PERIODS = 1.1;
 
@@ -19,11 +19,12 @@ final class ScrubSchedule {
   private static final double OVERDUE_PERIODS = 1.375;
 
   private final long maxBytesPerSecond;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private volatile Duration period;
   private volatile long passByteCount;
 
-  ScrubSchedule(Duration period, long maxBytesPerSecond) {
+  public ScrubSchedule(Duration period, long maxBytesPerSecond, long startNanos) {
+    this.startNanos = startNanos;
     this.period = period;
     this.maxBytesPerSecond = maxBytesPerSecond;
   }

@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import com.google.common.collect.Sets;
+import dev.catchup.agent.support.Environment;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
@@ -16,13 +17,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The latest result of one view-shard, as monitors collect it. Thread-safe. */
-final class ShardOutcome {
+public final class ShardOutcome {
   private record Judged(AuditResult result, ReadTime readTime, String sourceAgent) {}
 
   private record DatedGaps(KnownGaps gaps, long nanos) {}
 
   private final String view;
   private final int shard;
+  private final Environment environment;
 
   /** The names that the source lacks, as found in the copy; empty if it lacks them too. */
   private final Map<KeyId, Optional<String>> keyNames = new HashMap<>();
@@ -31,7 +33,8 @@ final class ShardOutcome {
   private @Nullable DatedGaps knownGaps;
   private @Nullable Failure failure;
 
-  ShardOutcome(String view, int shard) {
+  public ShardOutcome(String view, int shard, Environment environment) {
+    this.environment = environment;
     this.view = view;
     this.shard = shard;
   }
@@ -44,7 +47,8 @@ final class ShardOutcome {
       knownGaps =
           result.gaps().isEmpty()
               ? null
-              : new DatedGaps(new KnownGaps(result.historyId(), result.gaps()), System.nanoTime());
+              : new DatedGaps(
+                  new KnownGaps(result.historyId(), result.gaps()), environment.readNanos());
     }
     if (!keyNames.isEmpty()) {
       keyNames.keySet().retainAll(listUnnamedKeys(result));
@@ -52,13 +56,13 @@ final class ShardOutcome {
   }
 
   synchronized void recordFailure(Problem problem) {
-    failure = Failure.continueFailure(failure, problem);
+    failure = Failure.continueFailure(failure, problem, environment.readNanos());
   }
 
   /** Takes a monitor's gaps, unless this process has its own, which are newer. */
-  synchronized void acceptKnownGaps(KnownGaps gaps) {
+  public synchronized void acceptKnownGaps(KnownGaps gaps) {
     if (judged == null) {
-      knownGaps = new DatedGaps(gaps, System.nanoTime());
+      knownGaps = new DatedGaps(gaps, environment.readNanos());
     }
   }
 
@@ -67,7 +71,7 @@ final class ShardOutcome {
     if (knownGaps == null) {
       return null;
     }
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - knownGaps.nanos());
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - knownGaps.nanos());
     return new KnownGaps(
         knownGaps.gaps().historyId(),
         knownGaps.gaps().gaps().stream()
@@ -88,7 +92,7 @@ final class ShardOutcome {
   }
 
   /** Creates a report; {@code storeFailure} takes precedence over a failure of this shard alone. */
-  synchronized ViewShardReport createReport(
+  public synchronized ViewShardReport createReport(
       @Nullable Failure storeFailure, ScrubSchedule schedule) {
     Failure shown = storeFailure != null ? storeFailure : failure;
     Problem problem = shown == null ? null : shown.problem();
@@ -129,7 +133,7 @@ final class ShardOutcome {
         .collect(Collectors.toSet());
   }
 
-  private static long computeAgeMillis(long nanos) {
-    return Math.ceilDiv(System.nanoTime() - nanos, TimeUnit.MILLISECONDS.toNanos(1));
+  private long computeAgeMillis(long nanos) {
+    return Math.ceilDiv(environment.readNanos() - nanos, TimeUnit.MILLISECONDS.toNanos(1));
   }
 }

@@ -2,6 +2,7 @@ package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.copy.AuditedShard.Round;
+import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
@@ -75,7 +76,9 @@ final class StoreAuditor implements AutoCloseable {
       shards.put(
           number,
           new AuditedShard(
-              number, outcome == null ? new ShardOutcome(copy.view(), number) : outcome));
+              number,
+              outcome == null ? new ShardOutcome(copy.view(), number, Environment.SYSTEM) : outcome,
+              Environment.SYSTEM));
     }
     requestHeader =
         AuditRequest.newBuilder()
@@ -84,7 +87,8 @@ final class StoreAuditor implements AutoCloseable {
             .setProjectionFingerprint(identity.projectionFingerprint())
             .build();
     ViewConfig view = getView(cluster, copy.view());
-    scrubSchedule = new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond());
+    scrubSchedule =
+        new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
     reader =
         new StoreReader(
             copy,
@@ -209,7 +213,7 @@ final class StoreAuditor implements AutoCloseable {
   private void failStore(Reason reason, String cause, @Nullable Exception exception) {
     Problem problem = new Problem(reason, "the copy agent cannot read the store: " + cause);
     Failure previous = readFailure;
-    readFailure = Failure.continueFailure(previous, problem);
+    readFailure = Failure.continueFailure(previous, problem, System.nanoTime());
     if ((previous == null || !previous.problem().equals(problem)) && !thread.isClosed()) {
       LOGGER.warn("Cannot read view {}: {}", identity.view(), cause, exception);
     }

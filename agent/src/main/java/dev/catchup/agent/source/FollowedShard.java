@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.agent.support.Environment;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.RoundContext;
 import dev.catchup.core.audit.ViewPolicy;
@@ -20,14 +21,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One source shard and its audit sessions, shared by its follower and by audit requests. */
-final class FollowedShard {
+public final class FollowedShard {
   /** Identifies a session. After a move, the old and the new owner have one each. */
-  record SessionKey(String view, String agentName) {}
+  public record SessionKey(String view, String agentName) {}
 
   /** The last head through which the shard was read. */
   private record Synchronization(long head, long requestedNanos, long timeMillis, String token) {}
@@ -51,17 +51,19 @@ final class FollowedShard {
   private static final long MAX_ENTRY_AGE_MILLIS = Duration.ofDays(3650).toMillis();
 
   private final GapLimits limits;
+  private final Environment environment;
   private final Map<SessionKey, Session> sessions = new HashMap<>();
   private @Nullable SourceShard state;
   private @Nullable Synchronization synchronization;
   private @Nullable Problem failure;
   private @Nullable Duration compactionAge;
 
-  FollowedShard(GapLimits limits) {
+  public FollowedShard(GapLimits limits, Environment environment) {
+    this.environment = environment;
     this.limits = limits;
   }
 
-  synchronized void beginHistory(SourceShard newState) {
+  public synchronized void beginHistory(SourceShard newState) {
     sessions.values().forEach(session -> session.audit.releaseLimits());
     sessions.clear();
     if (state != null) {
@@ -72,7 +74,7 @@ final class FollowedShard {
     failure = null;
   }
 
-  synchronized void appendEntry(
+  public synchronized void appendEntry(
       long position,
       KeyId key,
       byte[] keyBytes,
@@ -86,24 +88,24 @@ final class FollowedShard {
     getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis));
   }
 
-  synchronized void markCompacted(long position) {
+  public synchronized void markCompacted(long position) {
     getState().markCompacted(position);
   }
 
-  synchronized void markSynchronized(long head, long requestedNanos, String token) {
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestedNanos);
+  public synchronized void markSynchronized(long head, long requestedNanos, String token) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - requestedNanos);
     synchronization =
-        new Synchronization(head, requestedNanos, System.currentTimeMillis() - ageMillis, token);
+        new Synchronization(head, requestedNanos, environment.readWallMillis() - ageMillis, token);
     failure = null;
     notifyAll();
   }
 
-  synchronized void markUnavailable(Problem problem) {
+  public synchronized void markUnavailable(Problem problem) {
     failure = problem;
     notifyAll();
   }
 
-  synchronized void setCompactionAge(Duration age) {
+  public synchronized void setCompactionAge(Duration age) {
     compactionAge = age;
   }
 
@@ -112,43 +114,56 @@ final class FollowedShard {
         .map(last -> new ResumePoint(getState().getHistoryId(), last.head(), last.token()));
   }
 
-  /**
-   * Opens a round, once the shard has been read through a head that is newer than the snapshot.
-   * Anything that the copy holds above that head was never committed.
-   */
+  /** Blocks until {@link #tryAcceptSnapshot} has a reply. */
   synchronized SourceMessage acceptSnapshot(
       SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos)
       throws InterruptedException {
     while (true) {
-      Synchronization last = synchronization;
-      if (failure != null) {
-        return new Refusal(failure);
+      SourceMessage reply = tryAcceptSnapshot(key, policy, snapshot, snapshotNanos, arrivalNanos);
+      if (reply != null) {
+        return reply;
       }
-      if (last == null) {
-        return new Refusal(
-            new Problem(Reason.REBUILDING, "it is reading the shard from the start"));
-      }
-      if (last.requestedNanos() - arrivalNanos >= 0
-          && getState().getHistoryFloor() <= last.head()) {
-        RoundContext context =
-            new RoundContext(
-                last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
-        return openSession(key, policy).acceptSnapshot(snapshot, context, System.nanoTime());
-      }
-      long remainingNanos = arrivalNanos + SYNCHRONIZATION_TIMEOUT_NANOS - System.nanoTime();
-      if (remainingNanos <= 0 || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
-        return new Refusal(
-            new Problem(
-                Reason.SOURCE_AGENT_BEHIND,
-                "it has not reached the source head since position " + last.head()));
-      }
-      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      TimeUnit.NANOSECONDS.timedWait(
+          this, arrivalNanos + SYNCHRONIZATION_TIMEOUT_NANOS - environment.readNanos());
     }
   }
 
-  synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
+  /**
+   * Opens a round if the shard has been read through a head that is newer than the snapshot.
+   * Anything that the copy holds above that head was never committed.
+   *
+   * @return null if the request must wait for such a head
+   */
+  public synchronized @Nullable SourceMessage tryAcceptSnapshot(
+      SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos) {
+    Synchronization last = synchronization;
+    if (failure != null) {
+      return new Refusal(failure);
+    }
+    if (last == null) {
+      return new Refusal(new Problem(Reason.REBUILDING, "it is reading the shard from the start"));
+    }
+    if (last.requestedNanos() - arrivalNanos >= 0 && getState().getHistoryFloor() <= last.head()) {
+      RoundContext context =
+          new RoundContext(
+              last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
+      return openSession(key, policy).acceptSnapshot(snapshot, context, environment.readNanos());
+    }
+    if (environment.readNanos() - arrivalNanos >= SYNCHRONIZATION_TIMEOUT_NANOS
+        || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
+      return new Refusal(
+          new Problem(
+              Reason.SOURCE_AGENT_BEHIND,
+              "it has not reached the source head since position " + last.head()));
+    }
+    return null;
+  }
+
+  public synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
     Session session = sessions.get(key);
-    return session == null ? new Restart() : session.audit.acceptAnswer(answer, System.nanoTime());
+    return session == null
+        ? new Restart()
+        : session.audit.acceptAnswer(answer, environment.readNanos());
   }
 
   synchronized void discardSession(SessionKey key) {
@@ -161,10 +176,10 @@ final class FollowedShard {
   /**
    * Drops history older than {@code cutoffNanos}; if {@code keepsNeeded}, none that a copy needs.
    */
-  synchronized void trimHistory(long cutoffNanos, boolean keepsNeeded) {
+  public synchronized void trimHistory(long cutoffNanos, boolean keepsNeeded) {
     long maxPosition = synchronization == null ? Positions.MAX : synchronization.head();
     for (Map.Entry<SessionKey, Session> entry : Map.copyOf(sessions).entrySet()) {
-      if (System.nanoTime() - entry.getValue().lastUseNanos > SESSION_TIMEOUT_NANOS) {
+      if (environment.readNanos() - entry.getValue().lastUseNanos > SESSION_TIMEOUT_NANOS) {
         discardSession(entry.getKey());
       } else if (keepsNeeded) {
         maxPosition = Math.min(maxPosition, entry.getValue().audit.getLastWatermark());
@@ -179,13 +194,10 @@ final class FollowedShard {
     Session session = sessions.get(key);
     if (session == null || !session.audit.getPolicy().equals(policy)) {
       discardSession(key);
-      session =
-          new Session(
-              new AuditSession(
-                  getState(), policy, limits, () -> ThreadLocalRandom.current().nextLong()));
+      session = new Session(new AuditSession(getState(), policy, limits, environment::generateId));
       sessions.put(key, session);
     }
-    session.lastUseNanos = System.nanoTime();
+    session.lastUseNanos = environment.readNanos();
     return session.audit;
   }
 
@@ -194,9 +206,9 @@ final class FollowedShard {
    * was committed between that read and now; the source's wall clock only chooses within that.
    */
   private long estimateCommitNanos(long commitTimeMillis) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = environment.readNanos();
     long ageMillis =
-        Math.clamp(System.currentTimeMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
+        Math.clamp(environment.readWallMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
     return synchronization == null
         ? nowNanos - ageNanos

@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
@@ -59,7 +60,9 @@ final class SourceReplica implements AutoCloseable {
             ChangeHistory.computeChunkByteCount(
                 definition.projections().size(), ENTRIES_PER_CHUNK));
     GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 3);
-    definition.shards().forEach(shard -> shards.put(shard, new FollowedShard(limits)));
+    definition
+        .shards()
+        .forEach(shard -> shards.put(shard, new FollowedShard(limits, Environment.SYSTEM)));
     for (Map<Integer, FollowedShard> part : partitionShards()) {
       followers.add(
           new SourceFollower(
