@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records what the monitors tell their clients during a run, and then holds it against ground
@@ -50,6 +51,13 @@ public final class Checker implements AutoCloseable {
   /** Call for every write that the source acknowledges. */
   public void recordCommit(int shard, long position) {
     ackTimes.recordAck(shard, position);
+  }
+
+  /** Like {@link #recordCommit}, with the contents, which a compacted log may lose unread. */
+  public void recordEntry(
+      int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
+    recordCommit(shard, position);
+    collector.recordEntry(shard, position, createEpochMillis, key, json);
   }
 
   public void recordEvent(RunEvent event) {

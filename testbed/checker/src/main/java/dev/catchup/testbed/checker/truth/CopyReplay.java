@@ -140,6 +140,11 @@ final class CopyReplay implements StoreHistory.Listener {
             keyId -> keyId < versions.size() ? versions.getInt(keyId) : ShardLog.ABSENT,
             Damage.NO_FAULT);
         setWatermark(snapshot.watermark());
+        for (int keyId : openBitFlips.keySet().toIntArray()) {
+          if (openBitFlips.get(keyId).start().latest() > snapshotTime) {
+            endBitFlip(keyId);
+          }
+        }
       }
     }
   }
@@ -209,6 +214,10 @@ final class CopyReplay implements StoreHistory.Listener {
   private void holdVersion(int keyId, int version) {
     state.holdVersion(keyId, version);
     changedKeys.add(keyId);
+    endBitFlip(keyId);
+  }
+
+  private void endBitFlip(int keyId) {
     Gap bitFlip = openBitFlips.isEmpty() ? null : openBitFlips.remove(keyId);
     if (bitFlip != null) {
       gaps.add(bitFlip.withTimes(bitFlip.start(), writeMoment, writeMoment));

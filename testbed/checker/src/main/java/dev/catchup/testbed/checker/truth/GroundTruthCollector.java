@@ -11,13 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the source log and the stores, and writes one {@link ShardLog} file per shard. */
 public final class GroundTruthCollector implements AutoCloseable {
@@ -27,6 +28,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   private final RunSpec spec;
   private final WallClockOrigin origin;
   private final AckTimes ackTimes;
+  private final AcknowledgedEntries acknowledged = new AcknowledgedEntries();
   private final Map<Integer, ShardLogBuilder> followedShards = new ConcurrentHashMap<>();
   private final CompletableFuture<?> follower;
   private volatile boolean isFollowing = true;
@@ -36,8 +38,13 @@ public final class GroundTruthCollector implements AutoCloseable {
     this.spec = spec;
     this.origin = origin;
     this.ackTimes = ackTimes;
-    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+    try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       reader.readHeads(listShards()).forEach(ackTimes::recordAck);
+      if (spec.isLogCompacted()) {
+        listShards().forEach(shard -> followedShards.put(shard, new ShardLogBuilder()));
+        reader.assignShards(followedShards);
+        reader.readToHeads();
+      }
     }
     follower =
         spec.isLogCompacted()
@@ -45,12 +52,29 @@ public final class GroundTruthCollector implements AutoCloseable {
             : CompletableFuture.completedFuture(null);
   }
 
+  /** Keeps an acknowledged write until the log reader has passed it, if the log is compacted. */
+  public void recordEntry(
+      int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
+    if (spec.isLogCompacted()) {
+      acknowledged.addEntry(
+          shard,
+          new ShardLogBuilder.Entry(
+              position, origin.convertToMonotonic(createEpochMillis), key, json));
+    }
+  }
+
   /** Call when the load has stopped and the copies are at rest. */
   public void collectShards(FaultLog faultLog) {
     close();
+    // The lowest shards are the busiest, so each goes into a different group.
+    int groupCount = Math.ceilDiv(spec.shardCount(), SHARDS_PER_READ);
     Queue<List<Integer>> shardGroups =
         new ConcurrentLinkedQueue<>(
-            listShards().stream().gather(Gatherers.windowFixed(SHARDS_PER_READ)).toList());
+            listShards().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> shard % groupCount, TreeMap::new, Collectors.toList()))
+                .values());
     int readerCount =
         Math.min(
             Math.min(MAX_READER_COUNT, shardGroups.size()),
@@ -68,8 +92,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   }
 
   private void followLog() {
-    listShards().forEach(shard -> followedShards.put(shard, new ShardLogBuilder()));
-    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+    try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       reader.assignShards(followedShards);
       while (isFollowing) {
         reader.pollEntries();
@@ -78,7 +101,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   }
 
   private void collectGroups(Queue<List<Integer>> shardGroups, FaultLog faultLog) {
-    try (SourceLogReader reader = new SourceLogReader(spec, origin)) {
+    try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       for (List<Integer> group = shardGroups.poll(); group != null; group = shardGroups.poll()) {
         Map<Integer, ShardLogBuilder> builders =
             group.stream().collect(Collectors.toMap(shard -> shard, this::takeBuilder));

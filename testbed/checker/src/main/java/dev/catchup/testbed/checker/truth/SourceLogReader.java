@@ -24,10 +24,12 @@ final class SourceLogReader implements AutoCloseable {
 
   private final String topic;
   private final WallClockOrigin origin;
+  private final AcknowledgedEntries acknowledged;
   private final KafkaConsumer<String, byte[]> consumer;
   private Map<Integer, ShardLogBuilder> builders = Map.of();
 
-  SourceLogReader(RunSpec spec, WallClockOrigin origin) {
+  SourceLogReader(RunSpec spec, WallClockOrigin origin, AcknowledgedEntries acknowledged) {
+    this.acknowledged = acknowledged;
     topic = spec.topic();
     this.origin = origin;
     consumer =
@@ -68,17 +70,20 @@ final class SourceLogReader implements AutoCloseable {
   boolean pollEntries() {
     ConsumerRecords<String, byte[]> records = consumer.poll(POLL_TIMEOUT);
     for (TopicPartition partition : records.partitions()) {
-      Objects.requireNonNull(builders.get(partition.partition()))
-          .addEntries(
-              records.records(partition).stream()
-                  .map(
-                      entry ->
-                          new ShardLogBuilder.Entry(
-                              entry.offset(),
-                              origin.convertToMonotonic(entry.timestamp()),
-                              entry.key(),
-                              entry.value()))
-                  .toList());
+      int shard = partition.partition();
+      ShardLogBuilder builder = Objects.requireNonNull(builders.get(shard));
+      List<ShardLogBuilder.Entry> fetched =
+          records.records(partition).stream()
+              .map(
+                  entry ->
+                      new ShardLogBuilder.Entry(
+                          entry.offset(),
+                          origin.convertToMonotonic(entry.timestamp()),
+                          entry.key(),
+                          entry.value()))
+              .toList();
+      builder.addEntries(
+          acknowledged.fillRemovedEntries(shard, builder.getNextPosition(), fetched));
     }
     return !records.isEmpty();
   }
