@@ -26,6 +26,10 @@ saw before opening. Puts and deletes are idempotent, so the overlap is harmless,
 need to match. A randomized test with a writer process that is killed repeatedly requires every read to
 equal the exact state of its watermark.
 
+The first version read the WAL files again after the scan. On two cores, one of three seeds with recycled
+WAL files then failed 20 attempts in a row. An open descriptor protects a file from deletion but not from
+being overwritten, so the operations are now copied to memory before the scan starts.
+
 A reader for the SST format was considered and not built. It would give block boundaries directly, but
 needs every compression codec and index variant, and could not evaluate Bloom filters, so it could not
 say what the store still serves.

@@ -1,7 +1,7 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.connector.rocksdb.WalBuffer.RangeDeletion;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,48 +16,28 @@ import java.util.function.BiConsumer;
  * leads to the same result. It must not end before that state.
  */
 final class ShardScanner {
-  private record RangeDeletion(long sequence, KeyRange range) {}
-
   private final KeySpace keySpace;
   private final StoreSnapshot snapshot;
-  private final ChangeFeed feed;
-  private final long firstWalFileNumber;
+  private final WalBuffer wal;
   private final EntryListener listener;
-  private final List<RangeDeletion> rangeDeletions = new ArrayList<>();
   private final Map<Integer, List<RangeDeletion>> rangeDeletionsByScannedShard = new HashMap<>();
 
   /**
-   * Creates a scanner for a feed that was read to its end after {@code snapshot} was opened.
-   *
-   * @param firstWalFileNumber the first unflushed WAL file before {@code snapshot} was opened
+   * Takes as {@code wal} every operation that was unflushed at any time while {@code snapshot}
+   * opened.
    */
-  ShardScanner(
-      KeySpace keySpace,
-      StoreSnapshot snapshot,
-      ChangeFeed feed,
-      long firstWalFileNumber,
-      EntryListener listener)
-      throws IOException {
+  ShardScanner(KeySpace keySpace, StoreSnapshot snapshot, WalBuffer wal, EntryListener listener) {
     this.keySpace = keySpace;
     this.snapshot = snapshot;
-    this.feed = feed;
-    this.firstWalFileNumber = firstWalFileNumber;
+    this.wal = wal;
     this.listener = listener;
-    feed.replayWal(
-        firstWalFileNumber,
-        new WalBatch.Handler() {
-          @Override
-          public void deleteRange(long sequence, KeyRange range) {
-            rangeDeletions.add(new RangeDeletion(sequence, range));
-          }
-        });
   }
 
   /** Resets a shard and delivers its flushed state; returns false if part of it is unreadable. */
   boolean scanFlushedState(int shard) throws IOException {
     List<RangeDeletion> deletions =
-        rangeDeletions.stream()
-            .filter(deletion -> keySpace.overlapsShard(deletion.range, shard))
+        wal.getRangeDeletions().stream()
+            .filter(deletion -> keySpace.overlapsShard(deletion.range(), shard))
             .toList();
     rangeDeletionsByScannedShard.put(shard, deletions);
     BiConsumer<byte[], byte[]> consumer =
@@ -82,20 +62,19 @@ final class ShardScanner {
   }
 
   /** Delivers the WAL of the scanned shards. */
-  void replayWal(Set<byte[]> unresolvedKeys) throws IOException {
+  void replayWal(Set<byte[]> unresolvedKeys) {
     OperationRouter.Filter filter =
         (shard, sequence, key) -> {
           List<RangeDeletion> deletions = rangeDeletionsByScannedShard.get(shard);
           return deletions != null && !isDeletedAfter(deletions, sequence, key);
         };
-    feed.replayWal(
-        firstWalFileNumber,
+    wal.replayOperations(
         new OperationRouter(keySpace, listener, unresolvedKeys, filter, range -> {}));
   }
 
   private static boolean isDeletedAfter(List<RangeDeletion> deletions, long sequence, Bytes key) {
     for (RangeDeletion deletion : deletions) {
-      if (deletion.sequence > sequence && deletion.range.containsKey(key)) {
+      if (deletion.sequence() > sequence && deletion.range().containsKey(key)) {
         return true;
       }
     }

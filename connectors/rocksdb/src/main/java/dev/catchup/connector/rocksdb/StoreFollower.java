@@ -135,7 +135,11 @@ final class StoreFollower implements Closeable {
         schedule.restorePacedShards(pacedShards);
         return false;
       }
-      var scanner = new ShardScanner(keySpace, snapshot, feed, firstWalFileNumber, listener);
+      Set<Integer> pacedSet = Set.copyOf(pacedShards);
+      WalBuffer wal =
+          new WalBuffer(keySpace, shard -> schedule.isStale(shard) || pacedSet.contains(shard));
+      feed.replayWal(firstWalFileNumber, wal);
+      var scanner = new ShardScanner(keySpace, snapshot, wal, listener);
       for (int shard : schedule.getStaleShards()) {
         schedule.markScanned(shard, !scanner.scanFlushedState(shard));
       }

@@ -28,7 +28,7 @@ class ConcurrentWriterTest {
   private long oracleWatermark = -1;
 
   @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = {1, 2, 3})
   void matchesTheOracleAcrossRotationsScansAndKills(long seed) throws Exception {
     Random random = new Random(seed);
     new TestStore(directory, options -> {}).close();
