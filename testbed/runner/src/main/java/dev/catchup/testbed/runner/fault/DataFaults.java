@@ -146,7 +146,7 @@ final class DataFaults {
   void repairRecords(Firing firing) throws IOException, InterruptedException {
     Fault fault = firing.fault();
     int count = requireNonNullElse(fault.count(), 0);
-    for (View view : fault.view() == null ? List.of(View.values()) : List.of(fault.view())) {
+    for (View view : firing.listViews()) {
       runOnOwners(
           view,
           firing.shards(),

@@ -6,15 +6,12 @@ import dev.catchup.testbed.common.scenario.Fault;
 import dev.catchup.testbed.common.scenario.FaultKind;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ShardSelector;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The firings of a scenario's faults, with repetitions expanded and random shards drawn. */
@@ -44,10 +41,9 @@ public final class FaultSchedule {
     }
   }
 
-  /** Returns the firings in file order, grouped by time. */
-  NavigableMap<Duration, List<Firing>> groupByTime() {
-    return firings.stream()
-        .collect(Collectors.groupingBy(Firing::time, TreeMap::new, Collectors.toList()));
+  /** Returns the firings by time, and those with equal times in file order. */
+  List<Firing> listFiringsByTime() {
+    return firings.stream().sorted(Comparator.comparing(Firing::time)).toList();
   }
 
   List<Firing> listFirings(FaultKind kind) {

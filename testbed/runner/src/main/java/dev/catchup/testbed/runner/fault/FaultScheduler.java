@@ -9,16 +9,16 @@ import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.load.LoadGenerator;
 import dev.catchup.testbed.runner.load.RateChange;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fires a scenario's faults on time. Faults with equal times fire one by one, in file order. */
+/** Fires a scenario's faults on time, and concurrently where {@link Firing#mustFollow} allows. */
 public final class FaultScheduler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultScheduler.class);
   private static final int MAX_LOGGED_REPEAT_TIMES = 10;
@@ -33,6 +33,8 @@ public final class FaultScheduler implements AutoCloseable {
   private final AtomicInteger firedCount = new AtomicInteger();
   private final AtomicLong maxDelayNanos = new AtomicLong();
   private final long startNanos = System.nanoTime();
+
+  private record PendingFiring(Firing firing, CountDownLatch completion) {}
 
   /**
    * How well the schedule was kept.
@@ -55,29 +57,43 @@ public final class FaultScheduler implements AutoCloseable {
 
   public void startSchedule() {
     schedule.listFirings(FaultKind.RESTORE_OLD_DISK).forEach(diskFaults::scheduleSnapshot);
-    tasks.startTask(
-        "schedule",
-        () -> {
-          for (Map.Entry<Duration, List<Firing>> group : schedule.groupByTime().entrySet()) {
-            if (!tasks.sleepWhileRunning(
-                group.getKey().minusNanos(System.nanoTime() - startNanos))) {
-              return;
-            }
-            tasks.startTask("group", () -> fireInOrder(group.getValue()));
-          }
-        });
+    tasks.startTask("schedule", this::runSchedule);
   }
 
-  private void fireInOrder(List<Firing> firings) {
-    for (Firing firing : firings) {
-      firedCount.incrementAndGet();
-      maxDelayNanos.accumulateAndGet(
-          System.nanoTime() - startNanos - firing.time().toNanos(), Math::max);
-      if (firing.fault().repeat().times() <= MAX_LOGGED_REPEAT_TIMES
-          || firing.time().equals(firing.fault().at())) {
-        LOGGER.info("Fault at {} s: {}", firing.time().toSeconds(), firing.describeFiring());
+  private void runSchedule() throws InterruptedException {
+    List<PendingFiring> pendingFirings = new ArrayList<>();
+    for (Firing firing : schedule.listFiringsByTime()) {
+      if (!tasks.sleepWhileRunning(firing.time().minusNanos(System.nanoTime() - startNanos))) {
+        return;
       }
-      tasks.runTask(firing.describeFiring(), () -> fireFault(firing));
+      pendingFirings.removeIf(pending -> pending.completion().getCount() == 0);
+      List<PendingFiring> predecessors =
+          pendingFirings.stream().filter(pending -> firing.mustFollow(pending.firing())).toList();
+      CountDownLatch completion = new CountDownLatch(1);
+      pendingFirings.add(new PendingFiring(firing, completion));
+      tasks.startTask(
+          firing.describeFiring(),
+          () -> {
+            try {
+              for (PendingFiring predecessor : predecessors) {
+                predecessor.completion().await();
+              }
+              recordStart(firing);
+              fireFault(firing);
+            } finally {
+              completion.countDown();
+            }
+          });
+    }
+  }
+
+  private void recordStart(Firing firing) {
+    firedCount.incrementAndGet();
+    maxDelayNanos.accumulateAndGet(
+        System.nanoTime() - startNanos - firing.time().toNanos(), Math::max);
+    if (firing.fault().repeat().times() <= MAX_LOGGED_REPEAT_TIMES
+        || firing.time().equals(firing.fault().at())) {
+      LOGGER.info("Fault at {} s: {}", firing.time().toSeconds(), firing.describeFiring());
     }
   }
 
@@ -100,9 +116,7 @@ public final class FaultScheduler implements AutoCloseable {
         if (fault.view() == null) {
           sourceFaults.repairReplicas(firing);
         }
-        if (fault.target() == null) {
-          dataFaults.repairRecords(firing);
-        }
+        dataFaults.repairRecords(firing);
       }
       case SET_RATE -> {
         RateChange change =

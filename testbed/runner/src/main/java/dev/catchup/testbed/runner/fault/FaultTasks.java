@@ -32,23 +32,16 @@ final class FaultTasks implements AutoCloseable {
     executor.execute(
         () -> {
           try {
-            runTask(description, task);
+            task.run();
+          } catch (IOException | RuntimeException e) {
+            firstFailure.compareAndSet(
+                null, new TestbedException("The fault " + description + " failed", e));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
           } finally {
             runningCount.decrementAndGet();
           }
         });
-  }
-
-  /** Runs {@code task} on the calling thread, and records its failure. */
-  void runTask(String description, Task task) {
-    try {
-      task.run();
-    } catch (IOException | RuntimeException e) {
-      firstFailure.compareAndSet(
-          null, new TestbedException("The fault " + description + " failed", e));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   /** Runs {@code task} after {@code delay}, or at the end of the run if that is earlier. */

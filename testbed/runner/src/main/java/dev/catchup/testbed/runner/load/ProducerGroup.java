@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.load;
 
+import dev.catchup.testbed.runner.cluster.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,7 +79,8 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
         Math.clamp(4L * batchBytes * shards.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     config.put("max.request.size", 8 << 20);
     config.put("send.buffer.bytes", -1);
-    config.put("linger.ms", 20);
+    // Broker CPU time follows the request rate, not the record rate.
+    config.put("linger.ms", Machine.detectMachine().isSmall() ? 100 : 20);
     config.put("max.in.flight.requests.per.connection", 1);
     // No write is given up during an outage, and a silent broker is abandoned quickly.
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);
