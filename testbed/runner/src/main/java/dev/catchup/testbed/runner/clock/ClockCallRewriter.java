@@ -32,7 +32,10 @@ final class ClockCallRewriter implements ClassFileTransformer {
           "java/util/Date",
           "java/util/GregorianCalendar");
   private static final Set<String> CLOCK_METHODS =
-      Set.of("java/lang/System.currentTimeMillis", "java/time/Clock.currentInstant");
+      Set.of(
+          "java/lang/System.currentTimeMillis",
+          "java/time/Clock.currentInstant",
+          "java/time/Clock$SystemClock.currentInstant");
   private static final ClassDesc AGENT_CLASS = ClassDesc.of(ClockAgent.class.getName());
 
   /** Generating stack maps would load classes; the original ones remain valid and are copied. */

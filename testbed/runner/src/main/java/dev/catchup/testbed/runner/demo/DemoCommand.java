@@ -99,7 +99,7 @@ public final class DemoCommand implements Callable<Integer> {
     printCommands(testbed.getCluster(), DemoScenario.chooseMissingShard(shardCount));
     System.out.println("Staging three faults under load, without telling the auditor:");
     long startNanos = System.nanoTime();
-    testbed.startWorkload((_, _) -> {}, _ -> {});
+    testbed.startWorkload((_, _, _, _, _) -> {}, _ -> {});
     for (Duration elapsed = Duration.ZERO;
         elapsed.compareTo(duration) < 0;
         elapsed = Duration.ofNanos(System.nanoTime() - startNanos)) {

@@ -28,7 +28,9 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Is called for each acknowledged write of the timed load, on a producer's thread. */
   public interface CommitListener {
-    void recordCommit(int shard, long position);
+    /** Receives the entry; {@code json} is null for a delete. */
+    void recordEntry(
+        int shard, long position, long createEpochMillis, String key, byte @Nullable [] json);
   }
 
   /**

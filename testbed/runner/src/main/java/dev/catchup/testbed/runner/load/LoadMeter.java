@@ -32,7 +32,12 @@ final class LoadMeter {
   }
 
   void recordAcknowledgement(ShardLoad.DueWrite write, RecordMetadata metadata) {
-    commitListener.recordCommit(metadata.partition(), metadata.offset());
+    commitListener.recordEntry(
+        metadata.partition(),
+        metadata.offset(),
+        metadata.timestamp(),
+        write.write().key,
+        write.write().value);
     if (write.isScheduled()) {
       double time = getTime();
       latencyMicros.recordValue((long) ((time - write.time()) * 1e6));

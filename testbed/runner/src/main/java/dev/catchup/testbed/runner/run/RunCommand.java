@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     description = "Starts a testbed, runs a scenario on it and checks every verdict.",
     footer = "%nExits with 0 if the scenario passes, 1 if it fails, and 3 on an error.")
 public final class RunCommand implements Callable<Integer> {
-  private static final int FAILED_EXIT_CODE = 1;
+  static final int FAILED_EXIT_CODE = 1;
 
   @Parameters(paramLabel = "SCENARIO", description = "The scenario file; see docs/testbed.md.")
   private @Nullable Path scenarioFile;

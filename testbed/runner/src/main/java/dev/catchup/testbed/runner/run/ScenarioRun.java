@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one scenario on a testbed under the checker. */
 final class ScenarioRun {
+  static final String CHECKER_DIRECTORY = "checker";
   private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioRun.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final long PROGRESS_INTERVAL_SECONDS = 10;
@@ -55,7 +56,7 @@ final class ScenarioRun {
       LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
       Map<String, RoleUsage> usageBeforeLoad = usageSampler.sampleUsage();
       loadStartNanos = System.nanoTime();
-      FaultScheduler faults = testbed.startWorkload(checker::recordCommit, checker::recordEvent);
+      FaultScheduler faults = testbed.startWorkload(checker::recordEntry, checker::recordEvent);
       superviseUntil(scenario.duration());
       Map<String, RoleUsage> loadUsage =
           UsageSampler.subtractTotals(usageSampler.sampleUsage(), usageBeforeLoad);
@@ -85,7 +86,7 @@ final class ScenarioRun {
                             == ApplierSettings.WatermarkMode.CONTIGUOUS))
             .toList();
     return new RunSpec(
-        layout.getWorkDirectory().resolve("checker"),
+        layout.getWorkDirectory().resolve(CHECKER_DIRECTORY),
         layout.getJournalDirectory(),
         layout.getBootstrapServers(),
         SourceTopic.NAME,

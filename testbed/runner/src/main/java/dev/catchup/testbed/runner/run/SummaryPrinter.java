@@ -4,6 +4,7 @@ import dev.catchup.testbed.checker.CheckResult;
 import dev.catchup.testbed.checker.Violation;
 import dev.catchup.testbed.runner.load.LoadResult;
 import java.io.PrintStream;
+import java.util.List;
 
 /** Prints a report for a terminal. */
 record SummaryPrinter(PrintStream output) {
@@ -11,7 +12,6 @@ record SummaryPrinter(PrintStream output) {
   private static final double MEGABYTE = 1e6;
 
   void printSummary(RunReport report) {
-    CheckResult check = report.check();
     LoadResult load = report.load();
     output.printf(
         "%nLoad: %.0f of %.0f writes/s, latency p50 %.0f ms, p99 %.0f ms%n",
@@ -20,21 +20,8 @@ record SummaryPrinter(PrintStream output) {
         load.writeLatencyMillis().p50(),
         load.writeLatencyMillis().p99());
     output.printf(
-        "Verdicts: %d samples of %d view-shards, %.3f%% fresh%n",
-        check.sampleCount(), check.viewShardCount(), check.freshVerdictFraction() * 100);
-    output.printf(
-        "Faults: %d fired, at most %.2f s late; outcomes %s%n",
-        report.faultSchedule().firedCount(),
-        report.faultSchedule().maxDelaySeconds(),
-        check.faults().outcomeCounts());
-    output.printf("%n%-18s %8s %8s %8s %8s%n", "Detection (s)", "count", "p50", "p99", "max");
-    check
-        .detectionSeconds()
-        .forEach(
-            (faultClass, seconds) ->
-                output.printf(
-                    "%-18s %8d %8.1f %8.1f %8.1f%n",
-                    faultClass, seconds.count(), seconds.p50(), seconds.p99(), seconds.max()));
+        "Faults: %d fired, at most %.2f s late%n",
+        report.faultSchedule().firedCount(), report.faultSchedule().maxDelaySeconds());
     output.printf(
         "%n%-18s %8s %14s %10s %14s%n",
         "During the load", "CPU (s)", "peak RSS (MB)", "sent (MB)", "received (MB)");
@@ -49,11 +36,27 @@ record SummaryPrinter(PrintStream output) {
                     usage.peakRssBytes() / MEGABYTE,
                     usage.networkSentBytes() / MEGABYTE,
                     usage.networkReceivedBytes() / MEGABYTE));
-    output.println();
-    report.listViolations().stream()
-        .limit(MAX_PRINTED_VIOLATION_COUNT)
-        .forEach(this::printViolation);
-    output.println(report.hasPassed() ? "PASSED" : "FAILED " + check.violationCounts());
+    printCheck(report.check(), report.listViolations(), report.hasPassed());
+  }
+
+  void printCheck(CheckResult check, List<Violation> violations, boolean hasPassed) {
+    output.printf("%n%-18s %8s %8s %8s %8s%n", "Detection (s)", "count", "p50", "p99", "max");
+    check
+        .detectionSeconds()
+        .forEach(
+            (faultClass, seconds) ->
+                output.printf(
+                    "%-18s %8d %8.1f %8.1f %8.1f%n",
+                    faultClass, seconds.count(), seconds.p50(), seconds.p99(), seconds.max()));
+    output.printf("%nOutcomes of damaging faults: %s%n", check.faults().outcomeCounts());
+    output.printf(
+        "Verdicts: %d samples of %d view-shards, %.3f%% fresh%n",
+        check.sampleCount(), check.viewShardCount(), check.freshVerdictFraction() * 100);
+    violations.stream().limit(MAX_PRINTED_VIOLATION_COUNT).forEach(this::printViolation);
+    check
+        .violationCounts()
+        .forEach((rule, count) -> output.printf("%d violations of %s%n", count, rule));
+    output.println(hasPassed ? "PASSED" : "FAILED");
   }
 
   private void printViolation(Violation violation) {
