@@ -62,18 +62,21 @@ final class RepairRule {
     if (judgedThrough < recorded.toPosition()) {
       return Optional.empty();
     }
-    return recorded.recordCount() > 1 ? resolveRange(recorded) : resolveIf(!isKeyListed(recorded));
+    if (recorded.recordCount() > 1) {
+      return resolveAgainst(result.gaps(), recorded);
+    }
+    return isKeyListed(recorded) ? Optional.empty() : resolveAgainst(rangeGroups, recorded);
   }
 
   private boolean isKeyListed(GapGroup recorded) {
     return groupsByFirstKey.getOrDefault(recorded.firstKey().id(), List.of()).stream()
-            .anyMatch(group -> group.validUntil() < recorded.toPosition())
-        || rangeGroups.stream().anyMatch(group -> canContain(group, recorded));
+        .anyMatch(group -> group.validUntil() < recorded.toPosition());
   }
 
-  private Optional<Resolution> resolveRange(GapGroup recorded) {
+  /** Closes a finding unless a group that is not a finding itself may contain its records. */
+  private Optional<Resolution> resolveAgainst(List<GapGroup> groups, GapGroup recorded) {
     List<GapGroup> overlapping =
-        result.gaps().stream().filter(group -> canContain(group, recorded)).toList();
+        groups.stream().filter(group -> canContain(group, recorded)).toList();
     if (overlapping.isEmpty()) {
       return Optional.of(Resolution.REPAIRED);
     }

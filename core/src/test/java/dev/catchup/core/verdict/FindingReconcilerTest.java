@@ -71,6 +71,18 @@ class FindingReconcilerTest {
   }
 
   @Test
+  void closesAKeyThatWasRepairedDuringFailoverInsideAnotherFinding() {
+    GapGroup range = createGroup(2, 30, 50, true, 0);
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41), range));
+
+    monitor.commitResult(buildResult(2, 1, range));
+    monitor.commitResult(buildResult(2, 2, range));
+
+
+    assertResolutions(Resolution.MERGED);
+  }
+
+  @Test
   void mergesARangeOnlyAfterItsSuccessorsAreCommitted() {
     monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
     monitor.recordResult(buildResult(2, 1, createGap(7, 12), createGap(8, 17)));
