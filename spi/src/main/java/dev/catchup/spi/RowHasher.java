@@ -35,7 +35,10 @@ public interface RowHasher {
   /** Returns the {@code termHash} of a UTF-8 term of a {@link FieldType#TEXT} field. */
   long hashTerm(int fieldIndex, byte[] term, int offset, int length);
 
-  /** Hashes one occurrence of a term. The hash of a text field is the sum over its occurrences. Unlike the other methods, this one is thread-safe. */
+  /**
+   * Hashes one occurrence of a term. The hash of a text field is the sum over its occurrences.
+   * Unlike the other methods, this one is thread-safe.
+   */
   long hashPosting(long termHash, int termPosition);
 
   /** Returns the declared fields; empty if the view holds whole documents. */

@@ -78,7 +78,6 @@ class FindingReconcilerTest {
     monitor.commitResult(buildResult(2, 1, range));
     monitor.commitResult(buildResult(2, 2, range));
 
-
     assertResolutions(Resolution.MERGED);
   }
 
