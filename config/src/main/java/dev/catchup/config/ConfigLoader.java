@@ -110,13 +110,14 @@ public final class ConfigLoader {
             .findScalar("agents_per_shard", text -> Scalars.parseCount(text, Integer.MAX_VALUE))
             .orElse(DEFAULT_AGENTS_PER_SHARD);
     ConfiguredStore<Source> configured =
-        storeParser.parseSource(source, sourceAgentNames.stream().anyMatch(isLocalAgent));
+        storeParser.parseSource(
+            source, shardCount, sourceAgentNames.stream().anyMatch(isLocalAgent));
     return new SourceConfig(
         configured.connector(),
         shardCount,
         Math.min(agentsPerShard, sourceAgentNames.size()),
         configured.store(),
-        configured.signature());
+        configured.signature() + "/" + shardCount);
   }
 
   private static AuditConfig parseAudit(YamlNode node) {

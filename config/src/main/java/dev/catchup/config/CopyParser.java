@@ -22,7 +22,8 @@ final class CopyParser {
   }
 
   CopyConfig parseCopy(YamlNode node, String agentName, boolean requiresSecrets) {
-    YamlMapping copy = node.asMapping("view", "shards", "connector", "health_url", "options");
+    YamlMapping copy =
+        node.asMapping("view", "shards", "connector", "health_url", "options", "watermark_source");
     ViewConfig view = copy.getValue("view").parseScalar(this::getView);
     ShardSet shards = ShardSetParser.parseShards(copy, view.shards(), "view '" + view.name() + "'");
     registerOwnership(copy, view.name(), new Ownership(shards, agentName, node.lineNumber()));

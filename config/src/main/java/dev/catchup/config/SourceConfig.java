@@ -6,8 +6,8 @@ import dev.catchup.spi.Source;
  * The store whose log every view follows.
  *
  * @param agentsPerShard at most the number of source agents
- * @param signature equal in two configurations if and only if the connector and its options are;
- *     reveals no option value
+ * @param signature equal in two configurations if and only if the connector, its options and the
+ *     shard count are; reveals no option value
  */
 public record SourceConfig(
     String connector, int shardCount, int agentsPerShard, Source source, String signature) {}

@@ -7,6 +7,8 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
+import dev.catchup.spi.WatermarkConnector;
+import dev.catchup.spi.WatermarkSource;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -25,24 +27,47 @@ final class StoreParser {
       loadConnectors(SourceConnector.class, SourceConnector::getName);
   private final Map<String, CopyConnector> copyConnectors =
       loadConnectors(CopyConnector.class, CopyConnector::getName);
+  private final Map<String, WatermarkConnector> watermarkConnectors =
+      loadConnectors(WatermarkConnector.class, WatermarkConnector::getName);
 
-  ConfiguredStore<Source> parseSource(YamlMapping mapping, boolean requiresSecrets) {
+  ConfiguredStore<Source> parseSource(
+      YamlMapping mapping, int shardCount, boolean requiresSecrets) {
     return parseStore(
         mapping,
         sourceConnectors,
-        SourceConnector::configure,
+        (connector, options) -> connector.configure(options, shardCount),
         requiresSecrets,
         UnavailableStore::new);
   }
 
   ConfiguredStore<Copy> parseCopy(
       YamlMapping mapping, List<Field> fields, boolean requiresSecrets) {
-    return parseStore(
-        mapping,
-        copyConnectors,
-        (connector, options) -> connector.configure(options, fields),
-        requiresSecrets,
-        UnavailableStore::new);
+    ConfiguredStore<Copy> copy =
+        parseStore(
+            mapping,
+            copyConnectors,
+            (connector, options) -> connector.configure(options, fields),
+            requiresSecrets,
+            UnavailableStore::new);
+    return mapping
+        .findValue("watermark_source")
+        .map(node -> addWatermarkSource(copy, node, requiresSecrets))
+        .orElse(copy);
+  }
+
+  private ConfiguredStore<Copy> addWatermarkSource(
+      ConfiguredStore<Copy> copy, YamlNode node, boolean requiresSecrets) {
+    ConfiguredStore<WatermarkSource> watermarks =
+        parseStore(
+            node.asMapping("connector", "options"),
+            watermarkConnectors,
+            WatermarkConnector::configure,
+            requiresSecrets,
+            UnavailableStore::new);
+    return new ConfiguredStore<>(
+        copy.connector(),
+        new ExternalWatermarkCopy(copy.store(), watermarks.store()),
+        copy.signature() + "+" + watermarks.signature());
   }
 
   private static <C, T> ConfiguredStore<T> parseStore(

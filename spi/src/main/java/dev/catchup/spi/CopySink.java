@@ -1,5 +1,7 @@
 package dev.catchup.spi;
 
+import java.io.IOException;
+
 /**
  * Receives what a {@link CopyReader} reads. A reader uses one of the three pairs of row methods.
  *
@@ -17,6 +19,16 @@ public interface CopySink {
    * If this is never called, the watermark is inferred from the rows.
    */
   void setWatermark(int shard, long position);
+
+  /**
+   * States that this read proves nothing about a shard. Its rows are kept, and the statement lapses
+   * with the next read.
+   *
+   * @throws IOException if the sink cannot fail one shard alone, which fails the whole read
+   */
+  default void markUnavailable(int shard, String detail) throws IOException {
+    throw new IOException("shard " + shard + ": " + detail);
+  }
 
   /** Replaces a record, in a store that cannot hold two rows for one key. */
   void putRecord(int shard, KeyId key, long position, long rowHash);

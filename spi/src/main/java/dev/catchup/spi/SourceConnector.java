@@ -11,4 +11,9 @@ public interface SourceConnector {
    * @throws InvalidOptionException if an option is missing or invalid
    */
   Source configure(Options options);
+
+  /** Configures a source that can compare {@code source.shards} with the shards of its store. */
+  default Source configure(Options options, int shardCount) {
+    return configure(options);
+  }
 }

@@ -43,6 +43,7 @@ public final class AuditedShard {
   private int sourceAgentIndex;
   private int consecutiveFailureCount;
   private @Nullable Problem lastRefusal;
+  private @Nullable Problem readProblem;
   private boolean isInRound;
   private boolean isFlooded;
   private long nextRoundNanos;
@@ -76,6 +77,11 @@ public final class AuditedShard {
     session.setWatermark(position);
   }
 
+  /** Reports {@code problem} instead of auditing what the present read delivers. */
+  synchronized void skipNextRound(Problem problem) {
+    readProblem = problem;
+  }
+
   /** Replaces the source agents. One that does not know the session asks for a restart. */
   public synchronized void setSourceAgents(List<AgentConfig> agents) {
     sourceAgents = agents;
@@ -83,6 +89,11 @@ public final class AuditedShard {
 
   /** Opens a round unless one is open. Must be called between two reads of the store. */
   public synchronized Optional<Round> openRound() {
+    if (readProblem != null) {
+      outcome.recordFailure(readProblem);
+      readProblem = null;
+      return Optional.empty();
+    }
     if (sourceAgents.isEmpty()) {
       outcome.recordFailure(
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the configuration has no source agent"));

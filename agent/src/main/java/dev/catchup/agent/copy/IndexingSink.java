@@ -1,5 +1,7 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import java.util.Collection;
@@ -22,6 +24,11 @@ final class IndexingSink implements CopySink {
   @Override
   public void setWatermark(int shard, long position) {
     shardsByNumber[shard].setWatermark(position);
+  }
+
+  @Override
+  public void markUnavailable(int shard, String detail) {
+    shardsByNumber[shard].skipNextRound(new Problem(Reason.COPY_UNREADABLE, detail));
   }
 
   @Override

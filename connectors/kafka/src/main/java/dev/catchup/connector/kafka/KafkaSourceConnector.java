@@ -13,8 +13,15 @@ public final class KafkaSourceConnector implements SourceConnector {
 
   @Override
   public Source configure(Options options) {
+    return configure(options, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public Source configure(Options options, int shardCount) {
+    RecordFormat format = RecordFormat.parseOptions(options);
     KafkaSettings settings = new KafkaSettings(options);
     return (readerName, shards, resumePoints) ->
-        new KafkaSourceReader(settings, "catchup-" + readerName, shards, resumePoints);
+        new KafkaSourceReader(
+            settings, format, shardCount, "catchup-" + readerName, shards, resumePoints);
   }
 }

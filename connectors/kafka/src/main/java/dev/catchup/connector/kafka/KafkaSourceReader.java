@@ -17,6 +17,8 @@ final class KafkaSourceReader implements SourceReader {
   private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
 
   private final KafkaSettings settings;
+  private final RecordFormat format;
+  private final int shardCount;
   private final String clientId;
   private final Set<Integer> shards;
   private final Completions completions = new Completions();
@@ -26,11 +28,15 @@ final class KafkaSourceReader implements SourceReader {
 
   KafkaSourceReader(
       KafkaSettings settings,
+      RecordFormat format,
+      int shardCount,
       String clientId,
       Set<Integer> shards,
       Map<Integer, ResumePoint> resumePoints)
       throws IOException {
     this.settings = settings;
+    this.format = format;
+    this.shardCount = shardCount;
     this.clientId = clientId;
     this.shards = Set.copyOf(shards);
     this.resumePoints = Map.copyOf(resumePoints);
@@ -47,6 +53,7 @@ final class KafkaSourceReader implements SourceReader {
     try {
       Snapshot snapshot = awaitSnapshot(deadlineNanos);
       if (snapshot != null) {
+        checkPartitionCount(snapshot);
         if (snapshot.policy().isCompacted()) {
           sink.setCompactionAge(snapshot.policy().minCompactionLag());
         }
@@ -84,12 +91,29 @@ final class KafkaSourceReader implements SourceReader {
     return watcher.getSnapshot();
   }
 
+  /** Added partitions take over keys of the others, so no shard can be judged without them. */
+  private void checkPartitionCount(Snapshot snapshot) throws IOException {
+    int partitionCount = snapshot.description().partitions().size();
+    if (partitionCount > shardCount) {
+      watcher.requestSnapshot();
+      throw new IOException(
+          "topic '%s' has %d partitions, but source.shards is %d"
+              .formatted(settings.getTopic(), partitionCount, shardCount));
+    }
+  }
+
   private TopicReader selectTopicReader(Snapshot snapshot) {
     if (topicReader == null || !topicReader.isReaderOf(snapshot)) {
       closeTopicReader();
       topicReader =
           new TopicReader(
-              settings, clientId, snapshot.description().topicId(), shards, watcher, completions);
+              settings,
+              format,
+              clientId,
+              snapshot.description().topicId(),
+              shards,
+              watcher,
+              completions);
       topicReader.resumeFrom(resumePoints);
       resumePoints = Map.of();
     }

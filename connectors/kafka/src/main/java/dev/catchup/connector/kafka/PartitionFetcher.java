@@ -28,12 +28,16 @@ final class PartitionFetcher implements AutoCloseable {
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
 
   PartitionFetcher(
-      Consumer<byte[], byte[]> consumer, String topic, String topicId, Set<Integer> shards) {
+      Consumer<byte[], byte[]> consumer,
+      RecordFormat format,
+      String topic,
+      String topicId,
+      Set<Integer> shards) {
     this.consumer = consumer;
     this.topic = topic;
     for (int shard : shards) {
       TopicPartition partition = new TopicPartition(topic, shard);
-      logs.put(partition, new PartitionLog(partition, topicId, consumer));
+      logs.put(partition, new PartitionLog(partition, topicId, consumer, format));
     }
     consumer.assign(logs.keySet());
     consumer.pause(logs.keySet());

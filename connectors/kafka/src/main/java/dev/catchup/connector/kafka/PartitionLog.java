@@ -1,7 +1,6 @@
 package dev.catchup.connector.kafka;
 
 import static dev.catchup.connector.kafka.ResumeToken.NO_EPOCH;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceSink;
@@ -16,14 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The reader's progress in one partition of one incarnation of the topic. */
 final class PartitionLog {
-  /** Stands for every record without a key, so that the shard reports an undecodable record. */
-  private static final byte[] NULL_KEY = "<kafka record without a key>".getBytes(UTF_8);
-
-  private static final byte[] UNDECODABLE_DOCUMENT = {};
-
   private final TopicPartition partition;
   private final String topicId;
   private final Consumer<byte[], byte[]> consumer;
+  private final RecordFormat format;
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
   private boolean hasHistory;
@@ -43,10 +38,15 @@ final class PartitionLog {
   private @Nullable Head target;
   private long lastReadNanos;
 
-  PartitionLog(TopicPartition partition, String topicId, Consumer<byte[], byte[]> consumer) {
+  PartitionLog(
+      TopicPartition partition,
+      String topicId,
+      Consumer<byte[], byte[]> consumer,
+      RecordFormat format) {
     this.partition = partition;
     this.topicId = topicId;
     this.consumer = consumer;
+    this.format = format;
     historyId = topicId;
   }
 
@@ -209,13 +209,13 @@ final class PartitionLog {
   private void deliverRecord(
       ConsumerRecord<byte[], byte[]> record, CleanupPolicy policy, SourceSink sink) {
     advanceTo(record.offset(), policy);
-    boolean hasKey = record.key() != null;
-    sink.appendEntry(
-        partition.partition(),
-        record.offset(),
-        hasKey ? record.key() : NULL_KEY,
-        hasKey ? record.value() : UNDECODABLE_DOCUMENT,
-        record.timestamp());
+    Change change = format.decodeRecord(record.key(), record.value());
+    if (change.isTruncation()) {
+      sink.deleteAllRecords(partition.partition(), record.offset(), record.timestamp());
+    } else {
+      sink.appendEntry(
+          partition.partition(), record.offset(), change.key, change.document, record.timestamp());
+    }
     compaction.recordEntry(record.timestamp());
     nextOffset++;
   }

@@ -25,6 +25,7 @@ final class TopicReader implements AutoCloseable {
 
   TopicReader(
       KafkaSettings settings,
+      RecordFormat format,
       String clientId,
       Uuid topicId,
       Set<Integer> shards,
@@ -35,7 +36,11 @@ final class TopicReader implements AutoCloseable {
     this.completions = completions;
     fetcher =
         new PartitionFetcher(
-            settings.createConsumer(clientId), settings.getTopic(), topicId.toString(), shards);
+            settings.createConsumer(clientId),
+            format,
+            settings.getTopic(),
+            topicId.toString(),
+            shards);
     headRequests = new HeadRequests(new HeadClient(settings, clientId), completions);
     logs = fetcher.getLogs();
   }

@@ -1,0 +1,97 @@
+package dev.catchup.config;
+
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.WatermarkSource;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A copy whose watermarks come from its {@code watermark_source}, not from its own store. */
+record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) implements Copy {
+  @Override
+  public boolean needsLivenessSignal() {
+    return copy.needsLivenessSignal();
+  }
+
+  @Override
+  public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
+    return new Reader(copy.openReader(shards, hasher), shards);
+  }
+
+  @Override
+  public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
+      throws IOException {
+    return new Reader(copy.resumeReader(shards, hasher, checkpoint), shards);
+  }
+
+  private final class Reader implements CopyReader {
+    private final CopyReader storeReader;
+    private final Set<Integer> shards;
+    private WatermarkSource.@Nullable Reader watermarkReader;
+
+    Reader(CopyReader storeReader, Set<Integer> shards) {
+      this.storeReader = storeReader;
+      this.shards = shards;
+    }
+
+    /** Reads the watermarks first, so that the rows are at least as new as they are. */
+    @Override
+    public void readChanges(CopySink sink) throws IOException {
+      Map<Integer, Long> watermarks = Map.of();
+      String absenceCause = "the watermark_source has no watermark for this shard";
+      try {
+        watermarks = readWatermarks();
+      } catch (IOException e) {
+        // Failing the read would discard the reader, and cost a rescan of the store.
+        absenceCause = "cannot read the watermark_source: " + e.getMessage();
+      }
+      storeReader.readChanges(sink);
+      for (int shard : shards) {
+        Long watermark = watermarks.get(shard);
+        if (watermark == null) {
+          sink.markUnavailable(shard, absenceCause);
+        } else {
+          sink.setWatermark(shard, watermark);
+        }
+      }
+    }
+
+    @Override
+    public ScrubStep scrubStorage(long maxByteCount) throws IOException {
+      return storeReader.scrubStorage(maxByteCount);
+    }
+
+    @Override
+    public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+      storeReader.listKeys(shard, consumer);
+    }
+
+    @Override
+    public void writeCheckpoint(DataOutput output) throws IOException {
+      storeReader.writeCheckpoint(output);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (storeReader) {
+        if (watermarkReader != null) {
+          watermarkReader.close();
+        }
+      }
+    }
+
+    private Map<Integer, Long> readWatermarks() throws IOException {
+      if (watermarkReader == null) {
+        watermarkReader = watermarkSource.openReader(shards);
+      }
+      return watermarkReader.readWatermarks();
+    }
+  }
+}
