@@ -3,7 +3,6 @@ package dev.catchup.testbed.checker;
 import dev.catchup.testbed.checker.recording.RecordingClients;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.checker.rules.RunCheck;
-import dev.catchup.testbed.checker.truth.AckTimes;
 import dev.catchup.testbed.checker.truth.FaultLog;
 import dev.catchup.testbed.checker.truth.GroundTruthCollector;
 import dev.catchup.testbed.common.events.MonotonicClock;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker implements AutoCloseable {
   private final RunSpec spec;
-  private final AckTimes ackTimes;
+
   private final GroundTruthCollector collector;
   private final RecordingClients clients;
   private final Queue<RunEvent> events = new ConcurrentLinkedQueue<>();
@@ -32,8 +31,8 @@ public final class Checker implements AutoCloseable {
   private Checker(RunSpec spec) throws IOException {
     this.spec = spec;
     WallClockOrigin origin = WallClockOrigin.readClocks();
-    ackTimes = new AckTimes(spec.shardCount());
-    collector = new GroundTruthCollector(spec, origin, ackTimes);
+
+    collector = new GroundTruthCollector(spec, origin);
     clients = RecordingClients.start(spec, origin);
   }
 
@@ -48,15 +47,10 @@ public final class Checker implements AutoCloseable {
     return RunCheck.checkRun(RunManifest.readFile(directory));
   }
 
-  /** Call for every write that the source acknowledges. */
-  public void recordCommit(int shard, long position) {
-    ackTimes.recordAck(shard, position);
-  }
-
-  /** Like {@link #recordCommit}, with the contents, which a compacted log may lose unread. */
+  /** Call for every write that the source acknowledges; {@code json} is null for a delete. */
   public void recordEntry(
       int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
-    recordCommit(shard, position);
+
     collector.recordEntry(shard, position, createEpochMillis, key, json);
   }
 

@@ -5,19 +5,19 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Upper bounds of commit times, from the producer's acknowledgements. Thread-safe. */
-public final class AckTimes {
+final class AckTimes {
   /** Acknowledgements are rounded up to this resolution, which bounds the memory per shard. */
   private static final long RESOLUTION_NANOS = 50_000_000;
 
   private final ShardAcks[] shards;
 
-  public AckTimes(int shardCount) {
+  AckTimes(int shardCount) {
     shards = new ShardAcks[shardCount];
     Arrays.setAll(shards, _ -> new ShardAcks());
   }
 
   /** Records that all entries of {@code shard} through {@code position} are committed by now. */
-  public void recordAck(int shard, long position) {
+  void recordAck(int shard, long position) {
     shards[shard].addAck(position, MonotonicClock.getNanos());
   }
 

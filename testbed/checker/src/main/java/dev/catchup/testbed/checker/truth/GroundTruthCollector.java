@@ -34,10 +34,10 @@ public final class GroundTruthCollector implements AutoCloseable {
   private volatile boolean isFollowing = true;
 
   /** Must be created before the timed load, because compaction removes overwritten entries. */
-  public GroundTruthCollector(RunSpec spec, WallClockOrigin origin, AckTimes ackTimes) {
+  public GroundTruthCollector(RunSpec spec, WallClockOrigin origin) {
     this.spec = spec;
     this.origin = origin;
-    this.ackTimes = ackTimes;
+    ackTimes = new AckTimes(spec.shardCount());
     try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       reader.readHeads(listShards()).forEach(ackTimes::recordAck);
       if (spec.isLogCompacted()) {
@@ -52,9 +52,10 @@ public final class GroundTruthCollector implements AutoCloseable {
             : CompletableFuture.completedFuture(null);
   }
 
-  /** Keeps an acknowledged write until the log reader has passed it, if the log is compacted. */
+  /** Records when a write was acknowledged, and its contents if compaction may remove it. */
   public void recordEntry(
       int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
+    ackTimes.recordAck(shard, position);
     if (spec.isLogCompacted()) {
       acknowledged.addEntry(
           shard,
