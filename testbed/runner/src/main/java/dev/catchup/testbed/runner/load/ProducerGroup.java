@@ -18,6 +18,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * scans all of its partitions for each request, so shards are grouped by their peak byte rate.
  */
 record ProducerGroup(int batchBytes, List<Integer> shards) {
+  private static final List<Integer> BATCH_SIZES = List.of(16 << 10, 128 << 10, 1 << 20, 8 << 20);
   private static final int MAX_SHARD_COUNT = 1_000;
   private static final double MAX_BYTES_PER_SECOND = 15e6;
   private static final long MIN_BUFFER_BYTES = 64L << 20;
@@ -59,14 +60,12 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
     return groups;
   }
 
-  /**
-   * A partition sends one batch per round trip, so a batch must hold a slow round trip's writes.
-   */
+  /** A partition sends one batch per round trip, which takes up to 1 s on a saturated machine. */
   private static int chooseBatchBytes(double bytesPerSecond) {
-    if (bytesPerSecond > 500_000) {
-      return 1_000_000;
-    }
-    return bytesPerSecond > 30_000 ? 128 << 10 : 16 << 10;
+    return BATCH_SIZES.stream()
+        .filter(batchBytes -> batchBytes >= bytesPerSecond)
+        .findFirst()
+        .orElse(BATCH_SIZES.getLast());
   }
 
   Producer<String, byte[]> createProducer(String bootstrapServers) {
@@ -77,7 +76,7 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
     config.put(
         "buffer.memory",
         Math.clamp(4L * batchBytes * shards.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
-    config.put("max.request.size", 8 << 20);
+    config.put("max.request.size", 16 << 20);
     config.put("send.buffer.bytes", -1);
     // Broker CPU time follows the request rate, not the record rate.
     config.put("linger.ms", Machine.detectMachine().isSmall() ? 100 : 20);

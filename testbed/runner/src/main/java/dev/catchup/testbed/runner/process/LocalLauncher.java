@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.runner.support.Commands;
 import dev.catchup.testbed.runner.support.TestbedException;
@@ -16,17 +17,14 @@ import java.util.stream.Stream;
 
 /** Starts nodes on this machine, with the runner's own JDK. */
 public final class LocalLauncher implements NodeLauncher {
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
   /**
-   * setsid keeps a terminal's Ctrl-C from reaching the nodes. The parent-death signal kills a node,
-   * even a stopped one, when the runner is killed.
+   * Appliers may lag, but a starved broker fails the load and a starved agent fails the check, so
+   * copy hosts yield when the machine is saturated.
    */
-  private static final List<String> COMMAND_PREFIX =
-      List.of(
-          "setsid",
-          "setpriv",
-          "--pdeathsig",
-          "KILL",
-          Path.of(System.getProperty("java.home"), "bin", "java").toString());
+  private static final int COPY_HOST_NICENESS = 5;
 
   /** Linux sends the parent-death signal when the forking thread exits, so one thread forks all. */
   private final ExecutorService forkThread =
@@ -37,8 +35,7 @@ public final class LocalLauncher implements NodeLauncher {
   @Override
   public NodeProcess launchProcess(LaunchSpec spec) throws InterruptedException {
     ProcessBuilder builder =
-        new ProcessBuilder(
-                Stream.concat(COMMAND_PREFIX.stream(), spec.javaArguments().stream()).toList())
+        new ProcessBuilder(createCommand(spec))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(spec.logFile().toFile()));
     try {
@@ -47,6 +44,18 @@ public final class LocalLauncher implements NodeLauncher {
       throw new TestbedException(
           "Cannot start " + Names.formatNode(spec.node()), requireNonNull(e.getCause()));
     }
+  }
+
+  /**
+   * The parent-death signal kills the node, even when stopped, if the runner is killed. Nodes stay
+   * in the runner's session: with one session each, Linux's autogroup scheduling ignores niceness
+   * and gives a broker no more CPU time than any other node.
+   */
+  private static List<String> createCommand(LaunchSpec spec) {
+    int niceness = spec.node().role() == Role.COPY_HOST ? COPY_HOST_NICENESS : 0;
+    Stream<String> prefix =
+        Stream.of("setpriv", "--pdeathsig", "KILL", "nice", "-n", Integer.toString(niceness), JAVA);
+    return Stream.concat(prefix, spec.javaArguments().stream()).toList();
   }
 
   private NodeProcess startProcess(ProcessBuilder builder) throws IOException {
