@@ -30,6 +30,7 @@
     <module>agent</module>
     <module>monitor</module>
     <module>cli</module>
+    <module>integration-tests</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>
     <module>testbed/checker</module>

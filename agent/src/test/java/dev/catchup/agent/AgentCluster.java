@@ -1,56 +1,21 @@
 package dev.catchup.agent;
 
-import static org.awaitility.Awaitility.await;
-
-import dev.catchup.config.Address;
-import dev.catchup.config.AgentConfig;
-import dev.catchup.config.AuditConfig;
-import dev.catchup.config.ClusterConfig;
-import dev.catchup.config.CopyConfig;
-import dev.catchup.config.ShardSet;
-import dev.catchup.config.SourceConfig;
-import dev.catchup.config.ViewConfig;
-import dev.catchup.config.WatermarkMode;
-import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Projection;
-import dev.catchup.protocol.ReportCodec;
-import dev.catchup.protocol.Transport;
-import dev.catchup.protocol.v1.CollectRequest;
-import dev.catchup.protocol.v1.ReportServiceGrpc;
-import io.grpc.ManagedChannel;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 
-/** Two source agents and a copy agent in this process, connected over loopback. */
-final class AgentCluster implements AutoCloseable {
-  static final int SHARD_COUNT = 4;
-  static final String COPY_AGENT = "copy";
-  static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
-
-  final InMemorySource source = new InMemorySource();
-  final InMemoryCopy copy = new InMemoryCopy();
-  ShardSet ownedShards = ShardSet.ofCount(SHARD_COUNT);
-  long hashSeed = 1;
-  URI healthUrl;
-  Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
-
-  private final Path directory;
-  private final Map<String, Address> addresses = new HashMap<>();
-  private final Map<String, Agent> agents = new HashMap<>();
-  private final ManagedChannel channel;
+/** Agents on in-memory stores, which start with ten replicated records per shard. */
+final class AgentCluster extends AgentGroup {
+  final InMemorySource source;
+  final InMemoryCopy copy;
 
   AgentCluster(Path directory) {
-    this.directory = directory;
-    channel = Transport.openChannel(getAddress(COPY_AGENT).host(), getAddress(COPY_AGENT).port());
+    this(directory, new InMemorySource(), new InMemoryCopy());
+  }
+
+  private AgentCluster(Path directory, InMemorySource source, InMemoryCopy copy) {
+    super(directory, source, copy, Projection.WHOLE_DOCUMENT);
+    this.source = source;
+    this.copy = copy;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (int key = 0; key < 10; key++) {
         replicateWrite(shard, "key-" + key, "{\"value\": " + key + "}");
@@ -62,103 +27,5 @@ final class AgentCluster implements AutoCloseable {
     long position = source.appendEntry(shard, key, document);
     copy.putRecord(shard, key, document, position);
     copy.setWatermark(shard, position);
-  }
-
-  void startAgents() throws IOException {
-    for (String name : SOURCE_AGENTS) {
-      startAgent(name);
-    }
-    startAgent(COPY_AGENT);
-  }
-
-  void startAgent(String name) throws IOException {
-    agents.put(name, Agent.start(createConfig(), name));
-  }
-
-  void stopAgent(String name) {
-    agents.remove(name).close();
-  }
-
-  void reloadAgent(String name) {
-    agents.get(name).applyConfig(createConfig());
-  }
-
-  List<ViewShardReport> collectReports() {
-    CollectRequest request = CollectRequest.newBuilder().setAgentName(COPY_AGENT).build();
-    return ReportServiceGrpc.newBlockingStub(channel)
-        .withWaitForReady()
-        .collectReports(request)
-        .getReportsList()
-        .stream()
-        .map(ReportCodec::decodeViewShardReport)
-        .toList();
-  }
-
-  ViewShardReport waitForReport(int shard, Predicate<ViewShardReport> condition) {
-    return await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () ->
-                collectReports().stream()
-                    .filter(report -> report.shard() == shard)
-                    .findAny()
-                    .orElseThrow(),
-            condition);
-  }
-
-  @Override
-  public void close() {
-    channel.shutdownNow();
-    agents.values().forEach(Agent::close);
-  }
-
-  private ClusterConfig createConfig() {
-    AuditConfig audit =
-        new AuditConfig(
-            Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
-    ViewConfig view =
-        new ViewConfig(
-            "replica",
-            ShardSet.ofCount(SHARD_COUNT),
-            Projection.WHOLE_DOCUMENT,
-            WatermarkMode.CONTIGUOUS,
-            ViewConfig.DEFAULT_MAX_LAG,
-            ViewConfig.DEFAULT_GAP_TIMEOUT,
-            scrubPeriod);
-    CopyConfig store = new CopyConfig("replica", ownedShards, "memory", healthUrl, copy, "memory");
-    return new ClusterConfig(
-        "test",
-        hashSeed,
-        audit,
-        List.of(),
-        new SourceConfig("memory", SHARD_COUNT, 2, source, "memory"),
-        List.of(view),
-        List.of(
-            createAgent(SOURCE_AGENTS.get(0), List.of()),
-            createAgent(SOURCE_AGENTS.get(1), List.of()),
-            createAgent(COPY_AGENT, List.of(store))));
-  }
-
-  private AgentConfig createAgent(String name, List<CopyConfig> copies) {
-    return new AgentConfig(
-        name,
-        getAddress(name),
-        getAddress(name),
-        directory.resolve(name),
-        copies.isEmpty(),
-        AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND,
-        copies);
-  }
-
-  private Address getAddress(String name) {
-    return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
-  }
-
-  private static int findFreePort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.catchup.agent;
 
-import static dev.catchup.agent.AgentCluster.COPY_AGENT;
-import static dev.catchup.agent.AgentCluster.SOURCE_AGENTS;
+import static dev.catchup.agent.AgentGroup.COPY_AGENT;
+import static dev.catchup.agent.AgentGroup.SOURCE_AGENTS;
+import static dev.catchup.agent.AgentGroup.hasFailure;
+import static dev.catchup.agent.AgentGroup.isVerifiedTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -17,7 +19,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,7 @@ class AgentTest {
     cluster.source.appendEntry(0, "late", "{}");
     cluster.copy.setWatermark(1, cluster.source.appendEntry(1, "skipped", "{}"));
 
-    GapGroup gap = waitForFinding(1).result().gaps().getFirst();
+    GapGroup gap = cluster.waitForFinding(1).result().gaps().getFirst();
     ViewShardReport lagging = cluster.waitForReport(0, report -> report.result().head() == 10);
 
     assertThat(gap.firstKey().name()).isEqualTo("skipped");
@@ -57,7 +58,7 @@ class AgentTest {
   void namesRecordThatSourceNeverHad() throws IOException {
     cluster.copy.putRecord(2, "uncommitted", "{}", 4);
     cluster.startAgents();
-    waitForFinding(2);
+    cluster.waitForFinding(2);
 
     ViewShardReport report =
         cluster.waitForReport(
@@ -71,7 +72,7 @@ class AgentTest {
   void keepsFindingWhenSourceAgentStops() throws IOException {
     cluster.copy.setWatermark(1, cluster.source.appendEntry(1, "skipped", "{}"));
     cluster.startAgents();
-    ViewShardReport before = waitForFinding(1);
+    ViewShardReport before = cluster.waitForFinding(1);
 
     cluster.stopAgent(before.sourceAgent());
     ViewShardReport after =
@@ -192,24 +193,5 @@ class AgentTest {
     assertThatIOException()
         .isThrownBy(() -> cluster.startAgent(COPY_AGENT))
         .withMessageContaining("cannot listen on 127.0.0.1:");
-  }
-
-  private ViewShardReport waitForFinding(int shard) {
-    return cluster.waitForReport(
-        shard,
-        report ->
-            report.result() != null
-                && report.result().gaps().stream().anyMatch(GapGroup::isConfirmed));
-  }
-
-  private static Predicate<ViewShardReport> isVerifiedTo(long position) {
-    return report ->
-        report.failure() == null
-            && report.result() != null
-            && report.result().verifiedPosition() == position;
-  }
-
-  private static Predicate<ViewShardReport> hasFailure(Reason reason) {
-    return report -> report.failure() != null && report.failure().reason() == reason;
   }
 }

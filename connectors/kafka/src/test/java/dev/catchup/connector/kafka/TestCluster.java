@@ -13,12 +13,12 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
 /** Kafka brokers in child processes on loopback. Broker 0 is also the only controller. */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final List<Integer> ports = new ArrayList<>();
   private final Process[] processes;
 
-  TestCluster(Path directory, int brokerCount) throws Exception {
+  public TestCluster(Path directory, int brokerCount) throws Exception {
     this.directory = directory;
     processes = new Process[brokerCount];
     int controllerPort = findFreePort();
@@ -33,7 +33,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  String getBootstrapServers() {
+  public String getBootstrapServers() {
     return ports.stream().map(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
   }
 

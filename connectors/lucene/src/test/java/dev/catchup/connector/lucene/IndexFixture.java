@@ -33,7 +33,7 @@ import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /** An index with a real {@link IndexWriter}; each method of the contract commits. */
-final class IndexFixture implements CopyFixture {
+public final class IndexFixture implements CopyFixture {
   static final String SOFT_DELETES_FIELD = "soft_deleted";
 
   private final Path indexPath;
@@ -42,7 +42,7 @@ final class IndexFixture implements CopyFixture {
   private final Map<String, String> userData = new HashMap<>();
   private IndexWriter writer;
 
-  IndexFixture(Path directory, Consumer<IndexWriterConfig> configurer) throws IOException {
+  public IndexFixture(Path directory, Consumer<IndexWriterConfig> configurer) throws IOException {
     this.indexPath = directory.resolve("index");
     this.snapshotPath = directory.resolve("snapshot");
     this.configurer = configurer;

@@ -2,109 +2,11 @@ package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.contract.CopyConnectorContract;
 import dev.catchup.connector.contract.CopyFixture;
-import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.spi.Copy;
-import dev.catchup.spi.Field;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.RocksDBException;
 
 class RocksDbContractTest extends CopyConnectorContract {
   @Override
   protected CopyFixture createFixture(Path directory) throws Exception {
-    return new Fixture(
-        new TestStore(directory.resolve("store"), options -> {}), directory.resolve("snapshot"));
-  }
-
-  private record Fixture(TestStore store, Path snapshotDirectory) implements CopyFixture {
-    @Override
-    public Set<Capability> getCapabilities() {
-      return EnumSet.allOf(Capability.class);
-    }
-
-    @Override
-    public Copy configureCopy(List<Field> fields) {
-      Map<String, ?> options =
-          Map.of(
-              "path",
-              store.directory,
-              "key_layout",
-              "d/{shard}/{key}",
-              "watermark_key",
-              "w/{shard}");
-      return new RocksDbConnector().configure(new MapOptions(options), fields);
-    }
-
-    @Override
-    public void putRecords(List<StoredRecord> records) throws RocksDBException {
-      for (StoredRecord record : records) {
-        store.put(formatKey(record.shard(), record.key()), formatValue(record));
-      }
-    }
-
-    @Override
-    public void putRecordOutsideApplyPath(StoredRecord record) throws RocksDBException {
-      store.ingestEntry(formatKey(record.shard(), record.key()), formatValue(record));
-    }
-
-    @Override
-    public void deleteRecord(int shard, String key) throws RocksDBException {
-      store.getDatabase().delete(TestStore.encode(formatKey(shard, key)));
-    }
-
-    @Override
-    public void setWatermark(int shard, long position) throws RocksDBException {
-      store.put("w/" + shard, Long.toString(position));
-    }
-
-    @Override
-    public void makeUnreadable() throws IOException {
-      store.stop();
-      TestStore.deleteFiles(store.directory);
-    }
-
-    @Override
-    public void saveSnapshot() throws RocksDBException {
-      try (Checkpoint checkpoint = Checkpoint.create(store.getDatabase())) {
-        checkpoint.createCheckpoint(snapshotDirectory.toString());
-      }
-    }
-
-    @Override
-    public void restoreSnapshot() throws IOException, RocksDBException {
-      store.stop();
-      TestStore.copyFiles(snapshotDirectory, store.directory);
-      store.open();
-    }
-
-    @Override
-    public void recreateStore() throws IOException, RocksDBException {
-      makeUnreadable();
-      store.open();
-    }
-
-    @Override
-    public void flipStoredBit(StoredRecord record) throws IOException, RocksDBException {
-      store.flush();
-      TestStore.flipBit(store.listTableFiles().getLast(), formatValue(record));
-    }
-
-    @Override
-    public void close() {
-      store.close();
-    }
-
-    private static String formatKey(int shard, String key) {
-      return "d/" + shard + "/" + key;
-    }
-
-    private static String formatValue(StoredRecord record) {
-      return "{\"_position\":%d,\"title\":\"%s\"}".formatted(record.position(), record.title());
-    }
+    return new DatabaseFixture(directory);
   }
 }

@@ -1,0 +1,180 @@
+package dev.catchup.agent;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.config.WatermarkMode;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.projection.Projection;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CollectRequest;
+import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.Source;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Two source agents and a copy agent in this process, connected over loopback. */
+public class AgentGroup implements AutoCloseable {
+  public static final int SHARD_COUNT = 4;
+  public static final String COPY_AGENT = "copy";
+  public static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
+
+  ShardSet ownedShards = ShardSet.ofCount(SHARD_COUNT);
+  long hashSeed = 1;
+  URI healthUrl;
+  Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
+
+  private final Path directory;
+  private final Source source;
+  private final Copy copy;
+  private final Projection projection;
+  private final Map<String, Address> addresses = new HashMap<>();
+  private final Map<String, Agent> agents = new HashMap<>();
+  private final ManagedChannel channel;
+
+  public AgentGroup(Path directory, Source source, Copy copy, Projection projection) {
+    this.source = source;
+    this.copy = copy;
+    this.projection = projection;
+    this.directory = directory;
+    channel = Transport.openChannel(getAddress(COPY_AGENT).host(), getAddress(COPY_AGENT).port());
+  }
+
+  public void startAgents() throws IOException {
+    for (String name : SOURCE_AGENTS) {
+      startAgent(name);
+    }
+    startAgent(COPY_AGENT);
+  }
+
+  public void startAgent(String name) throws IOException {
+    agents.put(name, Agent.start(createConfig(), name));
+  }
+
+  public void stopAgent(String name) {
+    agents.remove(name).close();
+  }
+
+  void reloadAgent(String name) {
+    agents.get(name).applyConfig(createConfig());
+  }
+
+  public List<ViewShardReport> collectReports() {
+    CollectRequest request = CollectRequest.newBuilder().setAgentName(COPY_AGENT).build();
+    return ReportServiceGrpc.newBlockingStub(channel)
+        .withWaitForReady()
+        .collectReports(request)
+        .getReportsList()
+        .stream()
+        .map(ReportCodec::decodeViewShardReport)
+        .toList();
+  }
+
+  public ViewShardReport waitForReport(int shard, Predicate<ViewShardReport> condition) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                collectReports().stream()
+                    .filter(report -> report.shard() == shard)
+                    .findAny()
+                    .orElseThrow(),
+            condition);
+  }
+
+  public ViewShardReport waitForFinding(int shard) {
+    return waitForReport(
+        shard,
+        report ->
+            report.result() != null
+                && report.result().gaps().stream().anyMatch(GapGroup::isConfirmed));
+  }
+
+  public static Predicate<ViewShardReport> isVerifiedTo(long position) {
+    return report ->
+        report.failure() == null
+            && report.result() != null
+            && report.result().verifiedPosition() == position;
+  }
+
+  public static Predicate<ViewShardReport> hasFailure(Reason reason) {
+    return report -> report.failure() != null && report.failure().reason() == reason;
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+    agents.values().forEach(Agent::close);
+  }
+
+  private ClusterConfig createConfig() {
+    AuditConfig audit =
+        new AuditConfig(
+            Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
+    ViewConfig view =
+        new ViewConfig(
+            "replica",
+            ShardSet.ofCount(SHARD_COUNT),
+            projection,
+            WatermarkMode.CONTIGUOUS,
+            ViewConfig.DEFAULT_MAX_LAG,
+            ViewConfig.DEFAULT_GAP_TIMEOUT,
+            scrubPeriod);
+    CopyConfig store = new CopyConfig("replica", ownedShards, "memory", healthUrl, copy, "memory");
+    return new ClusterConfig(
+        "test",
+        hashSeed,
+        audit,
+        List.of(),
+        new SourceConfig("memory", SHARD_COUNT, 2, source, "memory"),
+        List.of(view),
+        List.of(
+            createAgent(SOURCE_AGENTS.get(0), List.of()),
+            createAgent(SOURCE_AGENTS.get(1), List.of()),
+            createAgent(COPY_AGENT, List.of(store))));
+  }
+
+  private AgentConfig createAgent(String name, List<CopyConfig> copies) {
+    return new AgentConfig(
+        name,
+        getAddress(name),
+        getAddress(name),
+        directory.resolve(name),
+        copies.isEmpty(),
+        AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND,
+        copies);
+  }
+
+  private Address getAddress(String name) {
+    return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
+  }
+
+  private static int findFreePort() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.catchup.integration;
+
+import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
+import static dev.catchup.integration.Pipeline.sumFetchMetric;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.agent.AgentGroup;
+import java.time.Duration;
+import javax.management.JMException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class IdleAuditTest extends RealStoreTestBase {
+  private static final int RECORDS_PER_SHARD = 1000;
+  private static final int IDLE_ROUND_COUNT = 30;
+
+  private record ReadCounts(long hasherCallCount, long fetchCount, long fetchedRecordCount) {}
+
+  @ParameterizedTest
+  @EnumSource
+  void readsNoRecordsWhileNothingIsWritten(StoreKind kind) throws Exception {
+    try (Pipeline pipeline = createPipeline(kind)) {
+      pipeline.replicateRecords(RECORDS_PER_SHARD);
+      pipeline.agents.startAgents();
+      pipeline.waitUntilVerified();
+      long recordCount = (long) SHARD_COUNT * RECORDS_PER_SHARD;
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> countReads(pipeline).fetchedRecordCount() == 2 * recordCount);
+      // Each consumer prefetches once after its last records; that request returns empty.
+      waitForRounds(pipeline.agents, IDLE_ROUND_COUNT);
+      ReadCounts initial = countReads(pipeline);
+
+      waitForRounds(pipeline.agents, IDLE_ROUND_COUNT);
+
+      assertThat(initial.hasherCallCount()).isGreaterThanOrEqualTo(recordCount);
+      assertThat(countReads(pipeline)).isEqualTo(initial);
+      pipeline.replicateRecords(1);
+      pipeline.waitUntilVerified();
+      ReadCounts afterWrite = countReads(pipeline);
+      assertThat(afterWrite.hasherCallCount() - initial.hasherCallCount()).isBetween(1L, 100L);
+      assertThat(afterWrite.fetchCount()).isGreaterThan(initial.fetchCount());
+    }
+  }
+
+  private static void waitForRounds(AgentGroup agents, int roundCount) {
+    long firstRound = agents.waitForReport(0, _ -> true).result().roundNumber();
+    agents.waitForReport(0, report -> report.result().roundNumber() >= firstRound + roundCount);
+  }
+
+  private static ReadCounts countReads(Pipeline pipeline) throws JMException {
+    return new ReadCounts(
+        pipeline.hasherCallCount.get(),
+        sumFetchMetric("fetch-total"),
+        sumFetchMetric("records-consumed-total"));
+  }
+}

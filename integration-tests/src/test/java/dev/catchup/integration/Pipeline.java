@@ -1,0 +1,108 @@
+package dev.catchup.integration;
+
+import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
+import static dev.catchup.agent.AgentGroup.isVerifiedTo;
+
+import dev.catchup.agent.AgentGroup;
+import dev.catchup.connector.contract.CopyFixture;
+import dev.catchup.connector.contract.CopyFixture.StoredRecord;
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.kafka.KafkaSourceConnector;
+import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.Source;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.management.JMException;
+import javax.management.MBeanServer;
+import javax.management.ObjectName;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A Kafka topic, a store that copies it, and the agents that audit that store. */
+final class Pipeline implements AutoCloseable {
+  private static final Projection PROJECTION =
+      new Projection(
+          null, null, List.of(new FieldDeclaration(CopyFixture.FIELD_NAME, FieldType.STRING)));
+
+  final CopyFixture store;
+  final AgentGroup agents;
+  final AtomicLong hasherCallCount = new AtomicLong();
+
+  private final String topic = UUID.randomUUID().toString();
+  private final KafkaProducer<String, String> producer;
+  private int recordsPerShard;
+
+  Pipeline(TestCluster kafka, StoreKind kind, Path directory) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.getBootstrapServers());
+    try (Admin admin = Admin.create(settings)) {
+      admin.createTopics(List.of(new NewTopic(topic, SHARD_COUNT, (short) 1))).all().get();
+    }
+    producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    Source source =
+        new KafkaSourceConnector()
+            .configure(
+                new MapOptions(
+                    Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic)));
+    store = kind.createFixture(directory);
+    CountingCopy copy =
+        new CountingCopy(store.configureCopy(PROJECTION.getFields()), hasherCallCount);
+    agents = new AgentGroup(directory, source, copy, PROJECTION);
+  }
+
+  static StoredRecord createRecord(int shard, long position) {
+    return new StoredRecord(shard, "key-" + shard + "-" + position, position, "title-" + position);
+  }
+
+  /** Commits {@code recordCount} new records per shard, and applies them to the store. */
+  void replicateRecords(int recordCount) throws Exception {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      List<StoredRecord> records = new ArrayList<>();
+      for (int index = 0; index < recordCount; index++) {
+        StoredRecord record = createRecord(shard, recordsPerShard + index);
+        String document = "{\"title\":\"" + record.title() + "\"}";
+        var _ = producer.send(new ProducerRecord<>(topic, shard, record.key(), document));
+        records.add(record);
+      }
+      producer.flush();
+      store.putRecords(records);
+      store.setWatermark(shard, records.getLast().position());
+    }
+    recordsPerShard += recordCount;
+  }
+
+  void waitUntilVerified() {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      agents.waitForReport(shard, isVerifiedTo(recordsPerShard - 1));
+    }
+  }
+
+  /** Sums a fetch metric of the Kafka client over the open consumers of this process. */
+  static long sumFetchMetric(String metricName) throws JMException {
+    MBeanServer server = ManagementFactory.getPlatformMBeanServer();
+    ObjectName pattern =
+        new ObjectName("kafka.consumer:type=consumer-fetch-manager-metrics,client-id=*");
+    long sum = 0;
+    for (ObjectName name : server.queryNames(pattern, null)) {
+      sum += ((Number) server.getAttribute(name, metricName)).longValue();
+    }
+    return sum;
+  }
+
+  @Override
+  public void close() throws Exception {
+    agents.close();
+    producer.close();
+    store.close();
+  }
+}
