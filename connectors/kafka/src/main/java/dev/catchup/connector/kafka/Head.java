@@ -3,7 +3,7 @@ package dev.catchup.connector.kafka;
 /**
  * The end of a partition's committed log, as its leader stated it.
  *
- * @param endOffset the last stable offset, which is exclusive
+ * @param endOffset the last stable offset or the high watermark, as requested; exclusive
  * @param startOffset the log start offset; 0 unless it was requested
  * @param requestedNanos {@link System#nanoTime} from before the request
  */

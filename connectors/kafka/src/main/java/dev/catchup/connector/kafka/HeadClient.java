@@ -74,7 +74,7 @@ final class HeadClient implements AutoCloseable {
     adminsByLeader.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
-  private static Head createHead(
+  static Head createHead(
       ListOffsetsResult.ListOffsetsResultInfo end, long startOffset, long requestedNanos) {
     return new Head(
         end.offset(), startOffset, end.leaderEpoch().orElse(ResumeToken.NO_EPOCH), requestedNanos);

@@ -54,10 +54,7 @@ final class KafkaSettings {
           "bootstrap_servers",
           "bootstrap_servers must be host:port[,host:port...], but is '" + bootstrapServers + "'");
     }
-    topic = options.getString("topic");
-    if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
-      throw new InvalidOptionException("topic", "'" + topic + "' is not a valid topic name");
-    }
+    topic = parseTopic(options);
     options.getStringMap("properties").forEach(this::putProperty);
     properties.putAll(FIXED_PROPERTIES);
     properties.put("bootstrap.servers", bootstrapServers);
@@ -66,6 +63,14 @@ final class KafkaSettings {
     } catch (ConfigException e) {
       throw new InvalidOptionException("properties", String.valueOf(e.getMessage()));
     }
+  }
+
+  static String parseTopic(Options options) {
+    String topic = options.getString("topic");
+    if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
+      throw new InvalidOptionException("topic", "'" + topic + "' is not a valid topic name");
+    }
+    return topic;
   }
 
   String getTopic() {

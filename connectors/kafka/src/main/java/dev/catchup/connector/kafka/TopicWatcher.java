@@ -8,7 +8,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicCollection;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -109,8 +108,6 @@ final class TopicWatcher implements AutoCloseable {
       return KafkaFuture.completedFuture(snapshot.policy());
     }
     policyRequestNanos = nowNanos;
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
-        .thenApply(CleanupPolicy::parseConfig);
+    return CleanupPolicy.describePolicy(admin, topic);
   }
 }

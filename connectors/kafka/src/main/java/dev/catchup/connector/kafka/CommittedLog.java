@@ -1,0 +1,145 @@
+package dev.catchup.connector.kafka;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a replica, which yields what a {@code read_committed} consumer would get from it. A
+ * second cursor reads ahead for transaction markers, so that no record is buffered.
+ */
+final class CommittedLog {
+  interface ChangeConsumer {
+    void acceptChange(long offset, Change change, boolean isDamaged);
+  }
+
+  private record Marker(long offset, boolean isCommit) {}
+
+  /** Reading ahead stops at this count, unless the marker that is needed lies further on. */
+  private static final int MARKER_COUNT_TARGET = 10_000;
+
+  private final RecordFormat format;
+  private final LogCursor cursor;
+  private final Map<Long, Deque<Marker>> markersByProducer = new HashMap<>();
+  private int markerCount;
+  private @Nullable LogCursor markerCursor;
+  private long endOffset;
+  private boolean isAwaitingMarker;
+  private volatile List<SegmentChecksum> checksums = List.of();
+  private volatile boolean isOutdated;
+
+  CommittedLog(Path directory, RecordFormat format) {
+    this.format = format;
+    cursor = new LogCursor(directory);
+  }
+
+  LogCursor getCursor() {
+    return cursor;
+  }
+
+  /** Returns the highest {@code committedOffset} so far. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns whether the cursor has stopped at the first batch of an open transaction. */
+  boolean isAwaitingMarker() {
+    return isAwaitingMarker;
+  }
+
+  /** Describes every byte on which the delivered changes rest. Thread-safe. */
+  List<SegmentChecksum> getChecksums() {
+    return checksums;
+  }
+
+  /** States that the files no longer match {@link #getChecksums}. Thread-safe. */
+  void markOutdated() {
+    isOutdated = true;
+  }
+
+  boolean isOutdated() {
+    return isOutdated;
+  }
+
+  /** Continues to {@code committedOffset}. After an exception this object must be discarded. */
+  void readChanges(long committedOffset, ChangeConsumer consumer) throws IOException {
+    endOffset = Math.max(endOffset, committedOffset);
+    isAwaitingMarker = false;
+    cursor.readBatches(endOffset, batch -> deliverBatch(batch, consumer));
+    checksums = cursor.listChecksums();
+  }
+
+  private boolean deliverBatch(StoredBatch batch, ChangeConsumer consumer) throws IOException {
+    if (batch.isControlBatch()) {
+      removeMarker(batch);
+      return true;
+    }
+    if (batch.needsMarker()) {
+      Marker marker = findMarker(batch.getProducerId());
+      isAwaitingMarker = marker == null;
+      if (marker == null || !marker.isCommit()) {
+        return !isAwaitingMarker;
+      }
+    }
+    batch.readRecords(
+        (record, isDamaged) ->
+            consumer.acceptChange(
+                record.offset(),
+                format.decodeRecord(
+                    Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value())),
+                isDamaged));
+    return true;
+  }
+
+  private @Nullable Marker findMarker(long producerId) throws IOException {
+    if (!markersByProducer.containsKey(producerId)) {
+      if (markerCursor == null || markerCursor.getNextOffset() < cursor.getNextOffset()) {
+        markerCursor = cursor.copyPosition();
+      }
+      markerCursor.readBatches(
+          endOffset,
+          batch -> {
+            if (markerCount >= MARKER_COUNT_TARGET && markersByProducer.containsKey(producerId)) {
+              return false;
+            }
+            addMarker(batch);
+            return true;
+          });
+    }
+    Deque<Marker> markers = markersByProducer.get(producerId);
+    return markers == null ? null : markers.getFirst();
+  }
+
+  private void addMarker(StoredBatch batch) throws IOException {
+    if (batch.isControlBatch()) {
+      batch.readRecords(
+          (record, _) -> {
+            ControlRecordType type = ControlRecordType.parse(record.key());
+            if (type == ControlRecordType.COMMIT || type == ControlRecordType.ABORT) {
+              markersByProducer
+                  .computeIfAbsent(batch.getProducerId(), _ -> new ArrayDeque<>())
+                  .add(new Marker(record.offset(), type == ControlRecordType.COMMIT));
+              markerCount++;
+            }
+          });
+    }
+  }
+
+  private void removeMarker(StoredBatch batch) {
+    Deque<Marker> markers = markersByProducer.get(batch.getProducerId());
+    if (markers != null && markers.getFirst().offset() < batch.getNextOffset()) {
+      markers.removeFirst();
+      markerCount--;
+      if (markers.isEmpty()) {
+        markersByProducer.remove(batch.getProducerId());
+      }
+    }
+  }
+}

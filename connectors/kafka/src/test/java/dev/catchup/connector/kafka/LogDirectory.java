@@ -1,0 +1,89 @@
+package dev.catchup.connector.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.spi.Copy;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+
+/** Writes a broker's log directory directly, for states that a broker does not reach on demand. */
+final class LogDirectory {
+  private static final String TOPIC = "documents";
+
+  private final Path directory;
+  private final Map<Integer, Long> highWatermarks = new TreeMap<>();
+  private long checkpointSeconds;
+
+  LogDirectory(Path directory) {
+    this.directory = directory;
+  }
+
+  static SimpleRecord createRecord(String key, String title) {
+    return new SimpleRecord(
+        key.getBytes(UTF_8), title == null ? null : createDocument(title).getBytes(UTF_8));
+  }
+
+  static String createDocument(String title) {
+    return "{\"title\":\"" + title + "\"}";
+  }
+
+  /** Flips a bit of the first occurrence of {@code text} in {@code file}. */
+  static void flipBit(Path file, String text) throws IOException {
+    int index = Files.readString(file, ISO_8859_1).indexOf(text);
+    assertThat(index).as("index of '%s'", text).isNotNegative();
+    flipBit(file, index + text.length() / 2, 0);
+  }
+
+  /** Keeps the size and the modification time of {@code file}. */
+  static void flipBit(Path file, long byteIndex, int bitIndex) throws IOException {
+    FileTime time = Files.getLastModifiedTime(file);
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(byteIndex);
+      int value = content.read();
+      content.seek(byteIndex);
+      content.write(value ^ (1 << bitIndex));
+    }
+    Files.setLastModifiedTime(file, time);
+  }
+
+  Copy configureCopy() {
+    return new KafkaLogConnector()
+        .configure(new MapOptions(Map.of("path", directory, "topic", TOPIC)), List.of());
+  }
+
+  Path getSegment(int shard, long baseOffset) {
+    return new SegmentFiles(directory.resolve(TOPIC + "-" + shard)).getFile(baseOffset);
+  }
+
+  void appendBatches(int shard, long baseOffset, MemoryRecords... batches) throws IOException {
+    Path segment = getSegment(shard, baseOffset);
+    Files.createDirectories(segment.getParent());
+    Files.write(segment, new byte[0], CREATE, APPEND);
+    for (MemoryRecords batch : batches) {
+      Files.write(segment, Utils.toArray(batch.buffer()), APPEND);
+    }
+  }
+
+  void setHighWatermark(int shard, long offset) throws IOException {
+    highWatermarks.put(shard, offset);
+    StringBuilder text = new StringBuilder("0\n" + highWatermarks.size() + "\n");
+    highWatermarks.forEach((key, value) -> text.append(TOPIC + " " + key + " " + value + "\n"));
+    Path file = Files.writeString(directory.resolve("replication-offset-checkpoint"), text);
+    // A broker's checkpoints are seconds apart.
+    Files.setLastModifiedTime(file, FileTime.fromMillis(++checkpointSeconds * 1000));
+  }
+}
