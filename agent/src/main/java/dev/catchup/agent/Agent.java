@@ -2,8 +2,11 @@ package dev.catchup.agent;
 
 import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
+import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
+import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRole;
+import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
@@ -45,14 +48,18 @@ public final class Agent implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException("cannot create data_directory " + config.dataDirectory() + ": " + e, e);
     }
-    SourceRole sourceRole = new SourceRole();
-    CopyRole copyRole = new CopyRole();
+    ThrottleEndpoint throttles = new ThrottleEndpoint();
+    SourceRole sourceRole = new SourceRole(throttles);
+    CopyRole copyRole = new CopyRole(throttles);
     Address address = config.listenAddress();
     Server server =
         Transport.startServer(
             address.host(),
             address.port(),
             new AuditEndpoint(sourceRole),
+            new InspectionEndpoint(sourceRole),
+            new StoreEndpoint(copyRole),
+            throttles,
             new ReportEndpoint(nodeName, copyRole));
     Agent agent = new Agent(nodeName, sourceRole, copyRole, server);
     agent.applyConfig(cluster);

@@ -1,13 +1,13 @@
 package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Keeps one auditor per store of an agent, in line with the configuration. */
@@ -15,7 +15,12 @@ public final class CopyRole {
   private final SourceAgentClient client = new SourceAgentClient();
   private final RateLimiter scrubLimiter =
       RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
+  private final ThrottleEndpoint throttles;
   private volatile List<StoreAuditor> auditors = List.of();
+
+  public CopyRole(ThrottleEndpoint throttles) {
+    this.throttles = throttles;
+  }
 
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     scrubLimiter.setRate((double) agent.scrubMaxBytesPerSecond());
@@ -32,7 +37,15 @@ public final class CopyRole {
       if (auditor != null && auditor.getShardNumbers().equals(copy.shards())) {
         auditor.applySettings(cluster);
       } else {
-        auditor = new StoreAuditor(cluster, agent, copy, client, scrubLimiter, auditor);
+        auditor =
+            new StoreAuditor(
+                cluster,
+                agent,
+                copy,
+                client,
+                scrubLimiter,
+                new StoreControl(copy.view(), throttles),
+                auditor);
         auditor.start();
       }
       configured.add(auditor);
@@ -53,10 +66,13 @@ public final class CopyRole {
   }
 
   Optional<ShardOutcome> findOutcome(String view, int shard) {
+    return findAuditor(view, shard).map(auditor -> auditor.findOutcome(shard));
+  }
+
+  Optional<StoreAuditor> findAuditor(String view, int shard) {
     return auditors.stream()
         .filter(auditor -> auditor.getIdentity().view().equals(view))
-        .map(auditor -> auditor.findOutcome(shard))
-        .filter(Objects::nonNull)
+        .filter(auditor -> auditor.getShardNumbers().contains(shard))
         .findFirst();
   }
 }

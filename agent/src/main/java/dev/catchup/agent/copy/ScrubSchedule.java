@@ -19,14 +19,24 @@ public final class ScrubSchedule {
   private static final double OVERDUE_PERIODS = 1.375;
 
   private final long maxBytesPerSecond;
+
   private final long startNanos;
   private volatile Duration period;
   private volatile long passByteCount;
+  private volatile boolean isPaused;
 
   public ScrubSchedule(Duration period, long maxBytesPerSecond, long startNanos) {
     this.startNanos = startNanos;
     this.period = period;
     this.maxBytesPerSecond = maxBytesPerSecond;
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  void setPaused(boolean newIsPaused) {
+    isPaused = newIsPaused;
   }
 
   void setPeriod(Duration newPeriod) {

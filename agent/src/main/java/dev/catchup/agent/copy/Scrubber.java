@@ -23,6 +23,9 @@ final class Scrubber implements AutoCloseable {
   private OptionalLong passStartNanos = OptionalLong.empty();
   private volatile OptionalLong checkedNanos = OptionalLong.empty();
 
+  /** Until a pass that began after this time is complete, only the byte limit paces the scrub. */
+  private volatile long requestedNanos = System.nanoTime();
+
   /** Creates a scrubber; {@code byteLimiter} is shared by all stores of the agent. */
   Scrubber(CopyReader reader, ScrubSchedule schedule, RateLimiter byteLimiter) {
     this.reader = reader;
@@ -39,12 +42,25 @@ final class Scrubber implements AutoCloseable {
     return checkedNanos;
   }
 
+  /** Hurries the present pass, and runs one that begins after {@code nanos}. */
+  void requestPass(long nanos) {
+    requestedNanos = nanos;
+    thread.wakeUp();
+  }
+
+  boolean isCheckedSince(long nanos) {
+    return checkedNanos.stream().anyMatch(checked -> checked - nanos >= 0);
+  }
+
   @Override
   public void close() {
     thread.close();
   }
 
   private Duration scrubStep() {
+    if (schedule.isPaused()) {
+      return RETRY_DELAY;
+    }
     long stepStartNanos = System.nanoTime();
     long startNanos = passStartNanos.orElse(stepStartNanos);
     passStartNanos = OptionalLong.of(startNanos);
@@ -61,10 +77,13 @@ final class Scrubber implements AutoCloseable {
     Duration stepDuration = schedule.recordStep(step.readByteCount(), step.passByteCount());
     if (!step.isPassComplete()) {
       // Until the first pass ends nothing is known of the storage, so that pass is not paced.
-      return checkedNanos.isEmpty() ? Duration.ZERO : stepDuration;
+      return isCheckedSince(requestedNanos) ? stepDuration : Duration.ZERO;
     }
     checkedNanos = passStartNanos;
     passStartNanos = OptionalLong.empty();
+    if (!isCheckedSince(requestedNanos)) {
+      return Duration.ZERO;
+    }
     long nowNanos = System.nanoTime();
     return schedule
         .computePause(Duration.ofNanos(nowNanos - startNanos))

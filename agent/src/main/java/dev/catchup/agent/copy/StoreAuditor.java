@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.copy.AuditedShard.Round;
 import dev.catchup.agent.support.Environment;
@@ -9,6 +10,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
+import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
@@ -53,6 +55,7 @@ final class StoreAuditor implements AutoCloseable {
   private final SourceAgentClient client;
   private final ScrubSchedule scrubSchedule;
   private final StoreReader reader;
+  private final StoreControl control;
   private final @Nullable LivenessProbe probe;
   private final PeriodicThread thread;
   private volatile Duration roundInterval = Duration.ZERO;
@@ -67,7 +70,9 @@ final class StoreAuditor implements AutoCloseable {
       CopyConfig copy,
       SourceAgentClient client,
       RateLimiter scrubLimiter,
+      StoreControl control,
       @Nullable StoreAuditor predecessor) {
+    this.control = control;
     this.client = client;
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
@@ -120,6 +125,14 @@ final class StoreAuditor implements AutoCloseable {
     return shards.keySet();
   }
 
+  StoreControl getControl() {
+    return control;
+  }
+
+  StoreReader getReader() {
+    return reader;
+  }
+
   /** Adopts the settings that need no rescan of the store. */
   void applySettings(ClusterConfig cluster) {
     roundInterval = cluster.audit().roundInterval();
@@ -146,6 +159,10 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private @Nullable Failure findFailure(int shard) {
+    Failure pause = control.findPause();
+    if (pause != null) {
+      return pause;
+    }
     StoreAuditor active = predecessor;
     if (active != null && active.shards.containsKey(shard)) {
       return active.findFailure(shard);
@@ -155,9 +172,14 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private Duration auditStore() throws InterruptedException {
+    scrubSchedule.setPaused(control.isPaused());
     // The files of a dead server prove nothing, and may be in the middle of a restore.
     if (probe != null && probe.getFailure() != null) {
       return roundInterval.dividedBy(4);
+    }
+    control.runLookup(reader);
+    if (!control.tryStartRead()) {
+      return roundInterval;
     }
     try {
       long startNanos = System.nanoTime();
@@ -204,7 +226,8 @@ final class StoreAuditor implements AutoCloseable {
     for (AuditedShard shard : shards.values()) {
       Set<KeyId> keys = shard.getOutcome().listKeysToName();
       if (!keys.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-        Map<KeyId, String> names = reader.findKeyNames(shard.getNumber(), keys);
+        Map<KeyId, String> names =
+            Maps.transformValues(reader.findKeys(shard.getNumber(), keys), KeyNames::formatKey);
         keys.forEach(key -> shard.getOutcome().recordKeyName(key, names.get(key)));
       }
     }

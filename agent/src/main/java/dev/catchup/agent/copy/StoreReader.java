@@ -2,7 +2,6 @@ package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
-import dev.catchup.core.report.KeyNames;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
@@ -10,6 +9,7 @@ import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class StoreReader {
   private final ScrubSchedule schedule;
   private final RateLimiter scrubLimiter;
   private @Nullable CopyReader reader;
-  private @Nullable Scrubber scrubber;
+  private volatile @Nullable Scrubber scrubber;
 
   StoreReader(
       CopyConfig config,
@@ -60,16 +60,28 @@ final class StoreReader {
     return readTime;
   }
 
-  /** Scans a shard for the names of {@code keys}; one that it no longer holds has no entry. */
-  Map<KeyId, String> findKeyNames(int shard, Set<KeyId> keys) throws IOException {
-    Map<KeyId, String> names = new HashMap<>();
+  /** Asks for a scrub pass that starts after {@code nanos}. May be called on any thread. */
+  void requestScrub(long nanos) {
+    Optional.ofNullable(scrubber).ifPresent(running -> running.requestPass(nanos));
+  }
+
+  /** May be called on any thread. */
+  boolean isScrubbedSince(long nanos) {
+    return Optional.ofNullable(scrubber)
+        .filter(running -> running.isCheckedSince(nanos))
+        .isPresent();
+  }
+
+  /** Scans a shard for the bytes of {@code keys}; one that it no longer holds has no entry. */
+  Map<KeyId, byte[]> findKeys(int shard, Set<KeyId> keys) throws IOException {
+    Map<KeyId, byte[]> names = new HashMap<>();
     if (reader != null) {
       reader.listKeys(
           shard,
           key -> {
             KeyId id = hasher.hashKey(key, 0, key.length);
             if (keys.contains(id)) {
-              names.put(id, KeyNames.formatKey(key));
+              names.put(id, key.clone());
             }
           });
     }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One source shard and its audit sessions, shared by its follower and by audit requests. */
@@ -160,10 +161,46 @@ public final class FollowedShard {
   }
 
   public synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
+    notifyAll(); // An inspection may be waiting for the end of narrowing.
     Session session = sessions.get(key);
     return session == null
         ? new Restart()
         : session.audit.acceptAnswer(answer, environment.readNanos());
+  }
+
+  /**
+   * Returns why the shard has no head that is at most {@code maxAgeMillis} old. The caller holds
+   * this object's lock while it relies on the answer.
+   */
+  synchronized Optional<Problem> findHeadProblem(long maxAgeMillis) {
+    if (failure != null) {
+      return Optional.of(failure);
+    }
+    if (synchronization == null) {
+      return Optional.of(new Problem(Reason.REBUILDING, "it is reading a shard from the start"));
+    }
+    return getHeadAgeMillis() > maxAgeMillis
+        ? Optional.of(
+            new Problem(Reason.SOURCE_AGENT_BEHIND, "it has not reached the head of a shard"))
+        : Optional.empty();
+  }
+
+  /** Returns 0 before the first head. */
+  synchronized long getHeadAgeMillis() {
+    return synchronization == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - synchronization.requestedNanos());
+  }
+
+  /** The caller must hold this object's lock while it uses the session. */
+  @Nullable AuditSession findSession(SessionKey key) {
+    Session session = sessions.get(key);
+    return session == null ? null : session.audit;
+  }
+
+  /** The caller must hold this object's lock while it uses the sessions. */
+  Stream<AuditSession> streamSessions() {
+    return sessions.values().stream().map(session -> session.audit);
   }
 
   synchronized void discardSession(SessionKey key) {
@@ -215,7 +252,8 @@ public final class FollowedShard {
         : nowNanos - Math.min(ageNanos, nowNanos - synchronization.requestedNanos());
   }
 
-  private SourceShard getState() {
+  /** The caller must hold this object's lock while it uses the state. */
+  SourceShard getState() {
     return Objects.requireNonNull(state, "the connector did not call beginHistory");
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class SourceFollower implements AutoCloseable {
   private final Map<Integer, FollowedShard> shards;
   private final SourceSink sink;
   private final Duration readInterval;
+  private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
   private @Nullable SourceReader reader;
   private @Nullable Problem lastFailure;
@@ -34,7 +36,9 @@ final class SourceFollower implements AutoCloseable {
       Source source,
       Map<Integer, FollowedShard> shards,
       SourceSink sink,
-      Duration readInterval) {
+      Duration readInterval,
+      BooleanSupplier isPaused) {
+    this.isPaused = isPaused;
     this.name = name;
     this.source = source;
     this.shards = shards;
@@ -53,6 +57,12 @@ final class SourceFollower implements AutoCloseable {
   }
 
   private Duration readEntries() {
+    if (isPaused.getAsBoolean()) {
+      Problem problem =
+          new Problem(Reason.PAUSED, "every view is paused, so it does not read the source");
+      shards.values().forEach(shard -> shard.markUnavailable(problem));
+      return readInterval;
+    }
     try {
       if (reader == null) {
         reader = source.openReader(name, shards.keySet(), collectResumePoints());

@@ -11,13 +11,17 @@ import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
+import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowHasher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +49,15 @@ final class SourceReplica implements AutoCloseable {
   private final AuditConfig audit;
   private final HistoryFile historyFile;
   private final ChunkPool pool;
+  private final RowHasher keyHasher;
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
   private final List<SourceFollower> followers = new ArrayList<>();
   private final PeriodicThread trimThread = new PeriodicThread("history-trim", this::trimHistory);
   private final long startNanos = System.nanoTime();
 
-  SourceReplica(Definition definition, ClusterConfig cluster, AgentConfig agent) {
+  SourceReplica(
+      Definition definition, ClusterConfig cluster, AgentConfig agent, BooleanSupplier isPaused) {
+    keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, definition.hashSeed());
     this.definition = definition;
     audit = cluster.audit();
     historyFile = new HistoryFile(agent.dataDirectory(), audit.historyMaxByteCount());
@@ -70,7 +77,8 @@ final class SourceReplica implements AutoCloseable {
               cluster.source().source(),
               part,
               new EntryIngester(part, definition.projections(), definition.hashSeed(), pool),
-              audit.roundInterval().dividedBy(2)));
+              audit.roundInterval().dividedBy(2),
+              isPaused));
     }
   }
 
@@ -85,6 +93,10 @@ final class SourceReplica implements AutoCloseable {
 
   @Nullable FollowedShard findShard(int shard) {
     return shards.get(shard);
+  }
+
+  synchronized KeyId hashKey(byte[] key) {
+    return keyHasher.hashKey(key, 0, key.length);
   }
 
   /** Returns what keeps the replica from judging any shard. */

@@ -1,6 +1,7 @@
 package dev.catchup.agent.source;
 
 import dev.catchup.agent.support.SourceAssignment;
+import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ViewConfig;
@@ -18,8 +19,13 @@ public final class SourceRole {
   /** What judges the copies of one view. */
   record AuditedView(SourceReplica replica, ViewPolicy policy, long projectionFingerprint) {}
 
-  private @Nullable SourceReplica replica;
+  private final ThrottleEndpoint throttles;
+  private volatile @Nullable SourceReplica replica;
   private volatile Map<String, AuditedView> viewsByName = Map.of();
+
+  public SourceRole(ThrottleEndpoint throttles) {
+    this.throttles = throttles;
+  }
 
   /** A new projection, source or set of shards makes the agent read the source from the start. */
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
@@ -35,7 +41,7 @@ public final class SourceRole {
       if (shards.isEmpty() || projections.isEmpty()) {
         return;
       }
-      replica = new SourceReplica(definition, cluster, agent);
+      replica = new SourceReplica(definition, cluster, agent, this::areAllViewsPaused);
       replica.start();
     }
     Map<String, AuditedView> views = new HashMap<>();
@@ -61,5 +67,14 @@ public final class SourceRole {
 
   @Nullable AuditedView findView(String name) {
     return viewsByName.get(name);
+  }
+
+  @Nullable SourceReplica findReplica() {
+    return replica;
+  }
+
+  private boolean areAllViewsPaused() {
+    Set<String> views = viewsByName.keySet();
+    return !views.isEmpty() && views.stream().allMatch(throttles::isPaused);
   }
 }

@@ -2,7 +2,7 @@ package dev.catchup.agent.support;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,8 @@ public final class PeriodicThread implements AutoCloseable {
     Duration runStep() throws InterruptedException;
   }
 
-  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final Semaphore wakeSignal = new Semaphore(0);
+  private volatile boolean isClosed;
   private final Thread thread;
 
   /** Creates the thread; {@code cleanup} runs on it after the last step. */
@@ -34,24 +35,32 @@ public final class PeriodicThread implements AutoCloseable {
     thread.start();
   }
 
+  /** Starts the next step as soon as the present one has ended. */
+  public void wakeUp() {
+    wakeSignal.release();
+  }
+
   /** Interrupts the present step, and waits for the thread to end. */
   @Override
   public void close() {
-    stopSignal.countDown();
+    isClosed = true;
+    wakeUp();
     thread.interrupt();
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
   public boolean isClosed() {
-    return stopSignal.getCount() == 0;
+    return isClosed;
   }
 
   private void runSteps(Step step, Runnable cleanup) {
     try {
-      long nextStartNanos;
       do {
-        nextStartNanos = System.nanoTime() + runStepSafely(step).toNanos();
-      } while (!stopSignal.await(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        long nextStartNanos = System.nanoTime() + runStepSafely(step).toNanos();
+        if (wakeSignal.tryAcquire(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          wakeSignal.drainPermits();
+        }
+      } while (!isClosed);
     } catch (InterruptedException e) {
       LOGGER.debug("Stopped {}", thread.getName());
     } finally {

@@ -1,6 +1,7 @@
 package dev.catchup.core.audit;
 
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapRules;
 import dev.catchup.core.gap.GapTracker;
@@ -19,6 +20,7 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ public final class AuditSession {
   private long sequence;
   private long lastWatermark = Positions.BEFORE_FIRST;
   private long undecidedCount;
+  private @Nullable AuditResult lastResult;
+
+  /** Whether the model is as the round of {@code lastResult} left it. */
+  private boolean isModelJudged;
 
   /** Creates a session; {@code trackerIdSupplier} must never repeat a value in the cluster. */
   public AuditSession(
@@ -68,6 +74,35 @@ public final class AuditSession {
     return tracker.streamKeys();
   }
 
+  public boolean hasGap(KeyId key) {
+    return tracker.isTracked(key);
+  }
+
+  /** Returns the result of the last round of the present tracker. */
+  public Optional<AuditResult> findLastResult() {
+    return Optional.ofNullable(lastResult).filter(result -> result.trackerId() == tracker.getId());
+  }
+
+  public boolean isNarrowing() {
+    return round != null;
+  }
+
+  /**
+   * Decides whether the copy reflected the entry of {@code key} at {@code position} in the last
+   * round.
+   */
+  public KeyInspection inspectKey(KeyId key, long position, long nowNanos) {
+    AuditResult proof =
+        findLastResult().filter(result -> isModelJudged && result.isComplete()).orElse(null);
+    return new KeyInspector(
+            source,
+            policy.projection(),
+            tracker,
+            proof == null ? null : model,
+            proof == null ? Positions.NONE : proof.head())
+        .inspectKey(key, position, nowNanos);
+  }
+
   /** Returns the session's share of the limits. It must not be used afterwards. */
   public void releaseLimits() {
     tracker.releaseLimits();
@@ -75,6 +110,7 @@ public final class AuditSession {
 
   /** Opens a round. The history floor must not exceed {@code context.head()}. */
   public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context, long nowNanos) {
+    isModelJudged = false;
     SessionStart newStart = snapshot.start();
     if (newStart != null && isNewer(newStart, snapshot.sequence())) {
       startSession(newStart, snapshot.watermark(), context.head(), nowNanos);
@@ -187,6 +223,8 @@ public final class AuditSession {
             tracker.listGroups(context.arrivalNanos(), this::findKeyName),
             tracker.getTransientGapCount(),
             findProblem(claimedWatermark, context.head(), judge));
+    lastResult = result;
+    isModelJudged = true;
     return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
   }
 

@@ -109,6 +109,18 @@ final class CopyModel {
     return new Deviation(key, source.findVersionAsOf(latest, projection, cursor));
   }
 
+  /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
+  Deviation copyState(KeyId key) {
+    Deviation state = getState(key);
+    Deviation copy = new Deviation(key, state.cursorVersion);
+    copy.setHeldVersion(state.heldPosition, state.heldFingerprint);
+    // The held version may have left the history since the model found where it ends.
+    if (findValidUntil(copy, true) == Positions.NONE) {
+      copy.validUntil = Math.min(state.validUntil, cursor);
+    }
+    return copy;
+  }
+
   long findValidUntil(Deviation deviation, boolean isExhaustive) {
     deviation.updateValidUntil(source, projection, cursor, isExhaustive);
     return deviation.validUntil;

@@ -93,6 +93,12 @@ final class GapGrouping {
     return groups;
   }
 
+  static GapGroup describeGap(Gap gap, long nowNanos) {
+    GroupBuilder builder = new GroupBuilder(gap);
+    builder.addGap(gap);
+    return builder.buildGroup(nowNanos, _ -> null);
+  }
+
   private static boolean startsRun(List<Gap> sortedGaps, int index) {
     if (index == 0) {
       return true;

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -183,6 +184,16 @@ public final class GapTracker {
           .ifPresent(groups::add);
     }
     return groups;
+  }
+
+  /**
+   * Returns the gap of one key as a group of one, unless it is only inferred from an unproven
+   * model.
+   */
+  public Optional<GapGroup> findGap(KeyId key, long nowNanos) {
+    return Optional.ofNullable(gaps.get(key))
+        .filter(gap -> gap.isConfirmed || isModelProven || gap.evidence.isStated())
+        .map(gap -> GapGrouping.describeGap(gap, nowNanos));
   }
 
   /** Lists every tracked key, in no particular order. */

@@ -8,6 +8,8 @@ import dev.catchup.core.index.KeyNameStore;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +183,32 @@ public final class SourceShard {
   public byte @Nullable [] findKeyBytes(KeyId key) {
     long slot = index.findSlot(key.high(), key.low());
     return slot == NO_SLOT ? null : keyNames.getKey(getNameOffset(slot));
+  }
+
+  /** Returns whether the latest retained write of {@code key} is a delete. */
+  public boolean isKeyDeleted(KeyId key) {
+    long slot = index.findSlot(key.high(), key.low());
+    return slot != NO_SLOT && isDeleted(slot);
+  }
+
+  /**
+   * Lists the keys that were written at {@code position}. At or below the floor this scans the
+   * index, and finds only those that have not been written since.
+   */
+  public List<KeyId> listKeysAt(long position, int maxCount) {
+    if (position > historyFloor) {
+      return LongStream.range(
+              history.findIndexAbove(position - 1), history.findIndexAbove(position))
+          .limit(maxCount)
+          .mapToObj(entry -> new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)))
+          .toList();
+    }
+    return LongStream.iterate(
+            index.findNextSlot(0), slot -> slot != NO_SLOT, slot -> index.findNextSlot(slot + 1))
+        .filter(slot -> index.getColumn(slot, POSITION) == position)
+        .limit(maxCount)
+        .mapToObj(slot -> new KeyId(index.getKeyHigh(slot), index.getKeyLow(slot)))
+        .toList();
   }
 
   /** Visits the records of a projection as of {@code position}, which is at or above the floor. */

@@ -12,4 +12,7 @@ import java.util.List;
 public record Batch(long baseVersion, long timeMillis, List<Command> commands) {
   /** With the limit on a finding's key name, this keeps an encoded batch under 2 MiB. */
   public static final int MAX_COMMAND_COUNT = 1_000;
+
+  /** The {@code baseVersion} of an operator's commands, which are not derived from the state. */
+  public static final long ANY_VERSION = -1;
 }

@@ -11,6 +11,14 @@ public sealed interface Command {
   /** Opens a finding, or replaces the open one with the same ID. */
   record PutFinding(Finding finding) implements Command {}
 
+  /** Records an operator's note on an open finding, in place of any earlier one. */
+  record AcknowledgeFinding(ViewShard viewShard, long findingId, String note) implements Command {}
+
+  /** Replaces the throttle that has the same view. */
+  record SetThrottle(Throttle throttle) implements Command {}
+
+  record RemoveThrottle(String view) implements Command {}
+
   /** Closes a finding on the evidence of {@code round}. */
   record CloseFinding(ViewShard viewShard, long findingId, Resolution resolution, Round round)
       implements Command {}

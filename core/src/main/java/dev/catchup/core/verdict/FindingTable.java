@@ -25,6 +25,7 @@ final class FindingTable {
   private final SortedMap<ViewShard, SortedMap<Long, Finding>> openFindings = new TreeMap<>();
   private final Map<ViewShard, Change> lastChanges = new HashMap<>();
   private final Deque<ClosedFinding> history = new ArrayDeque<>();
+  private final Map<Long, Annotation> annotations = new HashMap<>();
   private long lastFindingId;
 
   FindingTable() {}
@@ -35,6 +36,7 @@ final class FindingTable {
         .lastChanges()
         .forEach((viewShard, round) -> lastChanges.put(viewShard, new Change(round, nowNanos)));
     history.addAll(snapshot.closedFindings());
+    annotations.putAll(snapshot.annotations());
     lastFindingId = snapshot.lastFindingId();
   }
 
@@ -57,6 +59,32 @@ final class FindingTable {
     }
     appendToHistory(new ClosedFinding(finding, command.resolution(), timeMillis));
     lastChanges.put(command.viewShard(), new Change(command.round(), nowNanos));
+  }
+
+  /** Must be called before {@code finding} replaces the open one with its ID. */
+  void recordGrowth(Finding finding, long timeMillis) {
+    Finding previous = findOpenFinding(finding.viewShard(), finding.id());
+    if (previous != null && finding.group().recordCount() > previous.group().recordCount()) {
+      Annotation old = getAnnotation(finding.id());
+      annotations.put(
+          finding.id(), new Annotation(timeMillis, old.acknowledgedAtMillis(), old.note()));
+    }
+  }
+
+  void acknowledgeFinding(Command.AcknowledgeFinding command, long timeMillis) {
+    long id = command.findingId();
+    if (findOpenFinding(command.viewShard(), id) != null) {
+      annotations.put(
+          id, new Annotation(getAnnotation(id).grewAtMillis(), timeMillis, command.note()));
+    }
+  }
+
+  Annotation getAnnotation(long findingId) {
+    return annotations.getOrDefault(findingId, Annotation.EMPTY);
+  }
+
+  Map<Long, Annotation> listAnnotations() {
+    return new TreeMap<>(annotations);
   }
 
   void archiveFindings(ViewShard viewShard, long timeMillis) {
@@ -94,9 +122,13 @@ final class FindingTable {
     return lastFindingId;
   }
 
+  private @Nullable Finding findOpenFinding(ViewShard viewShard, long findingId) {
+    return openFindings.getOrDefault(viewShard, Collections.emptySortedMap()).get(findingId);
+  }
+
   private void appendToHistory(ClosedFinding closedFinding) {
     if (history.size() == MAX_HISTORY_SIZE) {
-      history.removeFirst();
+      annotations.remove(history.removeFirst().finding().id());
     }
     history.addLast(closedFinding);
   }

@@ -81,7 +81,9 @@ public final class MonitorState {
 
   /** Returns whether {@link #planBatch} may return a batch. */
   public boolean hasPendingChanges() {
-    return !unreconciled.isEmpty() || !inventoryReconciler.isInventoryEqual();
+    return !unreconciled.isEmpty()
+        || replicated.getThrottles().hasExpiringThrottle()
+        || !inventoryReconciler.isInventoryEqual();
   }
 
   /**
@@ -92,6 +94,9 @@ public final class MonitorState {
    */
   public Optional<Batch> planBatch(long nowNanos, long timeMillis) {
     List<Command> commands = inventoryReconciler.planCommands(nowNanos);
+    if (commands.isEmpty()) {
+      commands = replicated.getThrottles().planExpiries(timeMillis);
+    }
     if (commands.isEmpty()) {
       commands = planFindingCommands(timeMillis);
     }
@@ -163,6 +168,14 @@ public final class MonitorState {
     return replicated.getFindings().listOpenFindings();
   }
 
+  public Annotation getAnnotation(long findingId) {
+    return replicated.getFindings().getAnnotation(findingId);
+  }
+
+  public List<Throttle> listThrottles() {
+    return replicated.getThrottles().listThrottles();
+  }
+
   /** Returns the history from the oldest closure to the newest. */
   public List<ClosedFinding> listClosedFindings() {
     return replicated.getFindings().listClosedFindings();
@@ -227,6 +240,7 @@ public final class MonitorState {
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
-    return new VerdictEvaluator(settings, evidenceTable, replicated.getFindings(), time);
+    return new VerdictEvaluator(
+        settings, evidenceTable, replicated.getFindings(), replicated.getThrottles(), time);
   }
 }

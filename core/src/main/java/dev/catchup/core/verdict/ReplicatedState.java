@@ -2,10 +2,13 @@ package dev.catchup.core.verdict;
 
 import java.util.TreeMap;
 
-/** The state that every monitor derives from the replicated log: inventory and findings. */
+/**
+ * The state that every monitor derives from the replicated log: inventory, findings and throttles.
+ */
 final class ReplicatedState {
   private final Inventory inventory = new Inventory();
   private final FindingTable findings;
+  private final ThrottleTable throttles = new ThrottleTable();
   private long version;
 
   ReplicatedState() {
@@ -15,12 +18,13 @@ final class ReplicatedState {
   ReplicatedState(Snapshot snapshot, long nowNanos) {
     snapshot.inventory().forEach(inventory::assign);
     findings = new FindingTable(snapshot, nowNanos);
+    snapshot.throttles().forEach(throttle -> throttles.putThrottle(throttle, nowNanos));
     version = snapshot.version();
   }
 
   /** Returns false, and changes nothing, if {@code batch} was derived from another version. */
   boolean applyBatch(Batch batch, long nowNanos) {
-    if (batch.baseVersion() != version) {
+    if (batch.baseVersion() != version && batch.baseVersion() != Batch.ANY_VERSION) {
       return false;
     }
     version++;
@@ -32,7 +36,14 @@ final class ReplicatedState {
           inventory.remove(viewShard);
           findings.archiveFindings(viewShard, batch.timeMillis());
         }
-        case Command.PutFinding(Finding finding) -> findings.putFinding(finding, nowNanos);
+        case Command.PutFinding(Finding finding) -> {
+          findings.recordGrowth(finding, batch.timeMillis());
+          findings.putFinding(finding, nowNanos);
+        }
+        case Command.AcknowledgeFinding acknowledge ->
+            findings.acknowledgeFinding(acknowledge, batch.timeMillis());
+        case Command.SetThrottle(Throttle throttle) -> throttles.putThrottle(throttle, nowNanos);
+        case Command.RemoveThrottle(String view) -> throttles.removeThrottle(view);
         case Command.CloseFinding close ->
             findings.closeFinding(close, batch.timeMillis(), nowNanos);
       }
@@ -47,7 +58,9 @@ final class ReplicatedState {
         new TreeMap<>(inventory.getAssignments()),
         findings.listLastChanges(),
         findings.listOpenFindings(),
-        findings.listClosedFindings());
+        findings.listClosedFindings(),
+        findings.listAnnotations(),
+        throttles.listThrottles());
   }
 
   Inventory getInventory() {
@@ -56,6 +69,10 @@ final class ReplicatedState {
 
   FindingTable getFindings() {
     return findings;
+  }
+
+  ThrottleTable getThrottles() {
+    return throttles;
   }
 
   long getVersion() {

@@ -9,6 +9,7 @@ import java.util.Map;
  * @param version the number of batches that took effect
  * @param lastChanges the result that last changed a finding of each view-shard
  * @param closedFindings from the oldest to the newest
+ * @param annotations by finding ID
  */
 public record Snapshot(
     long version,
@@ -16,4 +17,6 @@ public record Snapshot(
     Map<ViewShard, Assignment> inventory,
     Map<ViewShard, Round> lastChanges,
     List<Finding> openFindings,
-    List<ClosedFinding> closedFindings) {}
+    List<ClosedFinding> closedFindings,
+    Map<Long, Annotation> annotations,
+    List<Throttle> throttles) {}

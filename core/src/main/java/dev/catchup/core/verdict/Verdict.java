@@ -2,8 +2,12 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param measurement null if no result ever arrived at this monitor
  * @param unconfirmedGaps the groups that are over two seconds old or confirmed, and not yet
  *     findings
+ * @param scrubProblem set while the scrub is overdue, also if another cause decides the status
+ * @param throttle the strictest one that applies to the view
  */
 public record Verdict(
     ViewShard viewShard,
@@ -24,7 +30,20 @@ public record Verdict(
     long problemAgeMillis,
     @Nullable Measurement measurement,
     List<Finding> findings,
-    List<GapGroup> unconfirmedGaps) {
+    List<GapGroup> unconfirmedGaps,
+    @Nullable Problem scrubProblem,
+    @Nullable Throttle throttle) {
+
+  /** A younger gap is taken for an entry in flight. */
+  public static final long GAP_GRACE_MILLIS = 2_000;
+
+  /** The reasons that concern some keys only, so that the evidence still proves the others. */
+  private static final Set<Reason> KEY_REASONS =
+      EnumSet.of(
+          Reason.GAP_UNCONFIRMED,
+          Reason.HISTORY_UNAVAILABLE,
+          Reason.UNDECODABLE_RECORD,
+          Reason.UNVERIFIED);
 
   /** Orders by status, then by descending lag. */
   public static final Comparator<Verdict> WORST_FIRST =
@@ -32,4 +51,27 @@ public record Verdict(
           .thenComparingLong(
               verdict -> verdict.measurement == null ? 0 : -verdict.measurement.lagMillis())
           .thenComparing(Verdict::viewShard);
+
+  /**
+   * Returns whether {@code measurement} is from the present owner, and no link has failed since.
+   */
+  public boolean hasCurrentEvidence() {
+    return problem == null
+        || KEY_REASONS.contains(problem.reason())
+        || problem.reason() == Reason.SCRUB_OVERDUE
+        || problem.reason() == Reason.WATERMARK_AHEAD_OF_SOURCE;
+  }
+
+  /** Returns why the evidence proves no key correct. */
+  public Optional<Problem> findProofProblem() {
+    return Optional.ofNullable(
+        problem == null || KEY_REASONS.contains(problem.reason()) ? scrubProblem : problem);
+  }
+
+  /** Returns whether current evidence proves every key correct through {@code position}. */
+  public boolean isVerifiedThrough(long position) {
+    return findProofProblem().isEmpty()
+        && measurement != null
+        && measurement.verifiedPosition() >= position;
+  }
 }

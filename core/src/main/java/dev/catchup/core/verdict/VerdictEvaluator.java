@@ -18,16 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives verdicts at one instant. Expiry is evaluated here, so no timer can be late. */
 final class VerdictEvaluator {
-  /** A younger gap is taken for an entry in flight. */
-  static final long GAP_GRACE_MILLIS = 2_000;
 
   private final Settings settings;
   private final EvidenceTable evidenceTable;
   private final FindingTable findingTable;
+  private final ThrottleTable throttleTable;
   private final ReadTime time;
 
   VerdictEvaluator(
-      Settings settings, EvidenceTable evidenceTable, FindingTable findingTable, ReadTime time) {
+      Settings settings,
+      EvidenceTable evidenceTable,
+      FindingTable findingTable,
+      ThrottleTable throttleTable,
+      ReadTime time) {
+    this.throttleTable = throttleTable;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
     this.findingTable = findingTable;
@@ -49,7 +53,8 @@ final class VerdictEvaluator {
             ? listUnconfirmedGaps(evidence.result(), findings)
             : List.of();
 
-    Failure failure = findEvidenceFailure(assignment, observation, expectedSinceNanos);
+    Failure failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
+    Failure scrubFailure = observation == null ? null : observation.scrubFailure();
     Status status = Status.UNKNOWN;
     if (failure == null && !findings.isEmpty()) {
       status = Status.MISSING;
@@ -67,14 +72,23 @@ final class VerdictEvaluator {
         failure == null ? 0 : computeAgeMillis(failure.sinceNanos()),
         evidence == null ? null : createMeasurement(evidence, isFromOwner, findings),
         findings,
-        gaps);
+        gaps,
+        scrubFailure == null ? null : scrubFailure.problem(),
+        throttleTable.findThrottle(viewShard.view()));
   }
 
   /** Returns why there is no current evidence; this takes precedence over a finding. */
   private @Nullable Failure findEvidenceFailure(
-      Assignment assignment, @Nullable Observation observation, long expectedSinceNanos) {
+      ViewShard viewShard,
+      Assignment assignment,
+      @Nullable Observation observation,
+      long expectedSinceNanos) {
     if (time.noQuorumSinceNanos().isPresent()) {
       return new Failure(ReadTime.NO_QUORUM, time.noQuorumSinceNanos().getAsLong());
+    }
+    Failure pause = throttleTable.findPause(viewShard.view());
+    if (pause != null) {
+      return pause;
     }
     String owner = assignment.owner();
     if (owner.equals(Assignment.NO_OWNER)) {
@@ -151,7 +165,7 @@ final class VerdictEvaluator {
     Set<Long> committedGroupIds =
         findings.stream().map(finding -> finding.group().id()).collect(Collectors.toSet());
     return result.gaps().stream()
-        .filter(gap -> gap.isConfirmed() || gap.ageMillis() > GAP_GRACE_MILLIS)
+        .filter(gap -> gap.isConfirmed() || gap.ageMillis() > Verdict.GAP_GRACE_MILLIS)
         .filter(gap -> !committedGroupIds.contains(gap.id()))
         .toList();
   }

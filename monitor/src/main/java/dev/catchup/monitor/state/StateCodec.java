@@ -1,5 +1,7 @@
 package dev.catchup.monitor.state;
 
+import com.google.common.collect.Maps;
+import dev.catchup.core.verdict.Annotation;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.ClosedFinding;
@@ -8,8 +10,12 @@ import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Resolution;
 import dev.catchup.core.verdict.Round;
 import dev.catchup.core.verdict.Snapshot;
+import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.AcknowledgeFindingProto;
+import dev.catchup.protocol.v1.AnnotationProto;
 import dev.catchup.protocol.v1.AssignmentProto;
 import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.ClosedFindingProto;
@@ -67,6 +73,12 @@ final class StateCodec {
                     LastChangeProto.newBuilder()
                         .setViewShard(encodeViewShard(viewShard))
                         .setRound(encodeRound(round))));
+    snapshot
+        .annotations()
+        .forEach((id, annotation) -> proto.putAnnotations(id, encodeAnnotation(annotation)));
+    snapshot
+        .throttles()
+        .forEach(throttle -> proto.addThrottles(OperatorCodec.encodeThrottle(throttle)));
     snapshot.openFindings().forEach(finding -> proto.addOpenFindings(encodeFinding(finding)));
     for (ClosedFinding closed : snapshot.closedFindings()) {
       proto.addClosedFindings(
@@ -96,7 +108,9 @@ final class StateCodec {
         inventory,
         lastChanges,
         proto.getOpenFindingsList().stream().map(StateCodec::decodeFinding).toList(),
-        proto.getClosedFindingsList().stream().map(StateCodec::decodeClosedFinding).toList());
+        proto.getClosedFindingsList().stream().map(StateCodec::decodeClosedFinding).toList(),
+        Map.copyOf(Maps.transformValues(proto.getAnnotationsMap(), StateCodec::decodeAnnotation)),
+        proto.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList());
   }
 
   private static void checkFormatVersion(int formatVersion) throws IOException {
@@ -114,6 +128,15 @@ final class StateCodec {
       case Command.RemoveViewShard(ViewShard viewShard) ->
           proto.setRemoveViewShard(encodeViewShard(viewShard));
       case Command.PutFinding(Finding finding) -> proto.setPutFinding(encodeFinding(finding));
+      case Command.AcknowledgeFinding(ViewShard viewShard, long findingId, String note) ->
+          proto.setAcknowledgeFinding(
+              AcknowledgeFindingProto.newBuilder()
+                  .setViewShard(encodeViewShard(viewShard))
+                  .setFindingId(findingId)
+                  .setNote(note));
+      case Command.SetThrottle(Throttle throttle) ->
+          proto.setSetThrottle(OperatorCodec.encodeThrottle(throttle));
+      case Command.RemoveThrottle(String view) -> proto.setRemoveThrottle(view);
       case Command.CloseFinding close ->
           proto.setCloseFinding(
               ClosureProto.newBuilder()
@@ -142,6 +165,14 @@ final class StateCodec {
             Resolution.valueOf(closure.getResolution()),
             decodeRound(closure.getRound()));
       }
+      case ACKNOWLEDGE_FINDING -> {
+        AcknowledgeFindingProto command = proto.getAcknowledgeFinding();
+        yield new Command.AcknowledgeFinding(
+            decodeViewShard(command.getViewShard()), command.getFindingId(), command.getNote());
+      }
+      case SET_THROTTLE ->
+          new Command.SetThrottle(OperatorCodec.decodeThrottle(proto.getSetThrottle()));
+      case REMOVE_THROTTLE -> new Command.RemoveThrottle(proto.getRemoveThrottle());
       case COMMAND_NOT_SET -> throw new IllegalArgumentException("unknown command in a batch");
     };
   }
@@ -172,6 +203,19 @@ final class StateCodec {
         decodeFinding(proto.getFinding()),
         Resolution.valueOf(proto.getResolution()),
         proto.getClosedAtMillis());
+  }
+
+  private static AnnotationProto encodeAnnotation(Annotation annotation) {
+    return AnnotationProto.newBuilder()
+        .setGrewAtMillis(annotation.grewAtMillis())
+        .setAcknowledgedAtMillis(annotation.acknowledgedAtMillis())
+        .setNote(annotation.note())
+        .build();
+  }
+
+  private static Annotation decodeAnnotation(AnnotationProto proto) {
+    return new Annotation(
+        proto.getGrewAtMillis(), proto.getAcknowledgedAtMillis(), proto.getNote());
   }
 
   private static AssignmentProto.Builder encodeOwner(ViewShard viewShard, String owner) {

@@ -1,0 +1,95 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.v1.FindKeysRequest;
+import dev.catchup.protocol.v1.FindKeysResponse;
+import dev.catchup.protocol.v1.ScrubRequest;
+import dev.catchup.protocol.v1.ScrubResponse;
+import dev.catchup.protocol.v1.StoreServiceGrpc;
+import dev.catchup.spi.KeyId;
+import io.grpc.Context;
+import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Runs the scans and scrubs that monitors request for an export or a recheck. */
+public final class StoreEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final CopyRole role;
+
+  public StoreEndpoint(CopyRole role) {
+    this.role = role;
+  }
+
+  @Override
+  public void findKeys(FindKeysRequest request, StreamObserver<FindKeysResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          FindKeysResponse.Builder response = FindKeysResponse.newBuilder();
+          lookUpKeys(request)
+              .forEach((id, key) -> response.addKeys(OperatorCodec.encodeKey(id, key)));
+          return response.build();
+        });
+  }
+
+  @Override
+  public void scrubStore(ScrubRequest request, StreamObserver<ScrubResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          long startNanos = System.nanoTime();
+          StoreAuditor auditor = getAuditor(request.getView(), request.getShard());
+          auditor.getReader().requestScrub(startNanos);
+          waitUntil(() -> auditor.getReader().isScrubbedSince(startNanos));
+          auditor.getControl().startRecheck();
+          return ScrubResponse.getDefaultInstance();
+        });
+  }
+
+  private Map<KeyId, byte[]> lookUpKeys(FindKeysRequest request)
+      throws StatusException, InterruptedException {
+    Set<KeyId> keys =
+        request.getKeysList().stream().map(OperatorCodec::decodeKeyId).collect(Collectors.toSet());
+    StoreControl.KeyLookup lookup =
+        new StoreControl.KeyLookup(request.getShard(), keys, new CompletableFuture<>());
+    if (!getAuditor(request.getView(), request.getShard()).getControl().offerLookup(lookup)) {
+      throw UnaryCalls.createUnavailableError("too many scans of the store are queued");
+    }
+    try {
+      waitUntil(lookup.result()::isDone);
+      return lookup.result().get();
+    } catch (ExecutionException e) {
+      throw UnaryCalls.createUnavailableError("it cannot scan the store: " + e.getCause());
+    } finally {
+      lookup.result().cancel(false);
+    }
+  }
+
+  private StoreAuditor getAuditor(String view, int shard) throws StatusException {
+    return role.findAuditor(view, shard)
+        .orElseThrow(
+            () ->
+                UnaryCalls.createUnavailableError(
+                    "it does not own view " + view + ", shard " + shard));
+  }
+
+  /** The caller's deadline bounds the wait. */
+  private static void waitUntil(BooleanSupplier condition)
+      throws StatusException, InterruptedException {
+    while (!condition.getAsBoolean()) {
+      if (Context.current().isCancelled()) {
+        throw UnaryCalls.createUnavailableError("the call was cancelled");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

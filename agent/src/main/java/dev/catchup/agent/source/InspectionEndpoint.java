@@ -1,0 +1,106 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.explain.KeyInspection;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.v1.GapKeysRequest;
+import dev.catchup.protocol.v1.GapKeysResponse;
+import dev.catchup.protocol.v1.InspectKeyRequest;
+import dev.catchup.protocol.v1.InspectionServiceGrpc;
+import dev.catchup.protocol.v1.KeyInspectionProto;
+import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.protocol.v1.LocateResponse;
+import dev.catchup.protocol.v1.SessionProto;
+import dev.catchup.protocol.v1.SourceRecordProto;
+import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.TimeUnit;
+
+/** Answers the monitors' questions about single records and about the keys of findings. */
+public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionServiceImplBase {
+  /**
+   * A half-narrowed model proves nothing, so an inspection waits this long for its round to end.
+   */
+  private static final long NARROWING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final SourceRole role;
+
+  public InspectionEndpoint(SourceRole role) {
+    this.role = role;
+  }
+
+  @Override
+  public void locateRecords(LocateRequest request, StreamObserver<LocateResponse> observer) {
+    UnaryCalls.completeCall(observer, () -> new RecordSearch(getReplica(), request).searchShards());
+  }
+
+  @Override
+  public void inspectKey(InspectKeyRequest request, StreamObserver<KeyInspectionProto> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () ->
+            OperatorCodec.encodeInspection(inspectKey(request.getSession(), request.getRecord())));
+  }
+
+  @Override
+  public void listGapKeys(GapKeysRequest request, StreamObserver<GapKeysResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          FollowedShard shard = getShard(request.getSession());
+          synchronized (shard) {
+            return GapKeyPages.createPage(
+                request, getSession(shard, request.getSession()), shard.getState());
+          }
+        });
+  }
+
+  private KeyInspection inspectKey(SessionProto session, SourceRecordProto record)
+      throws StatusException, InterruptedException {
+    FollowedShard shard = getShard(session);
+    long deadlineNanos = System.nanoTime() + NARROWING_TIMEOUT_NANOS;
+    synchronized (shard) {
+      while (getSession(shard, session).isNarrowing() && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(shard, deadlineNanos - System.nanoTime());
+      }
+      if (!shard.getState().getHistoryId().equals(record.getHistoryId())) {
+        return KeyInspection.createUnknown(
+            new Problem(
+                Reason.REBUILDING, "the source agents follow different histories of the shard"));
+      }
+      return getSession(shard, session)
+          .inspectKey(
+              OperatorCodec.decodeKeyId(record.getKey()), record.getPosition(), System.nanoTime());
+    }
+  }
+
+  private SourceReplica getReplica() throws StatusException {
+    SourceReplica replica = role.findReplica();
+    if (replica == null) {
+      throw UnaryCalls.createUnavailableError("it follows no shard");
+    }
+    return replica;
+  }
+
+  private FollowedShard getShard(SessionProto session) throws StatusException {
+    FollowedShard shard = getReplica().findShard(session.getShard());
+    if (shard == null) {
+      throw UnaryCalls.createUnavailableError("it does not follow shard " + session.getShard());
+    }
+    return shard;
+  }
+
+  private static AuditSession getSession(FollowedShard shard, SessionProto key)
+      throws StatusException {
+    AuditSession session =
+        shard.findSession(new FollowedShard.SessionKey(key.getView(), key.getCopyAgent()));
+    if (session == null) {
+      throw UnaryCalls.createUnavailableError(
+          "it has no audit session with copy agent " + key.getCopyAgent());
+    }
+    return session;
+  }
+}

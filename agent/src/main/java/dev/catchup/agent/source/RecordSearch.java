@@ -1,0 +1,95 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.explain.RecordLocator;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.gap.GapEvidence;
+import dev.catchup.core.gap.TrackedKey;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.protocol.v1.LocateResponse;
+import dev.catchup.spi.KeyId;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One search for a key or a position, over the shards that this agent follows. */
+final class RecordSearch {
+  private final SourceReplica replica;
+  private final LocateRequest request;
+  private final @Nullable KeyId key;
+  private final LocateResponse.Builder response = LocateResponse.newBuilder();
+
+  RecordSearch(SourceReplica replica, LocateRequest request) {
+    this.replica = replica;
+    this.request = request;
+    key = request.hasKey() ? replica.hashKey(request.getKey().toByteArray()) : null;
+  }
+
+  LocateResponse searchShards() {
+    for (int number :
+        request.hasShard() ? Set.of(request.getShard()) : replica.getDefinition().shards()) {
+      FollowedShard shard = replica.findShard(number);
+      if (shard != null) {
+        synchronized (shard) {
+          searchShard(number, shard);
+        }
+      }
+    }
+    return response.build();
+  }
+
+  private void searchShard(int number, FollowedShard shard) {
+    Optional<Problem> problem = shard.findHeadProblem(request.getMaxHeadAgeMillis());
+    if (problem.isPresent()) {
+      response
+          .setProblem(ReportCodec.encodeProblem(problem.get()))
+          .setProblemAgeMillis(shard.getHeadAgeMillis());
+      return;
+    }
+    RecordLocator locator = new RecordLocator(number, shard.getState());
+    List<SourceRecord> records =
+        key == null ? locatePosition(shard, locator) : locateKey(shard, locator, key);
+    if (records.isEmpty() && shard.getState().getFirstPosition() > 0) {
+      Problem trimmed =
+          new Problem(
+              Reason.HISTORY_UNAVAILABLE,
+              "the start of a shard's log was trimmed before it was read");
+      response.setProblem(ReportCodec.encodeProblem(trimmed));
+      return;
+    }
+    records.forEach(record -> response.addRecords(OperatorCodec.encodeSourceRecord(record)));
+    response
+        .addSearchedShards(number)
+        .setHeadAgeMillis(Math.max(response.getHeadAgeMillis(), shard.getHeadAgeMillis()));
+  }
+
+  /** A key that the source lacks belongs to the shard in which a copy holds it. */
+  private List<SourceRecord> locateKey(FollowedShard shard, RecordLocator locator, KeyId id) {
+    SourceRecord record = locator.locateKey(id);
+    boolean isFound =
+        record.state() != SourceState.NEVER_COMMITTED
+            || (request.hasShard() && shard.getState().getFirstPosition() == 0)
+            || shard.streamSessions().anyMatch(session -> session.hasGap(id));
+    return isFound ? List.of(record) : List.of();
+  }
+
+  private List<SourceRecord> locatePosition(FollowedShard shard, RecordLocator locator) {
+    long position = request.getPosition();
+    Stream<KeyId> gapKeys =
+        shard
+            .streamSessions()
+            .flatMap(AuditSession::streamGapKeys)
+            .map(TrackedKey::evidence)
+            .filter(gap -> gap.position() == position)
+            .map(GapEvidence::key);
+    return locator.locatePosition(
+        position, shard.findResumePoint().orElseThrow().position(), gapKeys);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.catchup.agent.support;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
+
+/** Completes unary gRPC calls. */
+public final class UnaryCalls {
+  /** Computes a response, or fails with the status that the caller should see. */
+  public interface Handler<T> {
+    T createResponse() throws StatusException, InterruptedException;
+  }
+
+  private UnaryCalls() {}
+
+  public static <T> void completeCall(StreamObserver<T> observer, Handler<T> handler) {
+    try {
+      observer.onNext(handler.createResponse());
+      observer.onCompleted();
+    } catch (StatusException e) {
+      observer.onError(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      observer.onError(createUnavailableError("the agent is stopping"));
+    }
+  }
+
+  public static StatusException createUnavailableError(String description) {
+    return Status.UNAVAILABLE.withDescription(description).asException();
+  }
+}

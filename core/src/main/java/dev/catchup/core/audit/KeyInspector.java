@@ -1,0 +1,88 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.explain.KeyInspection;
+import dev.catchup.core.explain.RecordState;
+import dev.catchup.core.gap.GapTracker;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers for single keys from the state that the last round left. Changes nothing.
+ *
+ * @param provenModel null unless the last round was complete, and no other has opened since
+ * @param head of that round
+ */
+record KeyInspector(
+    SourceShard source,
+    int projection,
+    GapTracker tracker,
+    @Nullable CopyModel provenModel,
+    long head) {
+
+  /** Decides whether the copy reflects the entry of {@code key} at {@code position}. */
+  KeyInspection inspectKey(KeyId key, long position, long nowNanos) {
+    GapGroup gap = tracker.findGap(key, nowNanos).orElse(null);
+    if (gap != null) {
+      return new KeyInspection(RecordState.fromGapKind(gap.kind()), tracker.getId(), -1, gap, null);
+    }
+    if (provenModel == null) {
+      return createUnknown(
+          Reason.UNVERIFIED,
+          "the agents have not yet identified every key in which the copy differs");
+    }
+    if (!provenModel.isUsable()) {
+      return createUnknown(
+          Reason.HISTORY_UNAVAILABLE,
+          "the last audit round is older than the source agent's history");
+    }
+    SourceVersion latest = source.getLatestVersion(key, projection);
+    if (latest.fingerprint() == Fingerprints.UNDECODABLE) {
+      return createUnknown(
+          Reason.UNDECODABLE_RECORD, "the source record does not fit the view's projection");
+    }
+    Deviation state = provenModel.copyState(key);
+    if (state.validUntil == Positions.NONE) {
+      return createUnknown(
+          Reason.HISTORY_UNAVAILABLE,
+          "the copy's version is older than the source agent's history");
+    }
+    // The position may come from another source agent, which has read further than this one.
+    long validUntil = Math.min(state.validUntil, Math.max(head, latest.position()));
+    return validUntil < position
+        ? new KeyInspection(
+            RecordState.BEHIND, tracker.getId(), measureLagMillis(validUntil, nowNanos), null, null)
+        : new KeyInspection(classifyCorrectKey(state, latest), tracker.getId(), -1, null, null);
+  }
+
+  private RecordState classifyCorrectKey(Deviation state, SourceVersion latest) {
+    if (state.heldFingerprint != Fingerprints.ABSENT) {
+      return RecordState.PRESENT;
+    }
+    if (latest.fingerprint() != Fingerprints.ABSENT) {
+      return RecordState.SUPERSEDED;
+    }
+    if (!latest.isWritten()) {
+      return RecordState.NEVER_COMMITTED;
+    }
+    return source.isKeyDeleted(state.key) ? RecordState.DELETED : RecordState.FILTERED_OUT;
+  }
+
+  private long measureLagMillis(long validUntil, long nowNanos) {
+    long entry = source.getHistory().findIndexAbove(validUntil);
+    return entry == source.getHistory().getEndIndex()
+        ? 0
+        : Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNanos - source.getCommitNanos(entry)));
+  }
+
+  private static KeyInspection createUnknown(Reason reason, String detail) {
+    return KeyInspection.createUnknown(new Problem(reason, detail));
+  }
+}

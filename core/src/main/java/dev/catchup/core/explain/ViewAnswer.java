@@ -1,0 +1,43 @@
+package dev.catchup.core.explain;
+
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer about one record in one view.
+ *
+ * @param finding the open finding that has the key
+ * @param gapKey the key's gap, confirmed or not
+ * @param lagMillis -1 unless {@code state} is BEHIND
+ * @param problem set if and only if {@code status} is UNKNOWN
+ * @param problemAgeMillis -1 if unknown
+ */
+public record ViewAnswer(
+    RecordState state,
+    Status status,
+    @Nullable Finding finding,
+    @Nullable GapKey gapKey,
+    long lagMillis,
+    @Nullable Problem problem,
+    long problemAgeMillis) {
+
+  public static ViewAnswer createCorrect(RecordState state) {
+    return new ViewAnswer(state, Status.CAUGHT_UP, null, null, -1, null, -1);
+  }
+
+  public static ViewAnswer createUnknown(Problem problem, long ageMillis) {
+    return new ViewAnswer(RecordState.UNKNOWN, Status.UNKNOWN, null, null, -1, problem, ageMillis);
+  }
+
+  static ViewAnswer createBehind(long lagMillis) {
+    return new ViewAnswer(RecordState.BEHIND, Status.LAGGING, null, null, lagMillis, null, -1);
+  }
+
+  static ViewAnswer createMissing(Finding finding, GapKey gapKey) {
+    return new ViewAnswer(
+        RecordState.fromGapKind(gapKey.kind()), Status.MISSING, finding, gapKey, -1, null, -1);
+  }
+}

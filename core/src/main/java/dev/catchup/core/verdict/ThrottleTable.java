@@ -1,0 +1,59 @@
+package dev.catchup.core.verdict;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated throttles: at most one for each view, and one for all views. */
+final class ThrottleTable {
+  private final SortedMap<String, Throttle> throttlesByView = new TreeMap<>();
+
+  /** When this monitor applied each throttle; not replicated. */
+  private final Map<String, Long> appliedNanosByView = new HashMap<>();
+
+  void putThrottle(Throttle throttle, long nowNanos) {
+    throttlesByView.put(throttle.view(), throttle);
+    appliedNanosByView.put(throttle.view(), nowNanos);
+  }
+
+  /** {@link Throttle#ALL_VIEWS} removes only the throttle that was set for all views. */
+  void removeThrottle(String view) {
+    throttlesByView.remove(view);
+    appliedNanosByView.remove(view);
+  }
+
+  List<Throttle> listThrottles() {
+    return List.copyOf(throttlesByView.values());
+  }
+
+  @Nullable Throttle findThrottle(String view) {
+    return throttlesByView.isEmpty()
+        ? null
+        : Throttle.findStrictest(throttlesByView.values(), view).orElse(null);
+  }
+
+  @Nullable Failure findPause(String view) {
+    Throttle throttle = findThrottle(view);
+    return throttle == null || !throttle.isPause()
+        ? null
+        : new Failure(
+            throttle.describePause(),
+            Objects.requireNonNull(appliedNanosByView.get(throttle.view())));
+  }
+
+  boolean hasExpiringThrottle() {
+    return throttlesByView.values().stream()
+        .anyMatch(throttle -> throttle.expiresAtMillis() != Throttle.NO_EXPIRY);
+  }
+
+  List<Command> planExpiries(long timeMillis) {
+    return throttlesByView.values().stream()
+        .filter(throttle -> throttle.isExpired(timeMillis))
+        .<Command>map(throttle -> new Command.RemoveThrottle(throttle.view()))
+        .toList();
+  }
+}
