@@ -11,7 +11,6 @@ import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardGaps;
 import io.grpc.ManagedChannel;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
@@ -77,12 +76,6 @@ final class AgentPoller implements AutoCloseable {
     return request.build();
   }
 
-  private static String describeError(Throwable error) {
-    Status status = Status.fromThrowable(error);
-    Throwable cause = status.getCause();
-    return status.getCode() + ": " + (cause != null ? cause.getMessage() : status.getDescription());
-  }
-
   /** One call. If {@link #onNext} throws, gRPC cancels the call and invokes {@link #onError}. */
   private final class Call implements StreamObserver<CollectResponse> {
     private final long requestNanos;
@@ -114,7 +107,7 @@ final class AgentPoller implements AutoCloseable {
                 + " at "
                 + address
                 + " failed with "
-                + describeError(error);
+                + Transport.describeError(error);
         state.update(locked -> locked.recordCallFailure(agentName, detail, requestNanos));
         if (!isFailing.getAndSet(true)) {
           LOG.warn("Cannot collect reports: {}", detail);

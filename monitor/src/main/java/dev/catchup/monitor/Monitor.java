@@ -8,6 +8,9 @@ import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.http.ApiServer;
+import dev.catchup.monitor.operator.AgentClient;
+import dev.catchup.monitor.operator.OperatorContext;
+import dev.catchup.monitor.operator.ThrottlePublisher;
 import dev.catchup.monitor.raft.RatisLog;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.Proposer;
@@ -32,13 +35,17 @@ public final class Monitor implements AutoCloseable {
   private final ApiServer apiServer;
   private final Proposer proposer;
   private final Collector collector;
+  private final AgentClient agents;
+  private final ThrottlePublisher throttlePublisher;
 
   private Monitor(ClusterConfig initialConfig, MonitorConfig node) throws IOException {
     config = new AtomicReference<>(initialConfig);
     state = new SharedState(createSettings(initialConfig));
     log = RatisLog.start(initialConfig, node, state);
+    agents = new AgentClient(config::get);
+    OperatorContext operator = new OperatorContext(config::get, state, log, agents);
     try {
-      apiServer = ApiServer.start(node, config::get, state, log);
+      apiServer = ApiServer.start(node, config::get, state, log, operator);
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
@@ -46,6 +53,7 @@ public final class Monitor implements AutoCloseable {
     proposer = Proposer.start(state, log);
     collector = new Collector(state, proposer::signalChange);
     collector.applyConfig(initialConfig);
+    throttlePublisher = ThrottlePublisher.start(operator);
   }
 
   /**
@@ -80,6 +88,8 @@ public final class Monitor implements AutoCloseable {
   @Override
   public synchronized void close() {
     apiServer.close();
+    throttlePublisher.close();
+    agents.close();
     collector.close();
     proposer.close();
     log.close();

@@ -8,6 +8,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -68,6 +69,13 @@ public final class Transport {
             .build();
     reconnectAfterFailure(channel);
     return channel;
+  }
+
+  /** Returns the status code and the cause of a failed call. */
+  public static String describeError(Throwable error) {
+    Status status = Status.fromThrowable(error);
+    Throwable cause = status.getCause();
+    return status.getCode() + ": " + (cause != null ? cause.getMessage() : status.getDescription());
   }
 
   /** Overrides gRPC's exponential backoff, which grows to two minutes and is not configurable. */

@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import java.io.IOException;
@@ -34,7 +35,11 @@ public final class ApiServer implements AutoCloseable {
 
   /** Listens on the node's {@code httpListenAddress} only. */
   public static ApiServer start(
-      MonitorConfig node, Supplier<ClusterConfig> config, SharedState state, ReplicatedLog log)
+      MonitorConfig node,
+      Supplier<ClusterConfig> config,
+      SharedState state,
+      ReplicatedLog log,
+      OperatorContext operator)
       throws IOException {
     ExecutorService listExecutor =
         new ThreadPoolExecutor(
@@ -50,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .errorHandler(new JsonErrorHandler());
     addRoutes(builder, new ApiContext(node.name(), config, state, log, listExecutor));
+    OperatorRoutes.addRoutes(builder, operator);
     ApiServer apiServer = new ApiServer(builder.build(), listExecutor);
     try {
       apiServer.server.start().join();

@@ -5,13 +5,19 @@ import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.QueryParams;
+import com.linecorp.armeria.common.QueryParamsBuilder;
 import dev.catchup.spi.Positions;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
@@ -29,14 +35,39 @@ final class Json {
   static AggregatedHttpResponse createAggregatedResponse(
       HttpStatus status, Consumer<JsonGenerator> writeProperties) {
     ByteArrayOutputStream body = new ByteArrayOutputStream(1024);
+    writeLine(body, writeProperties);
+    return AggregatedHttpResponse.of(
+        status, MediaType.JSON_UTF_8, HttpData.wrap(body.toByteArray()));
+  }
+
+  /** Writes one object with the given properties, and a line break. */
+  static void writeLine(ByteArrayOutputStream body, Consumer<JsonGenerator> writeProperties) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), body)) {
       json.writeStartObject();
       writeProperties.accept(json);
       json.writeEndObject();
       json.writeRaw('\n');
     }
-    return AggregatedHttpResponse.of(
-        status, MediaType.JSON_UTF_8, HttpData.wrap(body.toByteArray()));
+  }
+
+  /** Parses an object whose values are scalars, as text. A null value counts as absent. */
+  static QueryParams parseFlatObject(byte[] body) {
+    QueryParamsBuilder properties = QueryParams.builder();
+    String expectation = "the body must be one JSON object without nested values";
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+      boolean isValid = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isValid && parser.nextToken() == JsonToken.PROPERTY_NAME) {
+        String name = parser.currentName();
+        isValid = parser.nextToken().isScalarValue();
+        properties.add(name, parser.getValueAsString(""));
+      }
+      if (!isValid || parser.nextToken() != null) {
+        throw Query.createError(expectation);
+      }
+    } catch (JacksonException e) {
+      throw Query.createError(expectation + ": " + e.getOriginalMessage());
+    }
+    return properties.build();
   }
 
   /** Writes an array with one object for each element. */

@@ -1,31 +1,60 @@
 package dev.catchup.monitor.http;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** The validated query parameters of one request. An empty value counts as absent. */
+/** The validated parameters of one request. An empty value counts as absent. */
 final class Query {
+  private static final int MAX_NOTE_LENGTH = 1_000;
+
   private final QueryParams parameters;
 
   /**
    * Rejects any other parameter than {@code allowedNames}, because a typo would widen the query.
    */
   Query(ServiceRequestContext context, String... allowedNames) {
-    parameters = context.queryParams();
+    this(context.queryParams(), "query parameter", allowedNames);
+  }
+
+  private Query(QueryParams parameters, String noun, String... allowedNames) {
+    this.parameters = parameters;
     for (String name : parameters.names()) {
       if (!List.of(allowedNames).contains(name)) {
         throw createError(
-            "unknown query parameter '" + name + "'; expected one of " + List.of(allowedNames));
+            "unknown " + noun + " '" + name + "'; expected one of " + List.of(allowedNames));
       }
       if (parameters.getAll(name).size() > 1) {
-        throw createError("query parameter '" + name + "' is given more than once");
+        throw createError(noun + " '" + name + "' is given more than once");
       }
     }
+  }
+
+  /**
+   * Reads the parameters from a body that is a flat JSON object. Requiring its content type keeps
+   * the forms of other sites from posting through a browser.
+   */
+  static Query parseBody(AggregatedHttpRequest request, String... allowedNames) {
+    MediaType type = request.contentType();
+    if (type == null || !type.is(MediaType.JSON)) {
+      throw new ApiException(
+          HttpStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json");
+    }
+    return new Query(Json.parseFlatObject(request.content().array()), "property", allowedNames);
+  }
+
+  static ApiException createMissingError(String name) {
+    return createError(name + " is required");
   }
 
   static int parseNumber(String name, String value) {
@@ -41,6 +70,52 @@ final class Query {
 
   Optional<Integer> findNumber(String name) {
     return findText(name).map(value -> parseNumber(name, value));
+  }
+
+  Optional<Long> findPosition(String name) {
+    return findText(name)
+        .map(
+            value -> {
+              Long position = Longs.tryParse(value);
+              if (position == null || position < 0 || position > Positions.MAX) {
+                throw createError(
+                    name
+                        + " must be an integer from 0 to "
+                        + Positions.MAX
+                        + ", but is '"
+                        + value
+                        + "'");
+              }
+              return position;
+            });
+  }
+
+  /** Reads a number of seconds, which may have a fraction. */
+  Optional<Duration> findSeconds(String name, Duration max) {
+    return findText(name)
+        .map(
+            value -> {
+              Double seconds = Doubles.tryParse(value);
+              if (seconds == null || !(seconds >= 0 && seconds <= max.toSeconds())) {
+                throw createError(
+                    name
+                        + " must be a number from 0 to "
+                        + max.toSeconds()
+                        + ", but is '"
+                        + value
+                        + "'");
+              }
+              return Duration.ofMillis(Math.round(seconds * 1000));
+            });
+  }
+
+  /** Reads the parameter {@code note}, which is stored in the replicated state. */
+  Optional<String> findNote() {
+    Optional<String> note = findText("note");
+    if (note.filter(text -> text.length() > MAX_NOTE_LENGTH).isPresent()) {
+      throw createError("note must have at most " + MAX_NOTE_LENGTH + " characters");
+    }
+    return note;
   }
 
   /** Ignores letter case. */
@@ -79,7 +154,7 @@ final class Query {
         "no view-shard matches the query '" + parameters.toQueryString() + "'");
   }
 
-  private static ApiException createError(String message) {
+  static ApiException createError(String message) {
     return new ApiException(HttpStatus.BAD_REQUEST, message);
   }
 }

@@ -6,6 +6,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.spi.Positions;
@@ -37,6 +38,13 @@ final class VerdictJson {
       json.writeStringProperty("reason_detail", problem.detail());
       Json.writeSeconds(json, "reason_age_seconds", verdict.problemAgeMillis());
     }
+    if (verdict.throttle() == null) {
+      json.writeNullProperty("throttle");
+    } else {
+      json.writeObjectPropertyStart("throttle");
+      writeThrottle(json, verdict.throttle());
+      json.writeEndObject();
+    }
     writeSource(json, verdict.measurement());
     writeMeasurement(
         json, Objects.requireNonNullElse(verdict.measurement(), NO_MEASUREMENT), timeMillis);
@@ -51,6 +59,27 @@ final class VerdictJson {
         });
   }
 
+  /** Writes a verdict that was just evaluated as the property {@code verdict}. */
+  static void writeNestedVerdict(JsonGenerator json, Verdict verdict) {
+    json.writeObjectPropertyStart("verdict");
+    writeVerdict(json, verdict, System.currentTimeMillis());
+    json.writeEndObject();
+  }
+
+  static void writeThrottle(JsonGenerator json, Throttle throttle) {
+    json.writeStringProperty(
+        "view", throttle.view().equals(Throttle.ALL_VIEWS) ? null : throttle.view());
+    json.writeStringProperty("mode", throttle.isPause() ? "paused" : "slowed");
+    Json.writeSeconds(
+        json, "round_interval_seconds", throttle.isPause() ? -1 : throttle.roundIntervalMillis());
+    json.writeStringProperty("note", throttle.note());
+    Json.writeTime(json, "set_at", throttle.setAtMillis());
+    Json.writeTime(
+        json,
+        "expires_at",
+        throttle.expiresAtMillis() == Throttle.NO_EXPIRY ? -1 : throttle.expiresAtMillis());
+  }
+
   static void writeViewShard(JsonGenerator json, ViewShard viewShard) {
     json.writeStringProperty("view", viewShard.view());
     json.writeNumberProperty("shard", viewShard.shard());
@@ -58,7 +87,7 @@ final class VerdictJson {
 
   static void writeFinding(JsonGenerator json, Finding finding) {
     GapKey firstKey = finding.group().firstKey();
-    json.writeStringProperty("id", "f-" + finding.id());
+    json.writeStringProperty("id", FindingJson.formatId(finding));
     writeRange(json, finding.group());
     json.writeStringProperty("first_key", firstKey.name());
     Json.writePosition(json, "found_position", firstKey.foundPosition());

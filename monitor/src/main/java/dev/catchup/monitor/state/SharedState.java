@@ -1,6 +1,7 @@
 package dev.catchup.monitor.state;
 
 import dev.catchup.core.verdict.Batch;
+import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.Snapshot;
@@ -10,6 +11,7 @@ import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -40,6 +42,11 @@ public final class SharedState implements ReplicatedLog.Applier {
           writer.accept(locked);
           return locked;
         });
+  }
+
+  /** Returns the log entry for an operator's commands, which apply to any version of the state. */
+  public static byte[] encodeOperatorCommands(List<Command> commands, long timeMillis) {
+    return StateCodec.encodeBatch(new Batch(Batch.ANY_VERSION, timeMillis, commands)).toByteArray();
   }
 
   @Override

@@ -1,0 +1,109 @@
+package dev.catchup.monitor.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpResponseWriter;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.operator.KeyExporter;
+import dev.catchup.monitor.operator.OperatorContext;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** {@code GET /api/v1/findings/export}: streams keys at the pace of the client. */
+record ExportEndpoint(OperatorContext operator) implements BlockingService.Handler {
+  /** Covers a scan of a copy's shard for key names. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CHUNK_ROW_COUNT = 1_000;
+
+  @Override
+  public void handleRequest(
+      ServiceRequestContext context,
+      AggregatedHttpRequest request,
+      CompletableFuture<HttpResponse> response)
+      throws InterruptedException {
+    Query query = new Query(context, "id", "view", "shard", "format");
+    ExportFormat format = query.findEnum("format", ExportFormat.class).orElse(ExportFormat.JSONL);
+    List<Finding> findings = selectFindings(query);
+    HttpResponseWriter stream = HttpResponse.streaming();
+    stream.write(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .set(HttpHeaderNames.CONTENT_TYPE, format.getContentType())
+            .set(
+                HttpHeaderNames.CONTENT_DISPOSITION,
+                "attachment; filename=keys." + Json.formatEnum(format))
+            .build());
+    response.complete(stream);
+    try {
+      writeChunk(stream, output -> output.writeBytes(format.getHeader().getBytes(UTF_8)));
+      KeyExporter exporter =
+          new KeyExporter(
+              operator,
+              CALL_TIMEOUT,
+              rows -> {
+                for (List<KeyExporter.Row> chunk : Lists.partition(rows, CHUNK_ROW_COUNT)) {
+                  writeChunk(stream, output -> chunk.forEach(row -> format.writeRow(output, row)));
+                }
+              });
+      exporter.exportKeys(findings, Long.MAX_VALUE);
+      writeChunk(
+          stream,
+          output -> format.writeSummary(output, exporter.getKeyCount(), exporter.getProblems()));
+      stream.close();
+    } catch (InterruptedException | RuntimeException e) {
+      stream.abort(e); // The client must not see the regular end of a response.
+      throw e;
+    }
+  }
+
+  private List<Finding> selectFindings(Query query) {
+    Predicate<ViewShard> filter = query.createViewShardFilter();
+    String id = query.findText("id").orElse(null);
+    if (id != null) {
+      return List.of(
+          Optional.of(FindingEndpoints.getOpenFinding(operator, id))
+              .filter(finding -> filter.test(finding.viewShard()))
+              .orElseThrow(query::createNoMatchError));
+    }
+    ApiException.requireQuorum(operator.awaitReadBarrier());
+    if (!operator.state().read(state -> state.hasViewShard(filter))) {
+      throw query.createNoMatchError();
+    }
+    return operator.state().read(MonitorState::listOpenFindings).stream()
+        .filter(finding -> filter.test(finding.viewShard()))
+        .toList();
+  }
+
+  private static void writeChunk(HttpResponseWriter stream, Consumer<ByteArrayOutputStream> encoder)
+      throws InterruptedException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    encoder.accept(output);
+    try {
+      if (!stream.tryWrite(HttpData.wrap(output.toByteArray()))) {
+        throw new InterruptedException("the client has closed the connection");
+      }
+      stream.whenConsumed().get(CLIENT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new InterruptedException("the client has stopped reading: " + e);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.verdict.Command;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.operator.FindingEntry;
+import dev.catchup.monitor.operator.KeyExporter;
+import dev.catchup.monitor.operator.OperatorContext;
+import dev.catchup.monitor.operator.Rechecker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** The endpoints under {@code /api/v1/findings/{id}}. */
+record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
+  private static final int SHOWN_KEY_COUNT = 20;
+  private static final Duration SHOW_CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DEFAULT_RECHECK_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration MAX_RECHECK_TIMEOUT = Duration.ofHours(1);
+
+  /** Returns the finding {@code id}, as of a read barrier. */
+  static FindingEntry getEntry(OperatorContext operator, String id) {
+    if (!id.matches("(?i)(f-)?[0-9]{1,18}")) {
+      throw Query.createError("expected a finding ID such as f-41, but found '" + id + "'");
+    }
+    long number = Long.parseLong(id.substring(id.indexOf('-') + 1));
+    ApiException.requireQuorum(operator.awaitReadBarrier());
+    return operator
+        .state()
+        .read(state -> FindingEntry.findById(state, number))
+        .orElseThrow(
+            () -> new ApiException(HttpStatus.NOT_FOUND, "there is no finding f-" + number));
+  }
+
+  static Finding getOpenFinding(OperatorContext operator, String id) {
+    FindingEntry entry = getEntry(operator, id);
+    if (entry.closure() != null) {
+      throw new ApiException(
+          HttpStatus.CONFLICT,
+          "finding %s is closed (%s)"
+              .formatted(
+                  FindingJson.formatId(entry.finding()),
+                  Json.formatEnum(entry.closure().resolution())));
+    }
+    return entry.finding();
+  }
+
+  HttpResponse showFinding(ServiceRequestContext context, AggregatedHttpRequest request)
+      throws InterruptedException {
+    FindingEntry entry = getEntry(operator, getId(context));
+    List<KeyExporter.Row> rows = new ArrayList<>();
+    KeyExporter exporter = new KeyExporter(operator, SHOW_CALL_TIMEOUT, rows::addAll);
+    // One more key than is shown tells whether there are others.
+    exporter.exportKeys(
+        entry.closure() == null ? List.of(entry.finding()) : List.of(), SHOWN_KEY_COUNT + 1);
+    String problem = exporter.getProblems().stream().findFirst().orElse(null);
+    return Json.createResponse(
+        HttpStatus.OK,
+        json -> {
+          FindingJson.writeEntry(json, entry);
+          Json.writeObjects(
+              json,
+              "keys",
+              rows.stream().limit(SHOWN_KEY_COUNT).toList(),
+              row -> FindingJson.writeKey(json, row));
+          json.writeBooleanProperty(
+              "keys_complete",
+              entry.closure() == null && problem == null && rows.size() <= SHOWN_KEY_COUNT);
+          json.writeStringProperty("keys_problem", problem);
+        });
+  }
+
+  HttpResponse acknowledgeFinding(ServiceRequestContext context, AggregatedHttpRequest request)
+      throws InterruptedException {
+    String note =
+        Query.parseBody(request, "note")
+            .findNote()
+            .orElseThrow(() -> Query.createMissingError("note"));
+    Finding finding = getOpenFinding(operator, getId(context));
+    return writer.commitCommands(
+        request,
+        _ -> List.of(new Command.AcknowledgeFinding(finding.viewShard(), finding.id(), note)),
+        () ->
+            Json.createResponse(
+                HttpStatus.OK,
+                json -> FindingJson.writeEntry(json, getEntry(operator, getId(context)))));
+  }
+
+  HttpResponse recheckFinding(ServiceRequestContext context, AggregatedHttpRequest request)
+      throws InterruptedException {
+    Duration timeout =
+        Query.parseBody(request, "timeout_seconds")
+            .findSeconds("timeout_seconds", MAX_RECHECK_TIMEOUT)
+            .orElse(DEFAULT_RECHECK_TIMEOUT);
+    Rechecker.Result result =
+        new Rechecker(operator)
+            .recheckFinding(getEntry(operator, getId(context)).finding(), timeout);
+    FindingEntry entry = getEntry(operator, getId(context));
+    Optional<Verdict> verdict =
+        operator.findVerdict(entry.finding().viewShard(), OptionalLong.empty());
+    return Json.createResponse(
+        HttpStatus.OK,
+        json -> {
+          json.writeStringProperty("outcome", Json.formatEnum(result.outcome()));
+          json.writeStringProperty("message", result.message());
+          json.writeObjectPropertyStart("finding");
+          FindingJson.writeEntry(json, entry);
+          json.writeEndObject();
+          verdict.ifPresentOrElse(
+              current -> VerdictJson.writeNestedVerdict(json, current),
+              () -> json.writeNullProperty("verdict"));
+        });
+  }
+
+  private static String getId(ServiceRequestContext context) {
+    return Objects.requireNonNull(context.pathParam("id"));
+  }
+}

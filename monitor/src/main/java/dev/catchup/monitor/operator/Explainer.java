@@ -1,0 +1,184 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.core.explain.KeyInspection;
+import dev.catchup.core.explain.RecordJudge;
+import dev.catchup.core.explain.RecordKey;
+import dev.catchup.core.explain.RecordLocator;
+import dev.catchup.core.explain.RecordState;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.explain.ViewAnswer;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.v1.InspectKeyRequest;
+import dev.catchup.protocol.v1.InspectionServiceGrpc;
+import dev.catchup.protocol.v1.KeyInspectionProto;
+import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Explains one record: finds it in the source, then asks each verdict's source agent about it. */
+public final class Explainer {
+  /** An inspection that is in flight; null if the verdict alone decides. */
+  private record PendingView(
+      Verdict verdict, @Nullable CompletableFuture<KeyInspectionProto> inspection) {}
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final OperatorContext context;
+  private final List<String> views;
+  private final OptionalLong noQuorumSinceNanos;
+
+  public Explainer(OperatorContext context, List<String> views, OptionalLong noQuorumSinceNanos) {
+    this.context = context;
+    this.views = views;
+    this.noQuorumSinceNanos = noQuorumSinceNanos;
+  }
+
+  /** Returns one explanation for each record that {@code target} names, and at least one. */
+  public List<Explanation> explainRecords(LocateRequest target) throws InterruptedException {
+    SourceSearch search = SourceSearch.searchSource(context, target);
+    List<SourceRecord> records = search.listRecords();
+    if (records.isEmpty() && search.findUnsearchedShard() >= 0) {
+      return List.of(
+          new Explanation(
+              null,
+              search.getProblem(),
+              -1,
+              views.stream().map(view -> explainFailedSearch(view, search)).toList()));
+    }
+    if (records.isEmpty()) {
+      records = listRecordsOfFindings(KeyNames.formatKey(target.getKey().toByteArray()));
+    }
+    if (records.isEmpty()) {
+      return List.of(
+          new Explanation(
+              null,
+              null,
+              search.getHeadAgeMillis(),
+              views.stream().map(this::explainAbsence).toList()));
+    }
+    List<List<PendingView>> pending = records.stream().map(this::startInspections).toList();
+    List<Explanation> explanations = new ArrayList<>();
+    for (int index = 0; index < records.size(); index++) {
+      SourceRecord record = records.get(index);
+      List<Explanation.View> answers = new ArrayList<>();
+      for (PendingView view : pending.get(index)) {
+        ViewAnswer answer =
+            new RecordJudge(record, view.verdict()).judgeRecord(awaitInspection(view.inspection()));
+        answers.add(
+            new Explanation.View(view.verdict().viewShard().view(), view.verdict(), answer));
+      }
+      explanations.add(new Explanation(record, null, search.getHeadAgeMillis(), answers));
+    }
+    return explanations;
+  }
+
+  /** A finding outlives the audit session that knew a key which only a copy holds. */
+  private List<SourceRecord> listRecordsOfFindings(String keyName) {
+    SortedMap<Integer, SourceRecord> recordsByShard = new TreeMap<>();
+    for (Finding finding : context.state().read(MonitorState::listOpenFindings)) {
+      GapKey key = finding.group().firstKey();
+      int shard = finding.viewShard().shard();
+      if (keyName.equals(key.name())) {
+        recordsByShard.put(
+            shard,
+            new SourceRecord(
+                shard,
+                finding.historyId(),
+                new RecordKey(key.id(), null),
+                Positions.NONE,
+                Positions.NONE,
+                SourceState.NEVER_COMMITTED));
+      }
+    }
+    return recordsByShard.values().stream().limit(RecordLocator.MAX_RECORD_COUNT).toList();
+  }
+
+  private Explanation.View explainAbsence(String view) {
+    ViewAnswer answer =
+        noQuorumSinceNanos.isEmpty()
+            ? ViewAnswer.createCorrect(RecordState.NEVER_COMMITTED)
+            : ViewAnswer.createUnknown(
+                ReadTime.NO_QUORUM,
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - noQuorumSinceNanos.getAsLong()));
+    return new Explanation.View(view, null, answer);
+  }
+
+  /**
+   * The verdict of a shard that could not be searched may know for how long the link has failed.
+   */
+  private Explanation.View explainFailedSearch(String view, SourceSearch search) {
+    ViewAnswer answer =
+        context
+            .findVerdict(new ViewShard(view, search.findUnsearchedShard()), noQuorumSinceNanos)
+            .filter(verdict -> !verdict.hasCurrentEvidence())
+            .map(
+                verdict ->
+                    ViewAnswer.createUnknown(
+                        Objects.requireNonNull(verdict.problem()), verdict.problemAgeMillis()))
+            .orElseGet(
+                () -> ViewAnswer.createUnknown(search.getProblem(), search.getProblemAgeMillis()));
+    return new Explanation.View(view, null, answer);
+  }
+
+  /** Leaves out the views that are not expected to have the record's shard. */
+  private List<PendingView> startInspections(SourceRecord record) {
+    return views.stream()
+        .flatMap(
+            view ->
+                context
+                    .findVerdict(new ViewShard(view, record.shard()), noQuorumSinceNanos)
+                    .stream())
+        .map(verdict -> new PendingView(verdict, startInspection(record, verdict)))
+        .toList();
+  }
+
+  private @Nullable CompletableFuture<KeyInspectionProto> startInspection(
+      SourceRecord record, Verdict verdict) {
+    Measurement measurement = verdict.measurement();
+    if (record.key() == null || measurement == null || !verdict.hasCurrentEvidence()) {
+      return null;
+    }
+    InspectKeyRequest request =
+        InspectKeyRequest.newBuilder()
+            .setSession(OperatorContext.createSession(verdict))
+            .setRecord(OperatorCodec.encodeSourceRecord(record))
+            .build();
+    return context
+        .agents()
+        .callAgent(
+            measurement.sourceAgent(),
+            InspectionServiceGrpc::newStub,
+            CALL_TIMEOUT,
+            (stub, observer) -> stub.inspectKey(request, observer));
+  }
+
+  private static @Nullable KeyInspection awaitInspection(
+      @Nullable CompletableFuture<KeyInspectionProto> call) throws InterruptedException {
+    try {
+      return call == null ? null : OperatorCodec.decodeInspection(AgentClient.awaitResponse(call));
+    } catch (AgentClient.CallException e) {
+      return KeyInspection.createUnknown(
+          new Problem(Reason.SOURCE_AGENT_UNREACHABLE, String.valueOf(e.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.core.verdict.Annotation;
+import dev.catchup.core.verdict.ClosedFinding;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.MonitorState;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A finding with all that is recorded about it; {@code closure} is null while it is open. */
+public record FindingEntry(
+    Finding finding, @Nullable ClosedFinding closure, Annotation annotation) {
+  public static Stream<FindingEntry> streamOpen(MonitorState state) {
+    return state.listOpenFindings().stream()
+        .map(finding -> new FindingEntry(finding, null, state.getAnnotation(finding.id())));
+  }
+
+  /** Streams the history from the newest closure to the oldest. */
+  public static Stream<FindingEntry> streamClosed(MonitorState state) {
+    return state.listClosedFindings().reversed().stream()
+        .map(
+            closed ->
+                new FindingEntry(
+                    closed.finding(), closed, state.getAnnotation(closed.finding().id())));
+  }
+
+  public static Optional<FindingEntry> findById(MonitorState state, long id) {
+    Predicate<FindingEntry> hasId = entry -> entry.finding().id() == id;
+    return streamOpen(state)
+        .filter(hasId)
+        .findFirst()
+        .or(() -> streamClosed(state).filter(hasId).findFirst());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.v1.SessionProto;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** What the operations of this package share. They block, and so run on virtual threads. */
+public record OperatorContext(
+    Supplier<ClusterConfig> config, SharedState state, ReplicatedLog log, AgentClient agents) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+
+  /** Returns the result of {@link ReplicatedLog#awaitReadBarrier}. */
+  public OptionalLong awaitReadBarrier() {
+    return log.awaitReadBarrier().join();
+  }
+
+  /** Returns empty if {@code viewShard} is not in the inventory. */
+  public Optional<Verdict> findVerdict(ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
+    return state.read(
+        locked ->
+            locked.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+  }
+
+  /**
+   * Returns the first verdict that meets {@code condition}, or else the one at the deadline; empty
+   * if the view-shard is not in the inventory. The other monitors are asked only for a verdict that
+   * is about to be returned.
+   */
+  public Optional<Verdict> waitForVerdict(
+      ViewShard viewShard, Predicate<Verdict> condition, long deadlineNanos)
+      throws InterruptedException {
+    Predicate<Optional<Verdict>> isFinal =
+        verdict ->
+            verdict.isEmpty()
+                || condition.test(verdict.get())
+                || System.nanoTime() - deadlineNanos >= 0;
+    while (true) {
+      if (isFinal.test(findVerdict(viewShard, OptionalLong.empty()))) {
+        Optional<Verdict> verdict = findVerdict(viewShard, awaitReadBarrier());
+        if (isFinal.test(verdict)) {
+          return verdict;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  static SessionProto createSession(Verdict verdict) {
+    return SessionProto.newBuilder()
+        .setView(verdict.viewShard().view())
+        .setShard(verdict.viewShard().shard())
+        .setCopyAgent(verdict.owner())
+        .build();
+  }
+}

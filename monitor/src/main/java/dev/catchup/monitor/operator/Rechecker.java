@@ -1,0 +1,121 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.protocol.v1.ScrubRequest;
+import dev.catchup.protocol.v1.ScrubResponse;
+import dev.catchup.protocol.v1.StoreServiceGrpc;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the storage behind a finding scrubbed and audited now, and observes the outcome. Only the
+ * ordinary reconciliation of that evidence can close the finding.
+ */
+public record Rechecker(OperatorContext context) {
+  /** What a recheck established. The API shows the name in lower case. */
+  public enum Outcome {
+    REPAIRED,
+    STILL_MISSING,
+    UNKNOWN
+  }
+
+  /** An outcome, with a sentence for the operator. */
+  public record Result(Outcome outcome, String message) {}
+
+  /** The second round gives the leader time to commit a closure that the first one supports. */
+  private static final int ROUND_COUNT = 2;
+
+  public Result recheckFinding(Finding finding, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Verdict verdict =
+        context.findVerdict(finding.viewShard(), context.awaitReadBarrier()).orElse(null);
+    if (verdict == null || !isOpen(finding, verdict) || isPaused(verdict)) {
+      return describeVerdict(finding, verdict, false);
+    }
+    ScrubRequest request =
+        ScrubRequest.newBuilder()
+            .setView(finding.viewShard().view())
+            .setShard(finding.viewShard().shard())
+            .build();
+    try {
+      CompletableFuture<ScrubResponse> scrub =
+          context
+              .agents()
+              .callAgent(
+                  verdict.owner(),
+                  StoreServiceGrpc::newStub,
+                  timeout,
+                  (stub, observer) -> stub.scrubStore(request, observer));
+      AgentClient.awaitResponse(scrub);
+    } catch (AgentClient.CallException e) {
+      return new Result(Outcome.UNKNOWN, "The scrub did not complete: " + e.getMessage() + ".");
+    }
+    boolean isAudited = false;
+    for (int round = 0; round < ROUND_COUNT && verdict != null; round++) {
+      long startNanos = System.nanoTime();
+      Predicate<Verdict> isNewer = candidate -> hasEvidenceSince(candidate, startNanos);
+      boolean mayStopOnClosure = isAudited;
+      verdict =
+          context
+              .waitForVerdict(
+                  finding.viewShard(),
+                  candidate ->
+                      isNewer.test(candidate) || (mayStopOnClosure && !isOpen(finding, candidate)),
+                  deadlineNanos)
+              .orElse(null);
+      isAudited |= verdict != null && isNewer.test(verdict);
+    }
+    return describeVerdict(finding, verdict, isAudited);
+  }
+
+  private Result describeVerdict(Finding finding, @Nullable Verdict verdict, boolean isAudited) {
+    FindingEntry entry =
+        context.state().read(state -> FindingEntry.findById(state, finding.id())).orElse(null);
+    if (entry == null || verdict == null) {
+      return new Result(Outcome.UNKNOWN, "The view-shard is no longer audited.");
+    }
+    if (entry.closure() != null) {
+      return switch (entry.closure().resolution()) {
+        case REPAIRED ->
+            new Result(
+                Outcome.REPAIRED,
+                "A read of the copy showed the records correct, and the finding is closed.");
+        case MERGED ->
+            new Result(
+                Outcome.UNKNOWN,
+                "The finding was merged into others of its view-shard; recheck those.");
+        case UNRESOLVED ->
+            new Result(Outcome.UNKNOWN, "The finding was archived without a repair.");
+      };
+    }
+    if (isAudited && verdict.hasCurrentEvidence()) {
+      return new Result(
+          Outcome.STILL_MISSING,
+          "After a new scrub and audit the finding is still open; its record count is "
+              + entry.finding().group().recordCount()
+              + ".");
+    }
+    String cause =
+        verdict.problem() == null ? "the timeout has expired" : verdict.problem().detail();
+    return new Result(Outcome.UNKNOWN, "There is no new audit result: " + cause + ".");
+  }
+
+  private static boolean isOpen(Finding finding, Verdict verdict) {
+    return verdict.findings().stream().anyMatch(open -> open.id() == finding.id());
+  }
+
+  private static boolean isPaused(Verdict verdict) {
+    return verdict.throttle() != null && verdict.throttle().isPause();
+  }
+
+  private static boolean hasEvidenceSince(Verdict verdict, long nanos) {
+    return verdict.hasCurrentEvidence()
+        && verdict.measurement() != null
+        && TimeUnit.MILLISECONDS.toNanos(verdict.measurement().ageMillis())
+            < System.nanoTime() - nanos;
+  }
+}

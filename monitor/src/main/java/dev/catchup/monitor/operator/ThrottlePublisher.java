@@ -1,0 +1,86 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.config.AgentConfig;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.Throttle;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.v1.ThrottleServiceGrpc;
+import dev.catchup.protocol.v1.ThrottlesRequest;
+import dev.catchup.protocol.v1.ThrottlesResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends the committed throttles to every agent, again and again, so that a restarted agent or a
+ * lost call is corrected without any state. A monitor without a quorum sends nothing, since its
+ * throttles may be outdated.
+ */
+public final class ThrottlePublisher implements AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ACTIVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+
+  private final OperatorContext context;
+  private final Thread thread =
+      Thread.ofVirtual().name("throttle-publisher").unstarted(this::runPublications);
+
+  private ThrottlePublisher(OperatorContext context) {
+    this.context = context;
+  }
+
+  public static ThrottlePublisher start(OperatorContext context) {
+    ThrottlePublisher publisher = new ThrottlePublisher(context);
+    publisher.thread.start();
+    return publisher;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runPublications() {
+    List<Throttle> published = List.of();
+    long dueNanos = System.nanoTime();
+    try {
+      while (true) {
+        boolean isDue = System.nanoTime() - dueNanos >= 0 || !published.equals(listThrottles());
+        if (isDue && context.awaitReadBarrier().isEmpty()) {
+          List<Throttle> throttles = listThrottles();
+          publishThrottles(throttles);
+          boolean isIdle = throttles.isEmpty() && published.isEmpty();
+          dueNanos = System.nanoTime() + (isIdle ? IDLE_INTERVAL : ACTIVE_INTERVAL).toNanos();
+          published = throttles;
+        }
+        Thread.sleep(CHECK_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private List<Throttle> listThrottles() {
+    return context.state().read(MonitorState::listThrottles);
+  }
+
+  private void publishThrottles(List<Throttle> throttles) {
+    ThrottlesRequest request =
+        ThrottlesRequest.newBuilder()
+            .setTimeMillis(System.currentTimeMillis())
+            .addAllThrottles(throttles.stream().map(OperatorCodec::encodeThrottle).toList())
+            .build();
+    context.agents().closeUnusedChannels();
+    for (AgentConfig agent : context.config().get().agents()) {
+      CompletableFuture<ThrottlesResponse> _ =
+          context
+              .agents()
+              .callAgent(
+                  agent.name(),
+                  ThrottleServiceGrpc::newStub,
+                  CALL_TIMEOUT,
+                  (stub, observer) -> stub.applyThrottles(request, observer));
+    }
+  }
+}
