@@ -82,7 +82,8 @@ public final class AuditCodec {
           SessionStartProto.newBuilder()
               .setInstanceId(start.instanceId())
               .setIsWatermarkInferred(start.isWatermarkInferred())
-              .setHistoryId(start.historyId()));
+              .setHistoryId(start.historyId())
+              .setIsPositionless(start.isPositionless()));
     }
     if (snapshot.knownGaps() != null) {
       proto.setKnownGaps(ReportCodec.encodeKnownGaps(snapshot.knownGaps()));
@@ -102,7 +103,10 @@ public final class AuditCodec {
         sequence,
         proto.hasStart()
             ? new SessionStart(
-                start.getInstanceId(), start.getIsWatermarkInferred(), start.getHistoryId())
+                start.getInstanceId(),
+                start.getIsWatermarkInferred(),
+                start.getHistoryId(),
+                start.getIsPositionless())
             : null,
         proto.getWatermark(),
         frontier,

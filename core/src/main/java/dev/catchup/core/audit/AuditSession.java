@@ -181,7 +181,11 @@ public final class AuditSession {
     if (newStart.isWatermarkInferred() && isThisHistory(newStart.historyId())) {
       inference.raiseWatermark(watermark);
     }
-    model = new CopyModel(source, policy.projection(), Math.min(getWatermark(watermark), head));
+    model = createModel(newStart, Math.min(getWatermark(watermark), head));
+  }
+
+  private CopyModel createModel(SessionStart sessionStart, long position) {
+    return new CopyModel(source, policy.projection(), position, sessionStart.isPositionless());
   }
 
   private Judgement judgeRound(Round current, long nowNanos) {
@@ -190,7 +194,7 @@ public final class AuditSession {
     long claimedWatermark = getWatermark(current.snapshot().watermark());
     long watermark = Math.min(claimedWatermark, context.head());
     boolean isModelProven = isModelProven(current);
-    CopyModel judged = current.model();
+    CopyModel judged = isModelProven ? current.model() : relocateModel(current, watermark);
     DeviationJudge judge = new DeviationJudge(source, policy.projection(), watermark, context);
     Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
 
@@ -226,6 +230,17 @@ public final class AuditSession {
     lastResult = result;
     isModelJudged = true;
     return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
+  }
+
+  /** A model that began far behind a positionless copy restarts where narrowing found the copy. */
+  private CopyModel relocateModel(Round current, long watermark) {
+    SessionStart newStart = current.snapshot().start();
+    if (newStart == null || !newStart.isPositionless() || !newStart.isWatermarkInferred()) {
+      return current.model();
+    }
+    CopyModel relocated = createModel(newStart, watermark);
+    model = relocated;
+    return relocated;
   }
 
   private @Nullable Problem findProblem(long watermark, long head, DeviationJudge judge) {

@@ -27,20 +27,26 @@ final class CopyModel {
   private final SourceShard source;
   private final ChangeHistory history;
   private final int projection;
+  private final boolean isPositionless;
   private final BucketDigests digests = new BucketDigests();
   private Map<KeyId, Deviation> deviations = new HashMap<>();
   private int peakDeviationCount;
   private long cursor;
   private long nextEntry;
 
-  /** Models a copy that is exact as of {@code position}, or as of the floor if that is higher. */
-  CopyModel(SourceShard source, int projection, long position) {
+  /**
+   * Models a copy that is exact as of {@code position}, or as of the floor if that is higher.
+   *
+   * @param isPositionless whether the copy's records, and so its digests, lack their positions
+   */
+  CopyModel(SourceShard source, int projection, long position, boolean isPositionless) {
+    this.isPositionless = isPositionless;
     this.source = source;
     this.projection = projection;
     history = source.getHistory();
     cursor = Math.max(position, source.getHistoryFloor());
     nextEntry = history.findIndexAbove(cursor);
-    source.scanRecordsAsOf(cursor, projection, digests);
+    source.scanRecordsAsOf(cursor, projection, adaptVisitor(digests));
   }
 
   /** Returns false once the history no longer reaches back to the cursor. */
@@ -106,7 +112,7 @@ final class CopyModel {
       return deviation;
     }
     SourceVersion latest = source.getLatestVersion(key, projection);
-    return new Deviation(key, source.findVersionAsOf(latest, projection, cursor));
+    return new Deviation(key, source.findVersionAsOf(latest, projection, cursor), isPositionless);
   }
 
   /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
@@ -148,7 +154,8 @@ final class CopyModel {
     return verified;
   }
 
-  void scanRecords(RecordVisitor visitor) {
+  void scanRecords(RecordVisitor target) {
+    RecordVisitor visitor = adaptVisitor(target);
     source.scanRecordsAsOf(cursor, projection, visitor);
     for (Deviation deviation : deviations.values()) {
       long high = deviation.key.high();
@@ -194,7 +201,7 @@ final class CopyModel {
             version.fingerprint());
         return null;
       }
-      deviation = new Deviation(key, replaced);
+      deviation = new Deviation(key, replaced, isPositionless);
       deviations.put(key, deviation);
     }
     deviation.passVersion(version);
@@ -238,6 +245,15 @@ final class CopyModel {
   private void replaceRecord(
       KeyId key, long oldPosition, long oldFingerprint, long position, long fingerprint) {
     digests.replaceRecord(
-        key.high(), key.low(), oldPosition, oldFingerprint, position, fingerprint);
+        key.high(),
+        key.low(),
+        isPositionless ? Positions.BEFORE_FIRST : oldPosition,
+        oldFingerprint,
+        isPositionless ? Positions.BEFORE_FIRST : position,
+        fingerprint);
+  }
+
+  private RecordVisitor adaptVisitor(RecordVisitor visitor) {
+    return isPositionless ? new PositionlessVisitor(visitor) : visitor;
   }
 }

@@ -15,6 +15,7 @@ final class Deviation {
   private static final int MAX_QUICK_STEP_COUNT = 1024;
 
   final KeyId key;
+  private final boolean isPositionless;
   SourceVersion cursorVersion;
   long heldPosition;
   long heldFingerprint;
@@ -35,16 +36,17 @@ final class Deviation {
   private long searchedThrough = Positions.NONE;
 
   /** Creates the deviation of a copy that holds {@code version}. */
-  Deviation(KeyId key, SourceVersion version) {
+  Deviation(KeyId key, SourceVersion version, boolean isPositionless) {
     this.key = key;
+    this.isPositionless = isPositionless;
     cursorVersion = version;
-    heldPosition = version.position();
+    heldPosition = isPositionless ? Positions.BEFORE_FIRST : version.position();
     heldFingerprint = version.fingerprint();
   }
 
   boolean holdsVersion(long position, long fingerprint) {
     return heldFingerprint == fingerprint
-        && (fingerprint == Fingerprints.ABSENT || heldPosition == position);
+        && (isPositionless || fingerprint == Fingerprints.ABSENT || heldPosition == position);
   }
 
   boolean holdsCursorVersion() {

@@ -47,6 +47,9 @@ final class WatermarkInference {
       }
       version = source.getReplacedVersion(version.entryIndex(), projection);
     }
-    raiseWatermark(earliestMatch);
+    // A snapshot dates all of its rows at the floor, however long before it they were written.
+    if (record.position() >= 0 || earliestMatch > source.getHistoryFloor()) {
+      raiseWatermark(earliestMatch);
+    }
   }
 }

@@ -47,9 +47,13 @@ public final class CopyIndex {
   private long[] undoLog = EMPTY_UNDO_LOG;
   private int undoLength;
   private boolean hasSnapshot;
+  private boolean hasStoredPosition;
+  private boolean hasRowWithoutPosition;
 
   public void clear() {
     hasSnapshot = false;
+    hasStoredPosition = false;
+    hasRowWithoutPosition = false;
     undoLength = 0;
     records.clear();
     rows.clear();
@@ -57,7 +61,7 @@ public final class CopyIndex {
 
   public void putRecord(KeyId key, long position, long rowHash) {
     long slot = beginChange(key.high(), key.low());
-    finishChange(slot, normalizePosition(position), Fingerprints.computeRowTerm(rowHash));
+    finishChange(slot, acceptPosition(position), Fingerprints.computeRowTerm(rowHash));
   }
 
   public void deleteRecord(KeyId key) {
@@ -85,7 +89,7 @@ public final class CopyIndex {
   public void addRow(KeyId key, long position, long rowHash) {
     long slot = beginChange(key.high(), key.low());
     long fingerprint = getFingerprint(slot) + Fingerprints.computeRowTerm(rowHash);
-    finishChange(slot, normalizePosition(position), fingerprint);
+    finishChange(slot, acceptPosition(position), fingerprint);
   }
 
   public void removeRow(KeyId key, long rowHash) {
@@ -95,6 +99,11 @@ public final class CopyIndex {
   /** Returns false before the first snapshot, after {@link #clear}, and after too many changes. */
   boolean hasSnapshot() {
     return hasSnapshot;
+  }
+
+  /** Returns whether rows have been added since {@link #clear}, and none claimed a position. */
+  boolean isPositionless() {
+    return hasRowWithoutPosition && !hasStoredPosition;
   }
 
   /** Returns the digests of the snapshot. */
@@ -256,8 +265,11 @@ public final class CopyIndex {
     undoLength = 0;
   }
 
-  private static long normalizePosition(long position) {
-    return position < 0 || position > Positions.MAX ? Positions.BEFORE_FIRST : position;
+  private long acceptPosition(long position) {
+    boolean isStored = position >= 0 && position <= Positions.MAX;
+    hasStoredPosition |= isStored;
+    hasRowWithoutPosition |= !isStored;
+    return isStored ? position : Positions.BEFORE_FIRST;
   }
 
   private long getPosition(long slot) {

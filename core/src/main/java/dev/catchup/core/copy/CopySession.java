@@ -30,6 +30,7 @@ public final class CopySession {
   private final long instanceId;
   private long sequence;
   private boolean isJudged;
+  private boolean isPositionless;
   private long storedWatermark = Positions.NONE;
   private long inferredWatermark = Positions.BEFORE_FIRST;
   private String historyId = "";
@@ -57,7 +58,7 @@ public final class CopySession {
 
   /** Returns whether the next round starts a new session. */
   public boolean isStarting() {
-    return !isJudged || !index.hasSnapshot();
+    return !isJudged || !index.hasSnapshot() || isPositionless != index.isPositionless();
   }
 
   /** Makes the next round start a new session, as one with another source agent must. */
@@ -72,7 +73,8 @@ public final class CopySession {
     List<StoredRecord> overrides = new ArrayList<>();
     SessionStart start = null;
     if (isStarting()) {
-      start = new SessionStart(instanceId, isWatermarkInferred(), historyId);
+      isPositionless = index.isPositionless();
+      start = new SessionStart(instanceId, isWatermarkInferred(), historyId, isPositionless);
       index.takeSnapshot((high, low, oldPosition, position, fingerprint) -> {});
       if (!isWatermarkInferred()) {
         index.scanSnapshot(new FrontierCollector(watermark, frontier));

@@ -50,6 +50,8 @@ public sealed interface CopyMessage {
    * @param instanceId distinguishes the sequences of a restarted copy agent
    * @param isWatermarkInferred the copy stores no watermark; the snapshot carries the last one that
    *     a source agent inferred, in the history {@code historyId}
+   * @param isPositionless no record claims a position, so the digests are computed without them
    */
-  record SessionStart(long instanceId, boolean isWatermarkInferred, String historyId) {}
+  record SessionStart(
+      long instanceId, boolean isWatermarkInferred, String historyId, boolean isPositionless) {}
 }
