@@ -5,6 +5,7 @@ import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
+import dev.catchup.cli.server.RunCommand;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.cli.terminal.TerminalText;
@@ -26,6 +27,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       FindingsCommand.class,
       CheckConfigCommand.class,
+      RunCommand.class,
       MonitorCommand.class,
       AgentCommand.class
     })

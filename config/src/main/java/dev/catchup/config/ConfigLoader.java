@@ -53,6 +53,7 @@ public final class ConfigLoader {
             "monitors",
             "source",
             "views",
+            "copies",
             "agents"));
     return new ConfigLoader(root, isLocalAgent).parseCluster();
   }
@@ -68,10 +69,7 @@ public final class ConfigLoader {
     NodeParser nodeParser = new NodeParser(parseDataDirectory());
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
     CopyParser copyParser = new CopyParser(views, storeParser);
-    List<AgentConfig> agents =
-        root.getValue("agents").asList().stream()
-            .map(agent -> nodeParser.parseAgent(agent, copyParser, isLocalAgent))
-            .toList();
+    List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
     return new ClusterConfig(
         name,
         root.findScalar("hash_seed", Scalars::parseLong).orElse(TextDigests.deriveHashSeed(name)),
@@ -97,6 +95,18 @@ public final class ConfigLoader {
       throw root.createError("monitors", "expected at least one monitor");
     }
     return monitors.stream().map(nodeParser::parseMonitor).toList();
+  }
+
+  private List<AgentConfig> parseAgents(NodeParser nodeParser, CopyParser copyParser) {
+    if (!root.entries().containsKey("copies")) {
+      return root.getValue("agents").asList().stream()
+          .map(agent -> nodeParser.parseAgent(agent, copyParser, isLocalAgent))
+          .toList();
+    }
+    if (root.entries().containsKey("agents")) {
+      throw root.createError("copies", "a file with 'agents' lists the copies under each agent");
+    }
+    return List.of(nodeParser.createDefaultAgent(root, copyParser, isLocalAgent));
   }
 
   private SourceConfig parseSource(YamlMapping source, int shardCount, List<AgentConfig> agents) {

@@ -21,7 +21,13 @@ final class CopyParser {
     this.storeParser = storeParser;
   }
 
-  CopyConfig parseCopy(YamlNode node, String agentName, boolean requiresSecrets) {
+  List<CopyConfig> parseCopies(YamlMapping parent, String agentName, boolean requiresSecrets) {
+    return parent.getListOrEmpty("copies").stream()
+        .map(copy -> parseCopy(copy, agentName, requiresSecrets))
+        .toList();
+  }
+
+  private CopyConfig parseCopy(YamlNode node, String agentName, boolean requiresSecrets) {
     YamlMapping copy =
         node.asMapping("view", "shards", "connector", "health_url", "options", "watermark_source");
     ViewConfig view = copy.getValue("view").parseScalar(this::getView);

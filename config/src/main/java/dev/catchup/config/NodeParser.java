@@ -12,6 +12,8 @@ final class NodeParser {
   private static final String DEFAULT_MONITOR_NAME = "monitor";
   private static final Address DEFAULT_HTTP_ADDRESS = new Address("127.0.0.1", 7420);
   private static final Address DEFAULT_RAFT_ADDRESS = new Address("127.0.0.1", 7421);
+  private static final String DEFAULT_AGENT_NAME = "agent";
+  private static final Address DEFAULT_AGENT_ADDRESS = new Address("127.0.0.1", 7430);
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
 
   private final Path dataDirectory;
@@ -34,6 +36,26 @@ final class NodeParser {
         DEFAULT_RAFT_ADDRESS,
         DEFAULT_RAFT_ADDRESS,
         dataDirectory.resolve(DEFAULT_MONITOR_NAME));
+  }
+
+  /** Creates the only agent of a file that has {@code copies} at its top level. */
+  AgentConfig createDefaultAgent(
+      YamlMapping root, CopyParser copyParser, Predicate<String> isLocalAgent) {
+    String user =
+        usersByName.getOrDefault(
+            DEFAULT_AGENT_NAME, usersByAddress.get(DEFAULT_AGENT_ADDRESS.toString()));
+    if (user != null) {
+      throw root.createError(
+          "copies", "the name or the address of the default agent is already used by " + user);
+    }
+    return new AgentConfig(
+        DEFAULT_AGENT_NAME,
+        DEFAULT_AGENT_ADDRESS,
+        DEFAULT_AGENT_ADDRESS,
+        dataDirectory.resolve(DEFAULT_AGENT_NAME),
+        true,
+        AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND,
+        copyParser.parseCopies(root, DEFAULT_AGENT_NAME, isLocalAgent.test(DEFAULT_AGENT_NAME)));
   }
 
   MonitorConfig parseMonitor(YamlNode node) {
@@ -69,10 +91,7 @@ final class NodeParser {
             "copies");
     String name = registerName(agent.getValue("name"));
     Address address = registerAddress(agent.getValue("address"));
-    List<CopyConfig> copies =
-        agent.getListOrEmpty("copies").stream()
-            .map(copy -> copyParser.parseCopy(copy, name, isLocalAgent.test(name)))
-            .toList();
+    List<CopyConfig> copies = copyParser.parseCopies(agent, name, isLocalAgent.test(name));
     return new AgentConfig(
         name,
         address,

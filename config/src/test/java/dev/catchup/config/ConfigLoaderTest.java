@@ -2,6 +2,7 @@ package dev.catchup.config;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
 import dev.catchup.config.FakeConnectors.FilesCopy;
@@ -79,6 +80,19 @@ class ConfigLoaderTest {
         .containsExactly("monitor 127.0.0.1:7420");
     assertThat(config.source().agentsPerShard()).isOne();
     assertThat(config.views()).containsExactly(ViewConfig.createDefault("replica", ShardSet.of(0)));
+  }
+
+  @Test
+  void createsDefaultAgentForTopLevelCopies() throws IOException {
+    String withoutAgents = MINIMAL_CONFIG.substring(0, MINIMAL_CONFIG.indexOf("agents:"));
+    String copies =
+        "copies: [{view: replica, connector: files, health_url: 'http://localhost/', options: {path: p}}]";
+
+    assertThat(loadText(withoutAgents + copies).agents())
+        .extracting(agent -> List.of(agent.name(), agent.isSource(), agent.copies().size()))
+        .containsExactly(List.of("agent", true, 1));
+    assertThatThrownBy(() -> loadText(MINIMAL_CONFIG + copies))
+        .hasMessageContaining("under each agent");
   }
 
   @Test

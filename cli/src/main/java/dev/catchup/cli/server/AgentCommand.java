@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "agent",
     description = "Runs an agent, which reads the source or copies and audits them.")
-public final class AgentCommand extends ServerCommand {
+public final class AgentCommand extends NodeCommand {
   @Override
   List<String> listNodeNames(ClusterConfig config) {
     return config.agents().stream().map(AgentConfig::name).toList();

@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "monitor",
     description = "Runs a monitor, which collects verdicts, stores findings and serves the API.")
-public final class MonitorCommand extends ServerCommand {
+public final class MonitorCommand extends NodeCommand {
   @Override
   List<String> listNodeNames(ClusterConfig config) {
     return config.monitors().stream().map(MonitorConfig::name).toList();

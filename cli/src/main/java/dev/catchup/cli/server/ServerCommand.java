@@ -3,14 +3,12 @@ package dev.catchup.cli.server;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.config.ClusterConfig;
-import dev.catchup.config.ConfigLoader;
 import dev.catchup.config.ConfigWatcher;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -19,12 +17,16 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /**
- * Runs one node until the JVM shuts down. Every command is instantiated at startup, so this class
+ * Runs a server until the JVM shuts down. Every command is instantiated at startup, so this class
  * and its subclasses must not initialize logging or a server before {@link #call}.
  */
 abstract class ServerCommand implements Callable<Integer> {
-  /** A started node. */
+  /** One or more started nodes. */
   record Server(Consumer<ClusterConfig> configConsumer, AutoCloseable resource) {}
+
+  interface ServerFactory {
+    Server startServer(ClusterConfig config) throws IOException;
+  }
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -35,28 +37,15 @@ abstract class ServerCommand implements Callable<Integer> {
       description = "The cluster configuration; reloaded when it changes.")
   Path file = Path.of("");
 
-  @Option(
-      names = "--node",
-      paramLabel = "NAME",
-      description = "Default: the only node of this role, or the one named like this host.")
-  @Nullable String requestedName;
-
-  abstract List<String> listNodeNames(ClusterConfig config);
-
-  abstract Server startServer(ClusterConfig config, String nodeName) throws IOException;
-
-  @Override
-  public final Integer call() throws InterruptedException {
-    // The name determines which secrets are required, so the first load requires none.
-    List<String> nodeNames = listNodeNames(ConfigLoader.load(file, _ -> false));
-    String nodeName = NodeSelector.selectNode(spec.name(), nodeNames, requestedName);
-    ConfigWatcher watcher = new ConfigWatcher(file, nodeName::equals);
-    String label = spec.name() + " '" + nodeName + "'";
+  /** Starts a server, passes it each new configuration, and blocks until the JVM shuts down. */
+  final int runServer(String label, Predicate<String> isLocalAgent, ServerFactory factory)
+      throws InterruptedException {
+    ConfigWatcher watcher = new ConfigWatcher(file, isLocalAgent);
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {
-      Server server = startServer(watcher.getInitialConfig(), nodeName);
+      Server server = factory.startServer(watcher.getInitialConfig());
       watcher.startPolling(server.configConsumer());
       Runtime.getRuntime()
           .addShutdownHook(
