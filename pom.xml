@@ -27,6 +27,7 @@
     <module>connectors/kafka</module>
     <module>connectors/rocksdb</module>
     <module>connectors/lucene</module>
+    <module>connectors/postgresql</module>
     <module>agent</module>
     <module>monitor</module>
     <module>cli</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>dev.catchup</groupId>
         <artifactId>catchup-connector-lucene</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.catchup</groupId>
+        <artifactId>catchup-connector-postgresql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -207,6 +213,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.5.7-17</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

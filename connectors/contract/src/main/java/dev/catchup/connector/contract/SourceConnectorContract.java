@@ -27,8 +27,24 @@ public abstract class SourceConnectorContract {
   /** Replaces the store with an empty one of the same name. */
   protected abstract void recreateStore() throws Exception;
 
+  /** Returns false for a store that has only shard 0. */
+  protected boolean hasMultipleShards() {
+    return true;
+  }
+
+  /** Returns false if each new reader starts with a snapshot, whatever its resume point. */
+  protected boolean isResumable() {
+    return true;
+  }
+
+  /** Returns how the sink records a commit of {@link #DOCUMENT}; a store may add the key to it. */
+  protected String formatEntry(String key) {
+    return key + "=" + DOCUMENT;
+  }
+
   protected SourceReader openReader(Map<Integer, ResumePoint> resumePoints) throws IOException {
-    return getSource().openReader("reader", Set.of(0, 1), resumePoints);
+    return getSource()
+        .openReader("reader", hasMultipleShards() ? Set.of(0, 1) : Set.of(0), resumePoints);
   }
 
   @Test
@@ -46,12 +62,16 @@ public abstract class SourceConnectorContract {
     commitEntry(0, "a", DOCUMENT);
     try (SourceReader reader = openReader(Map.of())) {
       sink.readToHead(reader, 0);
-      commitEntry(1, "b", DOCUMENT);
+      if (hasMultipleShards()) {
+        commitEntry(1, "b", DOCUMENT);
+      }
       commitEntry(0, "a", null);
       ShardState shard = sink.readToHead(reader, 0);
-      assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "a=null");
+      assertThat(shard.entries).containsExactly(formatEntry("a"), "a=null");
       assertThat(shard.head).isGreaterThanOrEqualTo(shard.lastPosition);
-      assertThat(sink.readToHead(reader, 1).entries).containsExactly("b=" + DOCUMENT);
+      if (hasMultipleShards()) {
+        assertThat(sink.readToHead(reader, 1).entries).containsExactly(formatEntry("b"));
+      }
     }
   }
 
@@ -59,10 +79,12 @@ public abstract class SourceConnectorContract {
   protected void resumesAfterLastDeliveredEntry() throws Exception {
     commitEntry(0, "a", DOCUMENT);
     ShardState shard = readAndClose(Map.of());
-    assertThat(readAndClose(Map.of(0, shard.getResumePoint()))).isSameAs(shard);
+    ShardState resumedShard = readAndClose(Map.of(0, shard.getResumePoint()));
     commitEntry(0, "b", DOCUMENT);
-    assertThat(readAndClose(Map.of(0, shard.getResumePoint()))).isSameAs(shard);
-    assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+    resumedShard = readAndClose(Map.of(0, resumedShard.getResumePoint()));
+    assertThat(resumedShard.equals(shard)).as("history kept").isEqualTo(isResumable());
+    assertThat(resumedShard.historyId).isEqualTo(shard.historyId);
+    assertThat(resumedShard.entries).containsExactly(formatEntry("a"), formatEntry("b"));
   }
 
   @Test
@@ -77,11 +99,11 @@ public abstract class SourceConnectorContract {
       ShardState shard = sink.readToHead(reader, 0);
       newHistoryId = shard.historyId;
       assertThat(newHistoryId).isNotEqualTo(oldPoint.historyId());
-      assertThat(shard.entries).containsExactly("new=" + DOCUMENT);
+      assertThat(shard.entries).containsExactly(formatEntry("new"));
     }
     ShardState resumedShard = readAndClose(Map.of(0, oldPoint));
     assertThat(resumedShard.historyId).isEqualTo(newHistoryId);
-    assertThat(resumedShard.entries).containsExactly("new=" + DOCUMENT);
+    assertThat(resumedShard.entries).containsExactly(formatEntry("new"));
   }
 
   /** Reads shard 0 to its head with a new reader. */

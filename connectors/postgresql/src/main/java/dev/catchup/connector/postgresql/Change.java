@@ -1,0 +1,25 @@
+package dev.catchup.connector.postgresql;
+
+import dev.catchup.spi.Positions;
+
+/** One change of a table, which belongs to the transaction {@code commit}. */
+sealed interface Change {
+  /** The position and the time of a transaction; the position is known only at its end. */
+  final class Commit {
+    final long timeMillis;
+    long position = Positions.NONE;
+
+    Commit(long timeMillis) {
+      this.timeMillis = timeMillis;
+    }
+  }
+
+  Commit commit();
+
+  record Put(Commit commit, Row row) implements Change {}
+
+  /** Only the key columns of {@code row} are set. */
+  record Delete(Commit commit, Row row) implements Change {}
+
+  record Truncate(Commit commit) implements Change {}
+}

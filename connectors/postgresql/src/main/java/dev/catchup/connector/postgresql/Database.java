@@ -1,0 +1,126 @@
+package dev.catchup.connector.postgresql;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The location of one table, and the connections to its database. Thread-safe. */
+final class Database {
+  static final String APPLICATION_NAME = "catchup";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+  private static final long DEFAULT_MAX_RETAINED_WAL_MIB = 4096;
+
+  /**
+   * The first group gives each value one text form on every server. The timeouts make the server
+   * release the locks, the snapshot and the slot of an agent that is paused or unreachable.
+   */
+  private static final String SESSION_SETTINGS =
+      """
+      SET TimeZone = 'UTC'; SET DateStyle = 'ISO, YMD'; SET IntervalStyle = 'iso_8601';
+      SET extra_float_digits = 3; SET bytea_output = 'hex'; SET lc_monetary = 'C';
+      SET row_security = off; SET default_transaction_read_only = on; SET jit = off;
+      SET max_parallel_workers_per_gather = 0; SET statement_timeout = '60s';
+      SET lock_timeout = '2s'; SET idle_in_transaction_session_timeout = '60s';
+      SET idle_session_timeout = '60s'; SET wal_sender_timeout = '60s';
+      SET tcp_user_timeout = '60s'
+      """;
+
+  private final Driver driver = new Driver();
+  private final String url;
+  private final Properties properties = new Properties();
+  private final String tableName;
+  private final long maxRetainedWalMib;
+  private final SnapshotBackoff snapshotBackoff = new SnapshotBackoff();
+
+  /** Reads the options; {@code serverType} selects among the hosts of the URL. */
+  Database(Options options, String serverType) {
+    url = options.getString("url");
+    if (!driver.acceptsURL(url)) {
+      throw new InvalidOptionException(
+          "url", "option 'url' must have the form jdbc:postgresql://HOST:PORT/DATABASE");
+    }
+    tableName = options.getString("table");
+    maxRetainedWalMib =
+        options.findLong("max_retained_wal_mib").orElse(DEFAULT_MAX_RETAINED_WAL_MIB);
+    if (maxRetainedWalMib <= 0) {
+      throw new InvalidOptionException(
+          "max_retained_wal_mib", "option 'max_retained_wal_mib' must be positive");
+    }
+    options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
+    options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
+    PGProperty.APPLICATION_NAME.set(properties, APPLICATION_NAME);
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "16");
+    PGProperty.TARGET_SERVER_TYPE.set(properties, serverType);
+    PGProperty.HOST_RECHECK_SECONDS.set(properties, 1);
+    PGProperty.CONNECT_TIMEOUT.set(properties, 5);
+    PGProperty.SOCKET_TIMEOUT.set(properties, 45);
+    // Query results must have the text form that the change feed has.
+    PGProperty.BINARY_TRANSFER.set(properties, false);
+  }
+
+  String getTableName() {
+    return tableName;
+  }
+
+  long getMaxRetainedWalMib() {
+    return maxRetainedWalMib;
+  }
+
+  SnapshotBackoff getSnapshotBackoff() {
+    return snapshotBackoff;
+  }
+
+  Connection openConnection() throws SQLException {
+    return connect(properties, SESSION_SETTINGS);
+  }
+
+  Connection openReplicationConnection() throws SQLException {
+    Properties replicationProperties = new Properties();
+    replicationProperties.putAll(properties);
+    PGProperty.REPLICATION.set(replicationProperties, "database");
+    PGProperty.PREFER_QUERY_MODE.set(replicationProperties, "simple");
+    // The creation of a slot waits for every open write transaction.
+    return connect(replicationProperties, SESSION_SETTINGS + "; SET lock_timeout = '30s'");
+  }
+
+  static void executeStatement(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Closes the socket, even if another thread is blocked on it. */
+  static void abortConnection(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot abort a connection", e);
+    }
+  }
+
+  static IOException convertException(SQLException exception) {
+    return new IOException(exception.getMessage(), exception);
+  }
+
+  private Connection connect(Properties connectionProperties, String settings) throws SQLException {
+    Connection connection = requireNonNull(driver.connect(url, connectionProperties));
+    try {
+      executeStatement(connection, settings);
+      return connection;
+    } catch (SQLException e) {
+      abortConnection(connection);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.catchup.connector.postgresql;
+
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyConnector;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.Options;
+import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceConnector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** Reads one table of PostgreSQL 16 or later, as a source or as a copy. */
+public final class PostgresConnector implements SourceConnector, CopyConnector {
+  private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
+
+  @Override
+  public String getName() {
+    return "postgresql";
+  }
+
+  @Override
+  public Source configure(Options options) {
+    // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
+    Database database = new Database(options, "primary");
+    Duration scrubPeriod = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
+    // A replication slot is temporary, so no resume point outlives its reader.
+    return (_, shards, _) -> new PostgresSourceReader(database, shards, scrubPeriod);
+  }
+
+  @Override
+  public Copy configure(Options options, List<Field> fields) {
+    return new PostgresCopy(
+        new Database(options, "any"),
+        WatermarkSource.parseOption(options),
+        options.findString("position_column").orElse(""));
+  }
+
+  /** A configured copy; {@code positionColumn} is empty if rows store no position. */
+  private record PostgresCopy(
+      Database database, WatermarkSource watermarkSource, String positionColumn) implements Copy {
+    @Override
+    public boolean needsLivenessSignal() {
+      return false;
+    }
+
+    @Override
+    public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
+      if (shards.size() != 1) {
+        throw new IOException("a table holds one shard, but the copy lists " + shards.size());
+      }
+      return new PostgresCopyReader(
+          database, shards.iterator().next(), hasher, watermarkSource, positionColumn);
+    }
+  }
+}

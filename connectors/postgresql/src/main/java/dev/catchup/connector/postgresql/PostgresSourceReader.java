@@ -1,0 +1,133 @@
+package dev.catchup.connector.postgresql;
+
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delivers one table of a primary as shard 0. A position is the end LSN of a commit. */
+final class PostgresSourceReader implements SourceReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSourceReader.class);
+  private static final int SHARD = 0;
+
+  /** Paces the scrub: at two calls per second it reads 64 MiB/s. */
+  private static final long SCRUB_STEP_BYTE_COUNT = 32 << 20;
+
+  private final Database database;
+  private final Set<Integer> shards;
+  private final Duration scrubPeriod;
+  private @Nullable TableFollower follower;
+  private long passStartNanos;
+  private boolean isInPass;
+
+  PostgresSourceReader(Database database, Set<Integer> shards, Duration scrubPeriod) {
+    this.database = database;
+    this.shards = shards;
+    this.scrubPeriod = scrubPeriod;
+  }
+
+  @Override
+  public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+    shards.stream()
+        .filter(shard -> shard != SHARD)
+        .forEach(shard -> sink.markUnavailable(shard, "a table is one shard; set 'shards' to 1"));
+    if (!shards.contains(SHARD)) {
+      return;
+    }
+    try {
+      readTable(sink, timeout);
+    } catch (SnapshotRequiredException e) {
+      close();
+      throw new IOException(
+          "reading table %s again, because %s".formatted(database.getTableName(), e.getMessage()),
+          e);
+    } catch (SQLException e) {
+      close();
+      throw Database.convertException(e);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (follower != null) {
+      follower.close();
+      follower = null;
+    }
+  }
+
+  private void readTable(SourceSink sink, Duration timeout) throws SQLException, IOException {
+    RowListener listener = new SinkAdapter(sink);
+    TableFollower current = follower;
+    if (current == null) {
+      current = TableFollower.openFollower(database, listener);
+      follower = current;
+      passStartNanos = System.nanoTime();
+      isInPass = false;
+    }
+    long requestedNanos = System.nanoTime();
+    ServerStatus status = current.readStatus();
+    if (current.readChanges(status, timeout, listener)) {
+      // The feed stops at the head, at the end of the transaction that spans it, or before the
+      // unflushed record that spans it. Its position is a record boundary in each case.
+      sink.markSynchronized(SHARD, current.getFeed().getPosition(), requestedNanos, "");
+      scrubTable(current);
+    } else if (current.getFeed().isWaitingForVisibility()) {
+      sink.markUnavailable(
+          SHARD, "a commit is not visible yet; it may wait for a synchronous standby");
+    }
+  }
+
+  private void scrubTable(TableFollower current) {
+    if (!isInPass) {
+      if (System.nanoTime() - passStartNanos < scrubPeriod.toNanos()) {
+        return;
+      }
+      passStartNanos = System.nanoTime();
+    }
+    isInPass = true;
+    try {
+      isInPass = !current.scrubTable(SCRUB_STEP_BYTE_COUNT).isPassComplete();
+    } catch (IOException e) {
+      LOGGER.warn("A step of the scrub of {} failed: {}", database.getTableName(), e.getMessage());
+    }
+  }
+
+  private record SinkAdapter(SourceSink sink) implements RowListener {
+    /** No projection accepts this, so a copy that should hold the version is not judged. */
+    private static final byte[] UNDECODABLE_DOCUMENT = {};
+
+    @Override
+    public void beginSnapshot(String historyId) {
+      sink.beginHistory(SHARD, historyId, 0);
+    }
+
+    @Override
+    public void finishSnapshot(long position) {
+      sink.markCompacted(SHARD, position);
+    }
+
+    @Override
+    public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
+      sink.appendEntry(SHARD, commit.position, key, document, commit.timeMillis);
+    }
+
+    @Override
+    public void putUnreadableRow(
+        Change.Commit commit, byte[] key, byte @Nullable [] laterDocument) {
+      putRow(commit, key, UNDECODABLE_DOCUMENT);
+    }
+
+    @Override
+    public void deleteAllRows(Change.Commit commit) {
+      sink.deleteAllRecords(SHARD, commit.position, commit.timeMillis);
+    }
+  }
+}

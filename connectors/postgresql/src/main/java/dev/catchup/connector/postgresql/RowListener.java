@@ -1,0 +1,23 @@
+package dev.catchup.connector.postgresql;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the rows of a table. A {@code document} is a UTF-8 JSON object. */
+interface RowListener {
+  /** Discards every row; all rows of the table follow. */
+  void beginSnapshot(String historyId);
+
+  void finishSnapshot(long position);
+
+  /** Replaces a row, or deletes it if {@code document} is null. */
+  void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document);
+
+  /**
+   * States that {@code commit} wrote a version that can no longer be read.
+   *
+   * @param laterDocument what a later transaction left in the table; null if it deleted the row
+   */
+  void putUnreadableRow(Change.Commit commit, byte[] key, byte @Nullable [] laterDocument);
+
+  void deleteAllRows(Change.Commit commit);
+}

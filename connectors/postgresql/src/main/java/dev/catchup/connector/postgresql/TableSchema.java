@@ -1,0 +1,58 @@
+package dev.catchup.connector.postgresql;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the catalog says about a table which the change feed does not carry. Any difference
+ * requires a new snapshot.
+ *
+ * @param name the quoted and qualified name
+ * @param columns without generated columns, which the feed omits
+ * @param keyIndexes the indexes into {@code columns} of the key, in the order of its index
+ * @param partitionFiles changes when a partition is attached, detached or truncated; null for a
+ *     table that is not partitioned
+ */
+record TableSchema(
+    long oid,
+    String name,
+    List<Column> columns,
+    List<Integer> keyIndexes,
+    String publication,
+    @Nullable String partitionFiles) {
+
+  /** Selects every column of the table. The feed of a table excludes those that inherit from it. */
+  String formatSelect() {
+    return formatSelect(partitionFiles == null ? "ONLY " + name : name);
+  }
+
+  String formatSelect(String fromClause) {
+    return columns.stream()
+        .map(Column::formatSelectExpression)
+        .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
+  }
+
+  /** Returns the same table with its key columns only. */
+  TableSchema selectKeyColumns() {
+    return new TableSchema(
+        oid,
+        name,
+        keyIndexes.stream().map(columns::get).toList(),
+        IntStream.range(0, keyIndexes.size()).boxed().toList(),
+        publication,
+        partitionFiles);
+  }
+
+  /** Reads the current row of a query from {@link #formatSelect}. */
+  Row readRow(ResultSet result) throws SQLException {
+    Row row = new Row(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      row.setValue(index, result.getBytes(index + 1));
+    }
+    return row;
+  }
+}

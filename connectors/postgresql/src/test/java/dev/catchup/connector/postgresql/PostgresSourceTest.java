@@ -1,0 +1,309 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.SourceConnectorContract;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PostgresSourceTest extends SourceConnectorContract {
+  private static final String LARGE_TEXT = "x".repeat(5000);
+  private static final String SLOT_COUNT_QUERY = "SELECT count(*) FROM pg_replication_slots";
+
+  private static TestServer server;
+
+  private final Map<String, Object> options =
+      new HashMap<>(Map.of("url", server.getUrl(), "table", "t"));
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = TestServer.startPrimary();
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    server.close();
+  }
+
+  @BeforeEach
+  @Override
+  protected void recreateStore() throws SQLException {
+    server.createTable("k text PRIMARY KEY, v int");
+  }
+
+  @Override
+  protected Source getSource() {
+    return new PostgresConnector().configure(new MapOptions(options));
+  }
+
+  @Override
+  protected void commitEntry(int shard, String key, String document) throws SQLException {
+    String command =
+        document == null ? "DELETE FROM t WHERE k = '?'" : "INSERT INTO t VALUES ('?', 1)";
+    server.executeSql(command.replace("?", key));
+  }
+
+  @Override
+  protected boolean hasMultipleShards() {
+    return false;
+  }
+
+  @Override
+  protected boolean isResumable() {
+    return false;
+  }
+
+  @Override
+  protected String formatEntry(String key) {
+    return "%s={\"k\":\"%s\",\"v\":1}".formatted(key, key);
+  }
+
+  @Test
+  void deliversKeyUpdateAndTruncate() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+
+    assertThat(readChanges("UPDATE t SET k = 'b'", "TRUNCATE t; INSERT INTO t VALUES ('c', 1)"))
+        .containsExactly("a=null", formatEntry("b"), "*=null", formatEntry("c"));
+  }
+
+  @Test
+  void deliversLargeTransactionAtOnePosition() throws Exception {
+    List<String> entries =
+        readChanges("INSERT INTO t SELECT i, 1 FROM generate_series(1, 200000) i");
+
+    assertThat(entries).hasSize(200_000).endsWith(formatEntry("200000"));
+    assertThat(sink.getShard(0).lastPosition).isGreaterThan(sink.getShard(0).compactedPosition);
+  }
+
+  @Test
+  void ignoresAbortedTransactionsAndOtherTables() throws Exception {
+    server.executeSql(
+        "CREATE TABLE other (id int PRIMARY KEY); ALTER PUBLICATION p ADD TABLE other");
+
+    assertThat(
+            readChanges(
+                "BEGIN; INSERT INTO t VALUES ('a', 1); ROLLBACK",
+                "INSERT INTO other VALUES (1)",
+                "TRUNCATE other"))
+        .isEmpty();
+    assertThat(sink.getShard(0).head).isGreaterThan(sink.getShard(0).compactedPosition);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          boolean     | t                       | true
+          numeric     | 1.50                    | 1.50
+          float8      | 1e300                   | 1e+300
+          float8      | -Infinity               | "-Infinity"
+          text        | é"null                  | "é\\"null"
+          char(3)     | a                       | "a  "
+          bytea       | \\x00ff                 | "\\\\x00ff"
+          timestamptz | 2027-01-07 10:00:00+01  | "2027-01-07 09:00:00+00"
+          jsonb       | {"b":1,"a":[null]}      | {"a": [null], "b": 1}
+          int[]       | {{1,NULL},{3,4}}        | [[1,null],[3,4]]
+          int[]       | [0:1]={1,2}             | "[0:1]={1,2}"
+          text[]      | {"NULL","a,\\"}",""}    | ["NULL","a,\\"}",""]
+          """)
+  void encodesValueEquallyInSnapshotAndFeed(String type, String literal, String expectedJson)
+      throws Exception {
+    server.createTable("k int PRIMARY KEY, v " + type);
+    String expectedEntry = "1={\"k\":1,\"v\":" + expectedJson + "}";
+
+    assertThat(readChanges("INSERT INTO t VALUES (1, '" + literal + "')"))
+        .containsExactly(expectedEntry);
+    assertThat(readAndClose(Map.of()).entries).containsExactly(expectedEntry);
+  }
+
+  @Test
+  void encodesCompositeKeyAndOmitsGeneratedColumn() throws Exception {
+    server.createTable(
+        "a text, b int, c int GENERATED ALWAYS AS (b + 1) STORED, PRIMARY KEY (b, a)");
+
+    assertThat(readChanges("INSERT INTO t VALUES ('x,y', 7)"))
+        .containsExactly("7,x\\,y={\"a\":\"x,y\",\"b\":7}");
+  }
+
+  @Test
+  void followsPartitionedTable() throws Exception {
+    server.executeSql(
+        """
+        DROP TABLE t; CREATE TABLE t (k text PRIMARY KEY, v int) PARTITION BY LIST (k);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES IN ('a');
+        CREATE TABLE t2 (k text PRIMARY KEY, v int); INSERT INTO t2 VALUES ('b', 1);
+        ALTER PUBLICATION p ADD TABLE t; ALTER PUBLICATION p SET (publish_via_partition_root)
+        """);
+    assertThat(readChanges("INSERT INTO t VALUES ('a', 1)")).containsExactly(formatEntry("a"));
+
+    readChanges("ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN ('b')");
+    assertThat(sink.getShard(0).entries).containsExactly(formatEntry("a"), formatEntry("b"));
+  }
+
+  @Test
+  void completesUnchangedToastValue() throws Exception {
+    createToastTable();
+
+    assertThat(readChanges("UPDATE t SET v = 2", "UPDATE t SET v = 3"))
+        .containsExactly(formatToastEntry(2, LARGE_TEXT), formatToastEntry(3, LARGE_TEXT));
+  }
+
+  @Test
+  void neverCompletesVersionWithLaterToastValue() throws Exception {
+    createToastTable();
+
+    assertThat(readChanges("UPDATE t SET v = 2", "UPDATE t SET body = body || 'y'"))
+        .containsExactly("1=", formatToastEntry(2, LARGE_TEXT + "y"));
+  }
+
+  @Test
+  void takesOverwrittenToastValueFromFullIdentity() throws Exception {
+    createToastTable();
+    server.executeSql("ALTER TABLE t REPLICA IDENTITY FULL");
+
+    assertThat(readChanges("UPDATE t SET v = 2", "DELETE FROM t"))
+        .containsExactly(formatToastEntry(2, LARGE_TEXT), "1=null");
+  }
+
+  @Test
+  void takesNewSnapshotAfterSchemaChange() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+
+    readChanges("ALTER TABLE t ADD COLUMN w int DEFAULT 5");
+
+    assertThat(sink.getShard(0).entries).containsExactly("a={\"k\":\"a\",\"v\":1,\"w\":5}");
+  }
+
+  @Test
+  void keepsHistoryWhileScrubOverlapsWrites() throws Exception {
+    options.put("scrub_period", Duration.ZERO);
+    server.executeSql("INSERT INTO t SELECT i, 1 FROM generate_series(1, 2000) i");
+    try (SourceReader reader = openReader(Map.of());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      ShardState shard = sink.readToHead(reader, 0);
+      Future<?> writes =
+          executor.submit(
+              () -> {
+                server.executeSql(
+                    "SET synchronous_commit = off",
+                    """
+                    DO $$ BEGIN FOR i IN 1..1500 LOOP
+                      UPDATE t SET v = v + 1 WHERE k = (i + 1)::text; DELETE FROM t WHERE k = i::text;
+                      INSERT INTO t VALUES ('new-' || i, 1); COMMIT; PERFORM pg_sleep(0.001);
+                    END LOOP; END $$
+                    """);
+                return null;
+              });
+      sink.readUntil(reader, writes::isDone);
+      writes.get();
+
+      assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE t DROP CONSTRAINT t_pkey              | Do not publish
+          ALTER TABLE t REPLICA IDENTITY NOTHING            | Do not publish
+          DROP PUBLICATION p; ALTER TABLE t SET UNLOGGED    | not a logged table
+          DROP PUBLICATION p                                | CREATE PUBLICATION catchup
+          ALTER PUBLICATION p SET (publish = 'insert')      | no publication
+          ALTER PUBLICATION p SET TABLE t WHERE (k > 'a')   | no publication
+          ALTER PUBLICATION p SET TABLE t (k)               | no publication
+          DROP TABLE t                                      | does not exist
+          """)
+  void refusesIncompleteFeed(String command, String expectedMessage) throws Exception {
+    server.executeSql(command);
+
+    assertRefusal(expectedMessage);
+  }
+
+  @Test
+  void refusesToBecomeSynchronousStandby() throws Exception {
+    server.setParameter("synchronous_standby_names", "ANY 1 (a, *)");
+    try {
+      assertRefusal("synchronous_standby_names");
+    } finally {
+      server.setParameter("synchronous_standby_names", "");
+    }
+  }
+
+  @Test
+  void releasesSlotAtRetentionLimit() throws Exception {
+    options.put("max_retained_wal_mib", 1);
+
+    readChanges("INSERT INTO t SELECT i, 1 FROM generate_series(1, 30000) i");
+
+    assertThat(sink.getLastFailure()).hasMessageContaining("max_retained_wal_mib");
+    assertThat(sink.getShard(0).entries).hasSize(30_000);
+  }
+
+  @Test
+  void recoversFromDroppedSlotAndLeavesNone() throws Exception {
+    readChanges(
+        "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots",
+        "INSERT INTO t VALUES ('a', 1)");
+
+    assertThat(sink.getShard(0).entries).containsExactly(formatEntry("a"));
+    await().until(() -> server.queryLong(SLOT_COUNT_QUERY) == 0);
+  }
+
+  @Test
+  void needsOnlyDocumentedPrivileges() throws Exception {
+    server.executeSql("CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON t TO reader");
+    options.put("url", server.getUrl().replace("user=postgres", "user=reader"));
+
+    assertThat(readChanges("INSERT INTO t VALUES ('a', 1)")).containsExactly(formatEntry("a"));
+  }
+
+  private void assertRefusal(String expectedMessage) throws Exception {
+    try (SourceReader reader = openReader(Map.of())) {
+      assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(expectedMessage);
+      await().until(() -> server.queryLong(SLOT_COUNT_QUERY) == 0);
+    }
+  }
+
+  /** Returns the entries that follow the snapshot when {@code commands} run between two reads. */
+  private List<String> readChanges(String... commands) throws Exception {
+    try (SourceReader reader = openReader(Map.of())) {
+      int snapshotSize = sink.readToHead(reader, 0).entries.size();
+      server.executeSql(commands);
+      return sink.readToHead(reader, 0).entries.stream().skip(snapshotSize).toList();
+    }
+  }
+
+  private static void createToastTable() throws SQLException {
+    server.createTable("k int PRIMARY KEY, v int, body text STORAGE EXTERNAL");
+    server.executeSql("INSERT INTO t VALUES (1, 1, '" + LARGE_TEXT + "')");
+  }
+
+  private static String formatToastEntry(int value, String body) {
+    return "1={\"k\":1,\"v\":%d,\"body\":\"%s\"}".formatted(value, body);
+  }
+}

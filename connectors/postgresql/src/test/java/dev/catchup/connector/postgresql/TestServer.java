@@ -1,0 +1,141 @@
+package dev.catchup.connector.postgresql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A PostgreSQL server on loopback, from the programs that scripts/install-servers.sh installs. */
+final class TestServer implements AutoCloseable {
+  private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("catchup.home"));
+
+  private final Path directory = Files.createTempDirectory("catchup-postgresql-");
+  private final int port = findFreePort();
+
+  private TestServer() throws IOException {
+    // If the tests run as root, the server runs as another user.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
+  }
+
+  static TestServer startPrimary() throws Exception {
+    runCommand(List.of(PROJECT_DIRECTORY + "/scripts/install-servers.sh", "postgresql"));
+    TestServer server = new TestServer();
+    server.runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
+    server.startServer();
+    return server;
+  }
+
+  TestServer startStandby() throws Exception {
+    TestServer standby = new TestServer();
+    standby.runProgram("pg_basebackup", "-d", formatConnectionInfo(), "-R", "-N", "-c", "fast");
+    standby.startServer();
+    return standby;
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  String getUrl() {
+    return "jdbc:postgresql://" + getAddress() + "/postgres?user=postgres";
+  }
+
+  String formatConnectionInfo() {
+    return "host=127.0.0.1 user=postgres dbname=postgres port=" + port;
+  }
+
+  void startServer() throws Exception {
+    String settings =
+        """
+        -p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off \
+        -c wal_level=logical -c hot_standby_feedback=on -c max_wal_senders=20 \
+        -c max_replication_slots=20 -c wal_writer_delay=10ms -c wal_retrieve_retry_interval=100ms"""
+            .formatted(port);
+    runProgram("pg_ctl", "start", "-l", directory.resolve("log").toString(), "-o", settings);
+  }
+
+  void stopServer(String mode) throws Exception {
+    runProgram("pg_ctl", "stop", "-m", mode);
+  }
+
+  Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getUrl());
+  }
+
+  /** Runs each of {@code commands} in a transaction of its own. */
+  void executeSql(String... commands) throws SQLException {
+    try (Connection connection = openConnection()) {
+      for (String command : commands) {
+        Database.executeStatement(connection, command);
+      }
+    }
+  }
+
+  String queryText(String query) throws SQLException {
+    try (Connection connection = openConnection();
+        ResultSet result = connection.createStatement().executeQuery(query)) {
+      return result.next() ? result.getString(1) : null;
+    }
+  }
+
+  long queryLong(String query) throws SQLException {
+    return Long.parseLong(queryText(query));
+  }
+
+  /** Creates or replaces the published table {@code t}. */
+  void createTable(String columns) throws SQLException {
+    executeSql(
+        "DROP PUBLICATION IF EXISTS p; DROP TABLE IF EXISTS t CASCADE",
+        "CREATE TABLE t (" + columns + "); CREATE PUBLICATION p FOR TABLE t");
+  }
+
+  void setParameter(String name, String value) throws SQLException {
+    executeSql("ALTER SYSTEM SET %s = '%s'".formatted(name, value), "SELECT pg_reload_conf()");
+    await().until(() -> queryText("SHOW " + name).equals(value));
+  }
+
+  @Override
+  public void close() throws Exception {
+    if (Files.exists(getDataDirectory().resolve("postmaster.pid"))) {
+      stopServer("immediate");
+    }
+    runCommand(List.of("rm", "-rf", directory.toString()));
+  }
+
+  private void runProgram(String program, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(PROJECT_DIRECTORY + "/scripts/run-unprivileged.sh");
+    command.add(PROJECT_DIRECTORY + "/.cache/servers/postgresql/bin/" + program);
+    command.addAll(List.of("-D", getDataDirectory().toString()));
+    command.addAll(List.of(arguments));
+    runCommand(command);
+  }
+
+  private static void runCommand(List<String> command) throws Exception {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("exit code of %s: %s", command, output).isZero();
+  }
+}
