@@ -118,7 +118,7 @@ final class CopyModel {
   /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
   Deviation copyState(KeyId key) {
     Deviation state = getState(key);
-    Deviation copy = new Deviation(key, state.cursorVersion);
+    Deviation copy = new Deviation(key, state.cursorVersion, isPositionless);
     copy.setHeldVersion(state.heldPosition, state.heldFingerprint);
     // The held version may have left the history since the model found where it ends.
     if (findValidUntil(copy, true) == Positions.NONE) {
