@@ -102,7 +102,7 @@ public final class AuditedShard {
     if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
-    Snapshot snapshot = session.takeSnapshot(session.isStarting() ? outcome.getKnownGaps() : null);
+    Snapshot snapshot = session.takeSnapshot(outcome.getKnownGaps(session.isStarting()));
     isInRound = true;
     return Optional.of(
         new Round(

@@ -22,6 +22,9 @@ public final class ShardOutcome {
 
   private record DatedGaps(KnownGaps gaps, long nanos) {}
 
+  /** Monitors reach a restarted agent within this time of its first result. */
+  private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final String view;
   private final int shard;
   private final Environment environment;
@@ -31,6 +34,11 @@ public final class ShardOutcome {
 
   private @Nullable Judged judged;
   private @Nullable DatedGaps knownGaps;
+
+  /** From a monitor, until a source agent has judged a snapshot that carried them. */
+  private @Nullable DatedGaps monitorGaps;
+
+  private long firstResultNanos;
   private @Nullable Failure failure;
 
   public ShardOutcome(String view, int shard, Environment environment) {
@@ -40,7 +48,12 @@ public final class ShardOutcome {
   }
 
   synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
+    firstResultNanos = judged == null ? environment.readNanos() : firstResultNanos;
     judged = new Judged(result, readTime, sourceAgent);
+    if (monitorGaps != null && readTime.startNanos() - monitorGaps.nanos() > 0) {
+      knownGaps = monitorGaps;
+      monitorGaps = null;
+    }
     failure = null;
     // An incomplete result may not have rediscovered every gap that was known before it.
     if (result.isComplete() || knownGaps == null) {
@@ -59,22 +72,24 @@ public final class ShardOutcome {
     failure = Failure.continueFailure(failure, problem, environment.readNanos());
   }
 
-  /** Takes a monitor's gaps, unless this process has its own, which are newer. */
+  /** Takes a monitor's gaps, which stem from an earlier process unless this one is long running. */
   public synchronized void acceptKnownGaps(KnownGaps gaps) {
-    if (judged == null) {
-      knownGaps = new DatedGaps(gaps, environment.readNanos());
+    long nowNanos = environment.readNanos();
+    if (judged == null || nowNanos - firstResultNanos < HANDOVER_NANOS) {
+      monitorGaps = new DatedGaps(gaps, nowNanos);
     }
   }
 
-  /** Returns the gaps for a new session, with their present ages. */
-  synchronized @Nullable KnownGaps getKnownGaps() {
-    if (knownGaps == null) {
+  /** Returns the gaps that the next snapshot carries, with their present ages. */
+  synchronized @Nullable KnownGaps getKnownGaps(boolean isSessionStarting) {
+    DatedGaps dated = monitorGaps == null && isSessionStarting ? knownGaps : monitorGaps;
+    if (dated == null) {
       return null;
     }
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - knownGaps.nanos());
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - dated.nanos());
     return new KnownGaps(
-        knownGaps.gaps().historyId(),
-        knownGaps.gaps().gaps().stream()
+        dated.gaps().historyId(),
+        dated.gaps().gaps().stream()
             .map(gap -> gap.withAge(gap.ageMillis() + elapsedMillis))
             .toList());
   }

@@ -206,7 +206,7 @@ public final class AuditSession {
     lastWatermark = watermark;
 
     long verified =
-        source.getFirstPosition() > 0
+        source.getFirstPosition() > 0 || tracker.hasUntrackedRange()
             ? Positions.NONE
             : assessment.findVerifiedPosition(context.head());
     inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
@@ -221,12 +221,13 @@ public final class AuditSession {
             verified,
             lag.millis(),
             lag.entryCount(),
-            isComplete,
+            // A deferred key may belong to a finding of which this tracker was never told.
+            isComplete && !judge.hasDeferredKey(),
             tracker.getId(),
             tracker.getRoundNumber(),
             tracker.listGroups(context.arrivalNanos(), this::findKeyName),
             tracker.getTransientGapCount(),
-            findProblem(claimedWatermark, context.head(), judge));
+            findProblem(claimedWatermark, context.head(), judge, lag));
     lastResult = result;
     isModelJudged = true;
     return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
@@ -243,13 +244,20 @@ public final class AuditSession {
     return relocated;
   }
 
-  private @Nullable Problem findProblem(long watermark, long head, DeviationJudge judge) {
-    if (watermark <= head || isWatermarkInferred()) {
-      return judge.getProblem();
+  private @Nullable Problem findProblem(
+      long watermark, long head, DeviationJudge judge, LagMeter.Lag lag) {
+    if (watermark > head && !isWatermarkInferred()) {
+      return new Problem(
+          Reason.WATERMARK_AHEAD_OF_SOURCE,
+          "the copy claims position %d, but the source head is %d".formatted(watermark, head));
     }
-    return new Problem(
-        Reason.WATERMARK_AHEAD_OF_SOURCE,
-        "the copy claims position %d, but the source head is %d".formatted(watermark, head));
+    if (judge.getProblem() == null && !lag.isExact()) {
+      return new Problem(
+          Reason.HISTORY_UNAVAILABLE,
+          "the lag is unknown, because the source agent's history starts after position %d"
+              .formatted(source.getHistoryFloor()));
+    }
+    return judge.getProblem();
   }
 
   private void reportRemainingMismatches(List<Narrowing.Mismatch> mismatches, long head) {

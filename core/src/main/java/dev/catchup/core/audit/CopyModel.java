@@ -64,6 +64,10 @@ final class CopyModel {
 
   /** Assumes that the copy holds the entries at the ascending positions of {@code frontier}. */
   void applyFrontier(List<Long> frontier, long head) {
+    if (!frontier.isEmpty() && frontier.getFirst() <= source.getHistoryFloor()) {
+      // The copy has written a key that the history no longer names, so any statement may be stale.
+      deviations.values().forEach(deviation -> deviation.isStated = false);
+    }
     for (long position : frontier) {
       if (position > head) {
         break;

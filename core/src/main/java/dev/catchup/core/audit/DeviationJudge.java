@@ -27,6 +27,7 @@ final class DeviationJudge {
   private final boolean isReadingCompactedLog;
   private @Nullable Problem problem;
   private long undecidedCount;
+  private boolean hasDeferredKey;
 
   /** Creates a judge; {@code watermark} is at most the head. */
   DeviationJudge(SourceShard source, int projection, long watermark, RoundContext context) {
@@ -49,6 +50,11 @@ final class DeviationJudge {
     return problem;
   }
 
+  /** Returns whether some key can be judged only once the copy has advanced. */
+  boolean hasDeferredKey() {
+    return hasDeferredKey;
+  }
+
   long getUndecidedCount() {
     return undecidedCount;
   }
@@ -56,7 +62,14 @@ final class DeviationJudge {
   /** Returns null if the deviation is lag, or cannot be judged. */
   @Nullable GapEvidence findGap(Deviation deviation) {
     boolean isMatched = deviation.validUntil != Positions.NONE;
-    if (!isMatched && isBeyondHistory(deviation)) {
+    SourceVersion latest = source.getLatestVersion(deviation.key, projection);
+    // Wrong content is blamed on the entry that the record claims, even above the watermark.
+    long position = isMatched ? watermark : Math.max(watermark, deviation.heldPosition);
+    SourceVersion expected =
+        source.findVersionAsOf(
+            position > watermark ? latest : deviation.cursorVersion, projection, position);
+    if (expected.position() > position || (!isMatched && isBeyondHistory(deviation))) {
+      hasDeferredKey |= source.getHistoryFloor() > watermark;
       markUndecided(
           Reason.HISTORY_UNAVAILABLE,
           () ->
@@ -64,8 +77,7 @@ final class DeviationJudge {
                   .formatted(watermark, source.getHistoryFloor()));
       return null;
     }
-    SourceVersion latest = source.getLatestVersion(deviation.key, projection);
-    SourceVersion expected = findExpectedVersion(deviation, latest, isMatched);
+
     if (expected.fingerprint() == Fingerprints.UNDECODABLE) {
       markUndecided(
           Reason.UNDECODABLE_RECORD,
@@ -78,6 +90,7 @@ final class DeviationJudge {
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
     boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
     if (isReadingCompactedLog && hasLaterWrite && isMissedWrite) {
+      hasDeferredKey = true;
       return null;
     }
     return new GapEvidence(
@@ -94,14 +107,6 @@ final class DeviationJudge {
         isOlderVersion,
         hasLaterWrite,
         latest.isWritten() ? source.getCommitNanos(latest.entryIndex()) : null);
-  }
-
-  /** Wrong content is blamed on the entry that the record claims, even above the watermark. */
-  private SourceVersion findExpectedVersion(
-      Deviation deviation, SourceVersion latest, boolean isMatched) {
-    long position = isMatched ? watermark : Math.max(watermark, deviation.heldPosition);
-    return source.findVersionAsOf(
-        position > watermark ? latest : deviation.cursorVersion, projection, position);
   }
 
   /** Returns whether the held content may be that of a version which the history has dropped. */

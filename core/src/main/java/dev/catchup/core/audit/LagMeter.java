@@ -7,13 +7,18 @@ import java.util.concurrent.TimeUnit;
 
 /** Measures the lag of one copy, also once the entry that it waits for has left the history. */
 final class LagMeter {
-  /** How long ago the oldest entry above a position was committed, and how many there are. */
-  record Lag(long millis, long entryCount) {}
+  /**
+   * How long ago the oldest entry above a position was committed, and how many there are.
+   *
+   * @param isExact false for a lower bound, if the history had dropped that entry
+   */
+  record Lag(long millis, long entryCount, boolean isExact) {}
 
   private final SourceShard source;
   private long measuredPosition = Positions.NONE;
   private long oldestEntry;
   private long oldestCommitNanos;
+  private boolean isExact;
 
   LagMeter(SourceShard source) {
     this.source = source;
@@ -27,13 +32,14 @@ final class LagMeter {
     if (isInHistory || position != measuredPosition) {
       long entry = isInHistory ? history.findIndexAbove(position) : history.getFirstIndex() - 1;
       if (entry >= endEntry || entry < 0) {
-        return new Lag(0, 0);
+        return new Lag(0, 0, isInHistory);
       }
       measuredPosition = position;
+      isExact = isInHistory;
       oldestEntry = entry;
       oldestCommitNanos = source.getCommitNanos(entry);
     }
     long nanos = Math.max(0, context.snapshotNanos() - oldestCommitNanos);
-    return new Lag(TimeUnit.NANOSECONDS.toMillis(nanos), endEntry - oldestEntry);
+    return new Lag(TimeUnit.NANOSECONDS.toMillis(nanos), endEntry - oldestEntry, isExact);
   }
 }

@@ -3,7 +3,9 @@ package dev.catchup.core.gap;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -24,14 +26,24 @@ public final class GapTracker {
   private record UntrackedRange(
       long groupId, long fromPosition, long toPosition, long recordCount) {}
 
+  /**
+   * The previous tracker, the copy agent and the monitors may each know gaps that the others lack.
+   */
+  private static final int MAX_INHERITED_LIST_COUNT = 3;
+
   private final long id;
   private final GapRules rules;
   private final SharedLimit.Share keyAllowance;
   private final GapGrouping grouping;
   private Map<KeyId, Gap> gaps = new HashMap<>();
-  private @Nullable InheritedGaps inheritedGaps;
+  private final Deque<InheritedGaps> inheritedGaps = new ArrayDeque<>();
   private @Nullable UntrackedRange untrackedRange;
   private long untrackedRangeRound;
+  private long untrackedSinceNanos;
+
+  /** The lowest watermark since {@code untrackedSinceNanos}. */
+  private long untrackedWatermark = Positions.NONE;
+
   private long roundNumber;
   private long roundNanos;
   private long previousReplyNanos;
@@ -60,6 +72,11 @@ public final class GapTracker {
     return transientGapCount;
   }
 
+  /** Returns whether gaps exceed the key limit, or did so and are not all accounted for yet. */
+  public boolean hasUntrackedRange() {
+    return untrackedRange != null;
+  }
+
   public boolean isTracked(KeyId key) {
     return gaps.containsKey(key);
   }
@@ -78,7 +95,10 @@ public final class GapTracker {
   /** Takes over ages and confirmations, for the gaps that are found until a round is complete. */
   public void acceptKnownGaps(List<GapGroup> groups, long nowNanos) {
     if (!groups.isEmpty()) {
-      inheritedGaps = new InheritedGaps(groups, nowNanos);
+      if (inheritedGaps.size() == MAX_INHERITED_LIST_COUNT) {
+        inheritedGaps.removeFirst();
+      }
+      inheritedGaps.addLast(new InheritedGaps(groups, nowNanos));
     }
   }
 
@@ -104,7 +124,13 @@ public final class GapTracker {
     }
     if (gap == null || isSuperseded(gap, evidence)) {
       boolean wasVerified = gap == null && evidence.position() <= verifiedWatermark;
-      gaps.put(evidence.key(), new Gap(evidence, roundNumber, roundNanos, wasVerified));
+      // A gap that waited for room is as old as the untracked range, or churn could starve a flood.
+      boolean wasUntracked =
+          gap == null
+              && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
+              && !(wasVerified && evidence.isOlderVersion());
+      long firstSeenNanos = wasUntracked ? untrackedSinceNanos : roundNanos;
+      gaps.put(evidence.key(), new Gap(evidence, roundNumber, firstSeenNanos, wasVerified));
       return true;
     }
     gap.lastSeenRound = roundNumber;
@@ -119,7 +145,8 @@ public final class GapTracker {
   /** Records a key that is not correct through the watermark, yet is not known to be a gap. */
   public void observeExcusedKey(KeyId key, long validUntil) {
     // A finding of an earlier tracker must not close merely because this one does not list it.
-    hasUnjudgedFinding |= inheritedGaps != null && inheritedGaps.mayBeConfirmed(key, validUntil);
+    hasUnjudgedFinding |=
+        inheritedGaps.stream().anyMatch(inherited -> inherited.mayBeConfirmed(key, validUntil));
   }
 
   /** Records damage for which there is no room, before or during a round. */
@@ -163,10 +190,11 @@ public final class GapTracker {
     if (isModelProven && untrackedRangeRound != roundNumber && isUntrackedRangeResolved()) {
       untrackedRange = null;
     }
+    dateUntrackedRange();
     boolean isComplete = isModelProven && untrackedRange == null && !hasUnjudgedFinding;
     if (isComplete) {
       verifiedWatermark = watermark;
-      inheritedGaps = null;
+      inheritedGaps.clear();
     }
     return isComplete;
   }
@@ -201,6 +229,17 @@ public final class GapTracker {
     return gaps.values().stream().map(Gap::toTrackedKey);
   }
 
+  private void dateUntrackedRange() {
+    if (untrackedRange == null) {
+      untrackedWatermark = Positions.NONE;
+    } else if (untrackedWatermark == Positions.NONE) {
+      untrackedWatermark = watermark;
+      untrackedSinceNanos = roundNanos;
+    } else {
+      untrackedWatermark = Math.min(untrackedWatermark, watermark);
+    }
+  }
+
   /** Returns whether the copy has moved the key forward, which ends a gap's age or its finding. */
   private boolean isSuperseded(Gap gap, GapEvidence evidence) {
     return gap.isConfirmed
@@ -225,9 +264,7 @@ public final class GapTracker {
 
   private boolean isReadyToConfirm(Gap gap) {
     boolean isCertain = isModelProven || gap.evidence.isStated();
-    if (inheritedGaps != null) {
-      inheritedGaps.applyTo(gap, isCertain);
-    }
+    inheritedGaps.forEach(inherited -> inherited.applyTo(gap, isCertain));
     return isCertain && !gap.isConfirmed && rules.isConfirmable(gap, previousReplyNanos);
   }
 

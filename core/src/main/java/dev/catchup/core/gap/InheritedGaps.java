@@ -2,6 +2,7 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,9 +37,7 @@ final class InheritedGaps {
       inheritGroup(gap, single, canConfirm);
     }
     for (GapGroup range : rangeGroups) {
-      if (range.kind() == gap.evidence.kind()
-          && range.fromPosition() <= gap.getPosition()
-          && gap.getPosition() <= range.toPosition()) {
+      if (isInRange(gap, range)) {
         inheritGroup(gap, range, canConfirm);
       }
     }
@@ -48,6 +47,23 @@ final class InheritedGaps {
   boolean mayBeConfirmed(KeyId key, long validUntil) {
     return Stream.concat(Stream.ofNullable(groupsByKey.get(key)), rangeGroups.stream())
         .anyMatch(group -> group.isConfirmed() && validUntil < group.toPosition());
+  }
+
+  /** The position of an unconfirmed gap rises with each write that the copy drops. */
+  private static boolean isInRange(Gap gap, GapGroup range) {
+    boolean lacksEntryOfRange =
+        !range.isConfirmed()
+            && gap.validUntil != Positions.NONE
+            && range.validUntil() <= gap.validUntil
+            && gap.validUntil < range.toPosition();
+    boolean hasPositionInRange =
+        range.fromPosition() <= gap.getPosition() && gap.getPosition() <= range.toPosition();
+    // Whether unmatched content counts as stale or as corrupt depends on how far the history
+    // reaches.
+    boolean isSameKind =
+        range.kind() == gap.evidence.kind()
+            || (gap.validUntil == Positions.NONE && range.validUntil() == Positions.NONE);
+    return isSameKind && (hasPositionInRange || lacksEntryOfRange);
   }
 
   private void inheritGroup(Gap gap, GapGroup group, boolean canConfirm) {

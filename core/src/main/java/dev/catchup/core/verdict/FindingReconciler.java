@@ -112,11 +112,17 @@ final class FindingReconciler {
         && isEquivalent(recorded, group)) {
       committedGroupIds.add(group.id());
     } else if (isSameTracker(finding)
-        || result.isComplete()
+        || (result.isComplete() && !hasUnconfirmedPart(recorded))
         || group.recordCount() >= recorded.recordCount()) {
-      // A new tracker that is still narrowing lists only part of a range, which is not a repair.
+      // A new tracker that is still narrowing or confirming lists only part of a range, which is
+      // not a repair.
       updates.add(createPut(finding.id(), group, finding.firstSeenMillis()));
     }
+  }
+
+  private boolean hasUnconfirmedPart(GapGroup recorded) {
+    return result.gaps().stream()
+        .anyMatch(group -> !group.isConfirmed() && RepairRule.canContain(group, recorded));
   }
 
   private List<Command> listClosures() {

@@ -2,6 +2,7 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,18 +57,18 @@ final class KnownGapsPlanner {
             GapGroups.advanceAge(finding.group(), nowNanos - change.appliedNanos()));
       }
     }
-    // Older evidence may list a group whose finding has since been closed.
+
+    List<GapGroup> groups = new ArrayList<>(groupsById.values());
     if (evidence != null) {
+      // Older evidence may list a group whose finding has since been closed.
       boolean isCurrent = change == null || evidence.isAtLeastAsNewAs(change);
       for (GapGroup group : evidence.result().gaps()) {
-        if (isCurrent || !group.isConfirmed()) {
-          groupsById.putIfAbsent(
-              group.id(), GapGroups.advanceAge(group, nowNanos - evidence.latestNanos()));
+        // An unconfirmed group has no ID.
+        if (!group.isConfirmed() || (isCurrent && !groupsById.containsKey(group.id()))) {
+          groups.add(GapGroups.advanceAge(group, nowNanos - evidence.latestNanos()));
         }
       }
     }
-    return groupsById.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new KnownGaps(historyId, List.copyOf(groupsById.values())));
+    return groups.isEmpty() ? Optional.empty() : Optional.of(new KnownGaps(historyId, groups));
   }
 }

@@ -86,7 +86,7 @@ final class RepairRule {
   }
 
   /** A key of {@code group} may be incorrect at any position in (validUntil, toPosition]. */
-  private static boolean canContain(GapGroup group, GapGroup recorded) {
+  static boolean canContain(GapGroup group, GapGroup recorded) {
     return group.validUntil() < recorded.toPosition()
         && group.toPosition() >= recorded.fromPosition();
   }

@@ -157,6 +157,51 @@ class GapConfirmationTest {
   }
 
   @Test
+  void keepsAgesOfManyKeysWhoseWritesAreDroppedAcrossFailover() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    for (int key = 0; key < 40; key++) {
+      fixture.skipWrite(key, 1_000);
+    }
+    fixture.replaceSession(fixture.runRounds(40));
+    for (int key = 0; key < 40; key++) {
+      fixture.skipWrite(key, 2_000);
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(8)))
+        .extracting(GapGroup::recordCount)
+        .containsExactly(40L);
+  }
+
+  @Test
+  void keepsRangeAcrossFailoverToShorterHistory() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.putRecord(10, 1, -1);
+    fixture.putRecord(11, 1, -1);
+    fixture.source.markCompacted(5);
+    AuditResult confirmed = fixture.runRounds(50);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(confirmed);
+
+    assertThat(listConfirmed(fixture.runRound()))
+        .extracting(GapGroup::id, GapGroup::recordCount)
+        .containsExactly(tuple(confirmed.gaps().getFirst().id(), 2L));
+  }
+
+  @Test
+  void provesNoRepairWhileKeyIsBeyondHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.putRecord(5, 5, -1);
+    fixture.commitEntry(100, 5, 78);
+    fixture.source.markCompacted(100);
+    fixture.replaceSession(null);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.isComplete()).isFalse();
+  }
+
+  @Test
   void rejectsDelayedSnapshot() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.copy.endSession();

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GapFloodTest {
@@ -56,6 +60,26 @@ class GapFloodTest {
 
     assertCoveredByRange(fixture, result, 0);
     assertRecoversAfterRepair(fixture);
+  }
+
+  @Test
+  void confirmsFloodWhoseTrackedKeysAreRepairedFirst() {
+    AuditFixture fixture = new AuditFixture(false, GapLimits.createForMemory(0));
+    for (int key = 0; key < 1_000; key++) {
+      fixture.skipWrite(key, key);
+    }
+    fixture.runRounds(40);
+    Set<KeyId> trackedKeys =
+        fixture
+            .session
+            .streamGapKeys()
+            .map(key -> key.evidence().key())
+            .collect(Collectors.toSet());
+    IntStream.range(0, 1_000)
+        .filter(key -> trackedKeys.contains(AuditFixture.hashKey(key)))
+        .forEach(key -> fixture.putRecord(key, key, key));
+
+    assertThat(listConfirmed(fixture.runRounds(15))).isNotEmpty();
   }
 
   private static void assertCoveredByRange(

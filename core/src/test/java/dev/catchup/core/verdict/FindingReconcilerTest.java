@@ -71,6 +71,35 @@ class FindingReconcilerTest {
   }
 
   @Test
+  void keepsARangeWhileANewTrackerHasNotConfirmedAllOfIt() {
+    monitor.commitResult(buildResult(1, 1, createGroup(2, 30, 50, true, 0)));
+
+    monitor.commitResult(
+        buildResult(2, 1, createGroup(2, 30, 40, true, 0), createGroup(0, 41, 50, false, 0)));
+
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(finding -> finding.group().toPosition())
+        .containsExactly(50L);
+  }
+
+  @Test
+  void returnsEveryUnconfirmedGapToARestartedAgent() {
+    monitor.recordResult(
+        buildResult(
+            1, 1, createGroup(0, 30, 30, false, 9_000), createGroup(0, 40, 40, false, 9_000)));
+
+    monitor.state.recordCallFailure(MonitorFixture.OWNER, "refused", monitor.nowNanos);
+
+    assertThat(
+            monitor
+                .state
+                .listKnownGaps(MonitorFixture.OWNER, monitor.nowNanos)
+                .get(MonitorFixture.VIEW_SHARD)
+                .gaps())
+        .hasSize(2);
+  }
+
+  @Test
   void closesAKeyThatWasRepairedDuringFailoverInsideAnotherFinding() {
     GapGroup range = createGroup(2, 30, 50, true, 0);
     monitor.commitResult(buildResult(1, 1, createGap(1, 41), range));
