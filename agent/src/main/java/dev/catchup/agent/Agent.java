@@ -11,6 +11,7 @@ import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.WitnessEndpoint;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +61,7 @@ public final class Agent implements AutoCloseable {
             new InspectionEndpoint(sourceRole),
             new StoreEndpoint(copyRole),
             throttles,
+            new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
     Agent agent = new Agent(nodeName, sourceRole, copyRole, server);
     agent.applyConfig(cluster);

@@ -12,6 +12,7 @@ import dev.catchup.monitor.operator.AgentClient;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.operator.ThrottlePublisher;
 import dev.catchup.monitor.raft.RatisLog;
+import dev.catchup.monitor.raft.ReplicaContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.Proposer;
 import dev.catchup.monitor.state.SharedState;
@@ -40,8 +41,12 @@ public final class Monitor implements AutoCloseable {
 
   private Monitor(ClusterConfig initialConfig, MonitorConfig node) throws IOException {
     config = new AtomicReference<>(initialConfig);
-    state = new SharedState(createSettings(initialConfig));
-    log = RatisLog.start(initialConfig, node, state);
+    Settings settings = createSettings(initialConfig);
+    state = new SharedState(settings);
+    log =
+        RatisLog.start(
+            new ReplicaContext(
+                initialConfig, settings.computeInventoryFingerprint(), node, state, state));
     agents = new AgentClient(config::get);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents);
     try {
@@ -72,15 +77,15 @@ public final class Monitor implements AutoCloseable {
     return monitor;
   }
 
-  /** Applies views, agents and audit settings. The cluster's name and monitors need a restart. */
+  /** Applies everything but the cluster's name and this monitor's own entry. */
   public synchronized void applyConfig(ClusterConfig newConfig) {
     ClusterConfig previous = config.getAndSet(newConfig);
-    if (!previous.name().equals(newConfig.name())
-        || !previous.monitors().equals(newConfig.monitors())) {
-      LOG.warn("A change to 'cluster' or 'monitors' is not applied to a running monitor");
+    if (!previous.name().equals(newConfig.name())) {
+      LOG.warn("A change to 'cluster' is not applied to a running monitor");
     }
     Settings settings = createSettings(newConfig);
     state.update(locked -> locked.applySettings(settings));
+    log.applyConfig(newConfig, settings.computeInventoryFingerprint());
     collector.applyConfig(newConfig);
     proposer.signalChange();
   }

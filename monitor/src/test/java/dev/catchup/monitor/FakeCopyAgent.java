@@ -7,6 +7,7 @@ import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.WitnessEndpoint;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
@@ -33,6 +34,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private final int port;
   private Server server;
   private long roundNumber;
+  private boolean isReporting = true;
   private List<ViewShardGaps> lastKnownGaps = List.of();
 
   FakeCopyAgent(int shardCount) throws IOException {
@@ -42,7 +44,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   }
 
   void start() throws IOException {
-    server = Transport.startServer("127.0.0.1", port, this);
+    server = Transport.startServer("127.0.0.1", port, this, new WitnessEndpoint());
   }
 
   int getPort() {
@@ -52,6 +54,11 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   /** Replaces the shard's gaps with a confirmed one at each position, in ascending order. */
   synchronized void setGaps(int shard, long... positions) {
     gapsByShard.put(shard, Arrays.stream(positions).mapToObj(FakeCopyAgent::createGap).toList());
+  }
+
+  /** While false, responses have no reports; the agent remains a witness. */
+  synchronized void setReporting(boolean newIsReporting) {
+    isReporting = newIsReporting;
   }
 
   /** Returns the last non-empty list that a monitor sent. */
@@ -67,7 +74,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     }
     roundNumber++;
     CollectResponse.Builder response = CollectResponse.newBuilder();
-    for (int shard = 0; shard < shardCount; shard++) {
+    for (int shard = 0; isReporting && shard < shardCount; shard++) {
       List<GapGroup> gaps = gapsByShard.getOrDefault(shard, List.of());
       long verifiedPosition = gaps.isEmpty() ? HEAD : gaps.getFirst().validUntil();
       AuditResult result =

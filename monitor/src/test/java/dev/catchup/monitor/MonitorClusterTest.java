@@ -5,30 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.protocol.v1.ViewShardGaps;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-class MonitorClusterTest {
-  private TestCluster cluster;
-
+class MonitorClusterTest extends ClusterFixture {
   @BeforeEach
-  void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, 3, 4);
-    cluster.startMonitors(0, 1, 2);
-    IntStream.range(0, 3).forEach(index -> waitForStatus(index, 0, "CAUGHT_UP"));
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
+  void startThreeMonitors() throws IOException {
+    startCluster(3);
   }
 
   @Test
@@ -115,29 +101,5 @@ class MonitorClusterTest {
 
   private int countFindings(int index, String state) throws Exception {
     return cluster.get(index, "/api/v1/findings?state=" + state).body().path("findings").size();
-  }
-
-  private JsonNode openFinding(int index, int shard) throws Exception {
-    cluster.getAgent().setGaps(shard, 41);
-    waitForStatus(index, shard, "MISSING");
-    return cluster.getVerdict(index, shard).get("findings");
-  }
-
-  /** The first reply that is not no_quorum must already have the findings. */
-  private void assertFindingsAfterRestart(int index, int shard, JsonNode expectedFindings) {
-    AtomicReference<JsonNode> verdict = new AtomicReference<>();
-    waitUntilAsserted(
-        () -> {
-          verdict.set(cluster.getVerdict(index, shard));
-          assertThat(verdict.get().get("reason").asString("")).isNotEqualTo("no_quorum");
-        });
-    assertThat(verdict.get().get("findings")).isEqualTo(expectedFindings);
-  }
-
-  private void waitForStatus(int index, int shard, String expectedStatus) {
-    waitUntilAsserted(
-        () ->
-            assertThat(cluster.getVerdict(index, shard).get("status").asString())
-                .isEqualTo(expectedStatus));
   }
 }

@@ -13,6 +13,7 @@ import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.spi.Copy;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -28,6 +29,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,29 +40,59 @@ import tools.jackson.databind.json.JsonMapper;
 final class TestCluster implements AutoCloseable {
   record Response(int statusCode, JsonNode body) {}
 
+  private static final int MAX_BIND_ATTEMPTS = 100;
+  private static final AtomicInteger LAST_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<MonitorConfig> nodes = new ArrayList<>();
   private final Map<Integer, Monitor> monitors = new TreeMap<>();
   private final FakeCopyAgent agent;
+  private final Path directory;
+  private List<MonitorConfig> configuredNodes = List.of();
   private int shardCount;
 
   TestCluster(Path directory, int monitorCount, int shardCount) throws IOException {
     this.shardCount = shardCount;
     agent = new FakeCopyAgent(shardCount);
-    for (int index = 0; index < monitorCount; index++) {
+    this.directory = directory;
+    setMonitors(IntStream.range(0, monitorCount).toArray());
+  }
+
+  /** Avoids the ephemeral range, where a connection could take the port of a stopped monitor. */
+  static int findFreePort() throws IOException {
+    for (int attempt = 0; ; attempt++) {
+      try (ServerSocket socket =
+          new ServerSocket(LAST_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException e) {
+        if (attempt == MAX_BIND_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Lists these monitors in the configuration, and applies it to the running ones. */
+  void setMonitors(int... indexes) throws IOException {
+    for (int index = nodes.size(); index <= Arrays.stream(indexes).max().orElseThrow(); index++) {
       Address http = new Address("127.0.0.1", findFreePort());
       Address raft = new Address("127.0.0.1", findFreePort());
       nodes.add(
           new MonitorConfig(
               "monitor-" + index, http, http, raft, raft, directory.resolve("monitor-" + index)));
     }
+    configuredNodes = Arrays.stream(indexes).mapToObj(nodes::get).toList();
+    monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
   }
 
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  /** Starts a monitor whose configuration has {@code outdatedShardCount} shards. */
+  void startOutdatedMonitor(int index, int outdatedShardCount) throws IOException {
+    int currentShardCount = shardCount;
+    shardCount = outdatedShardCount;
+    startMonitors(index);
+    shardCount = currentShardCount;
   }
 
   static void waitUntilAsserted(ThrowingRunnable assertion) {
@@ -120,7 +154,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** A monitor opens no store, so the connectors are left out. */
-  private ClusterConfig createConfig() {
+  ClusterConfig createConfig() {
     ShardSet shards = ShardSet.ofCount(shardCount);
     Address address = new Address("127.0.0.1", agent.getPort());
     CopyConfig copy = new CopyConfig(FakeCopyAgent.VIEW, shards, "none", null, (Copy) null, "");
@@ -128,7 +162,7 @@ final class TestCluster implements AutoCloseable {
         "test",
         1,
         AuditConfig.DEFAULT,
-        nodes,
+        configuredNodes,
         new SourceConfig("none", shardCount, 1, null, ""),
         List.of(ViewConfig.createDefault(FakeCopyAgent.VIEW, shards)),
         List.of(

@@ -3,6 +3,7 @@ package dev.catchup.core.verdict;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -30,6 +31,7 @@ public final class MonitorState {
 
   private final EvidenceTable evidenceTable = new EvidenceTable();
   private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
+  private final RecoveryState recovery = new RecoveryState();
 
   /** The view-shards whose findings may differ from their evidence, in round-robin order. */
   private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
@@ -37,6 +39,11 @@ public final class MonitorState {
   private ReplicatedState replicated = new ReplicatedState();
   private Settings settings;
   private long inventoryChangedNanos;
+
+  /** May exceed the replicated ID: IDs up to this one were issued in entries that may be lost. */
+  private long reservedFindingId;
+
+  private long plannedFindingId;
 
   public MonitorState(Settings settings, long nowNanos) {
     this.settings = settings;
@@ -79,6 +86,11 @@ public final class MonitorState {
     return KnownGapsPlanner.listKnownGaps(agent, replicated, evidenceTable, nowNanos);
   }
 
+  /** Returns the settings if they differ from the committed inventory. */
+  public Optional<Settings> findUncommittedSettings() {
+    return inventoryReconciler.isInventoryEqual() ? Optional.empty() : Optional.of(settings);
+  }
+
   /** Returns whether {@link #planBatch} may return a batch. */
   public boolean hasPendingChanges() {
     return !unreconciled.isEmpty()
@@ -93,7 +105,17 @@ public final class MonitorState {
    * @param timeMillis the wall clock
    */
   public Optional<Batch> planBatch(long nowNanos, long timeMillis) {
-    List<Command> commands = inventoryReconciler.planCommands(nowNanos);
+    return planBatch(nowNanos, timeMillis, true);
+  }
+
+  /**
+   * Returns the next batch.
+   *
+   * @param mayChangeInventory whether a majority of the monitors has this monitor's settings
+   */
+  public Optional<Batch> planBatch(long nowNanos, long timeMillis, boolean mayChangeInventory) {
+    List<Command> commands =
+        mayChangeInventory ? inventoryReconciler.planCommands(nowNanos) : List.of();
     if (commands.isEmpty()) {
       commands = replicated.getThrottles().planExpiries(timeMillis);
     }
@@ -129,6 +151,38 @@ public final class MonitorState {
   public void restoreSnapshot(Snapshot snapshot, long nowNanos) {
     replicated = new ReplicatedState(snapshot, nowNanos);
     recordInventoryChange(nowNanos);
+  }
+
+  /** Discards the replicated state, and the evidence that was recorded under its epochs. */
+  public void resetReplicatedState(long nowNanos) {
+    replicated = new ReplicatedState();
+    recordInventoryChange(nowNanos);
+  }
+
+  /** Sets the problem that verdicts state while the read barrier fails. */
+  public void setOutageCause(Problem cause) {
+    recovery.setOutageCause(cause);
+  }
+
+  /** Returns the highest finding ID that is committed, planned or reserved. */
+  public long getLastFindingId() {
+    return Math.max(
+        replicated.getFindings().getLastFindingId(), Math.max(plannedFindingId, reservedFindingId));
+  }
+
+  /** Keeps new findings from having an ID up to {@code lastFindingId}. */
+  public void reserveFindingIds(long lastFindingId) {
+    reservedFindingId = Math.max(reservedFindingId, lastFindingId);
+  }
+
+  /** Makes every view-shard UNKNOWN until its findings agree with a report from its owner. */
+  public void recordLogLoss(long nowNanos) {
+    recovery.recordLoss(settings.owners().keySet(), nowNanos);
+  }
+
+  /** Ends the effect of {@link #recordLogLoss} where it can. Returns whether it has ended. */
+  public boolean checkFindingsRebuilt() {
+    return recovery.removeRebuilt(this::isRebuilt);
   }
 
   /** Returns empty if neither the inventory nor the configuration has {@code viewShard}. */
@@ -199,7 +253,9 @@ public final class MonitorState {
   private List<Command> planFindingCommands(long timeMillis) {
     FindingTable findings = replicated.getFindings();
     PrimitiveIterator.OfLong findingIds =
-        LongStream.iterate(findings.getLastFindingId() + 1, id -> id + 1).iterator();
+        LongStream.iterate(
+                Math.max(findings.getLastFindingId(), reservedFindingId) + 1, id -> id + 1)
+            .iterator();
     List<Command> commands = new ArrayList<>();
     for (int remaining = unreconciled.size();
         remaining > 0 && commands.size() < Batch.MAX_COMMAND_COUNT;
@@ -217,6 +273,7 @@ public final class MonitorState {
         unreconciled.addLast(viewShard);
       }
     }
+    plannedFindingId = Math.max(plannedFindingId, findingIds.nextLong() - 1);
     return commands;
   }
 
@@ -231,6 +288,24 @@ public final class MonitorState {
         : null;
   }
 
+  private boolean isRebuilt(ViewShard viewShard) {
+    if (settings
+        .owners()
+        .getOrDefault(viewShard, Assignment.NO_OWNER)
+        .equals(Assignment.NO_OWNER)) {
+      return true;
+    }
+    Evidence evidence = findDecisiveEvidence(viewShard);
+    return evidence != null
+        && FindingReconciler.reconcile(
+                viewShard,
+                evidence.result(),
+                replicated.getFindings().getOpenFindings(viewShard),
+                () -> 0,
+                0)
+            .isEmpty();
+  }
+
   private void recordInventoryChange(long nowNanos) {
     inventoryChangedNanos = nowNanos;
     inventoryReconciler.recordInventoryChange(replicated.getInventory(), nowNanos);
@@ -241,6 +316,6 @@ public final class MonitorState {
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
     return new VerdictEvaluator(
-        settings, evidenceTable, replicated.getFindings(), replicated.getThrottles(), time);
+        settings, evidenceTable, replicated.getFindings(), replicated.getThrottles(), recovery, time);
   }
 }

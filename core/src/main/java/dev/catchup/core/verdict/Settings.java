@@ -1,8 +1,10 @@
 package dev.catchup.core.verdict;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.UUID;
 
 /**
  * What the verdict logic needs from one monitor's configuration.
@@ -12,4 +14,9 @@ import java.util.SortedMap;
 public record Settings(
     Duration maxVerdictAge,
     Map<String, Duration> maxLagByView,
-    SortedMap<ViewShard, String> owners) {}
+    SortedMap<ViewShard, String> owners) {
+  /** Returns a value that is equal on monitors whose {@code owners} are equal. */
+  public String computeInventoryFingerprint() {
+    return UUID.nameUUIDFromBytes(owners.toString().getBytes(StandardCharsets.UTF_8)).toString();
+  }
+}

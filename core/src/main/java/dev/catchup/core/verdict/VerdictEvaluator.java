@@ -23,15 +23,18 @@ final class VerdictEvaluator {
   private final EvidenceTable evidenceTable;
   private final FindingTable findingTable;
   private final ThrottleTable throttleTable;
+  private final RecoveryState recovery;
   private final ReadTime time;
 
   VerdictEvaluator(
       Settings settings,
       EvidenceTable evidenceTable,
       FindingTable findingTable,
-      ThrottleTable throttleTable,
+ThrottleTable throttleTable,
+      RecoveryState recovery,
       ReadTime time) {
-    this.throttleTable = throttleTable;
+    this.recovery = recovery;
+this.throttleTable = throttleTable;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
     this.findingTable = findingTable;
@@ -53,7 +56,10 @@ final class VerdictEvaluator {
             ? listUnconfirmedGaps(evidence.result(), findings)
             : List.of();
 
-    Failure failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
+    Failure failure = recovery.findFailure(viewShard, time);
+    if (failure == null) {
+      failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
+    }
     Failure scrubFailure = observation == null ? null : observation.scrubFailure();
     Status status = Status.UNKNOWN;
     if (failure == null && !findings.isEmpty()) {
@@ -83,9 +89,6 @@ final class VerdictEvaluator {
       Assignment assignment,
       @Nullable Observation observation,
       long expectedSinceNanos) {
-    if (time.noQuorumSinceNanos().isPresent()) {
-      return new Failure(ReadTime.NO_QUORUM, time.noQuorumSinceNanos().getAsLong());
-    }
     Failure pause = throttleTable.findPause(viewShard.view());
     if (pause != null) {
       return pause;

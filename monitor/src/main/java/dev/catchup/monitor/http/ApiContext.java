@@ -28,6 +28,16 @@ record ApiContext(
    */
   HttpResponse respondAfterBarrier(
       Executor executor, Function<OptionalLong, HttpResponse> handler) {
-    return HttpResponse.of(log.awaitReadBarrier().thenApplyAsync(handler, executor));
+    return HttpResponse.of(
+        log.awaitReadBarrier().thenApplyAsync(since -> callHandler(handler, since), executor));
+  }
+
+  private HttpResponse callHandler(
+      Function<OptionalLong, HttpResponse> handler, OptionalLong noQuorumSinceNanos) {
+    try {
+      return handler.apply(noQuorumSinceNanos);
+    } catch (ApiException e) {
+      throw e.withOutageCause(log.getOutageCause());
+    }
   }
 }

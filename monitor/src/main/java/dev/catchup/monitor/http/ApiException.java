@@ -2,6 +2,7 @@ package dev.catchup.monitor.http;
 
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.ReadTime;
 import java.util.OptionalLong;
@@ -30,6 +31,13 @@ final class ApiException extends RuntimeException {
       throw new ApiException(
           HttpStatus.SERVICE_UNAVAILABLE, ReadTime.NO_QUORUM.detail(), Reason.NO_QUORUM);
     }
+  }
+
+  /** Replaces the general text of {@link #requireQuorum} with what the monitor waits for. */
+  ApiException withOutageCause(Problem cause) {
+    return reason == Reason.NO_QUORUM
+        ? new ApiException(HttpStatus.valueOf(statusCode), cause.detail(), cause.reason())
+        : this;
   }
 
   AggregatedHttpResponse toResponse() {

@@ -18,6 +18,9 @@ record ClusterEndpoint(ApiContext api) implements HttpService {
           json.writeStringProperty("cluster", config.name());
           json.writeStringProperty("monitor", api.monitorName());
           json.writeStringProperty("leader", api.log().findLeaderName().orElse(null));
+          json.writeArrayPropertyStart("members");
+          api.log().listMemberNames().forEach(json::writeString);
+          json.writeEndArray();
           Json.writeObjects(
               json,
               "monitors",

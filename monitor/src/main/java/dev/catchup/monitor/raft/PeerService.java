@@ -1,12 +1,11 @@
 package dev.catchup.monitor.raft;
 
-import dev.catchup.protocol.v1.LogPosition;
-import dev.catchup.protocol.v1.LogPositionRequest;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
+import dev.catchup.protocol.v1.PeerStatus;
+import dev.catchup.protocol.v1.PeerStatusRequest;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -17,23 +16,23 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
  * Serves {@code catchup.v1.PeerService} from the gRPC server of Ratis, which has relocated classes.
  */
 final class PeerService {
-  private final LogPositionRequest identity;
-  private final Supplier<Optional<TermIndex>> lastPosition;
+  private final PeerStatusRequest identity;
+  private final Supplier<Optional<PeerStatus>> localStatus;
 
   /**
    * Creates the service.
    *
    * @param identity the only request that is answered, so no other node counts toward a majority
-   * @param lastPosition empty while the local log is unavailable
+   * @param localStatus empty while the local log is unavailable
    */
-  PeerService(LogPositionRequest identity, Supplier<Optional<TermIndex>> lastPosition) {
+  PeerService(PeerStatusRequest identity, Supplier<Optional<PeerStatus>> localStatus) {
     this.identity = identity;
-    this.lastPosition = lastPosition;
+    this.localStatus = localStatus;
   }
 
   ServerServiceDefinition createDefinition() {
-    io.grpc.MethodDescriptor<LogPositionRequest, LogPosition> method =
-        PeerServiceGrpc.getGetLogPositionMethod();
+    io.grpc.MethodDescriptor<PeerStatusRequest, PeerStatus> method =
+        PeerServiceGrpc.getGetStatusMethod();
     return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
         .addMethod(
             MethodDescriptor.newBuilder(
@@ -42,27 +41,23 @@ final class PeerService {
                 .setType(MethodDescriptor.MethodType.UNARY)
                 .setFullMethodName(method.getFullMethodName())
                 .build(),
-            ServerCalls.asyncUnaryCall(this::getLogPosition))
+            ServerCalls.asyncUnaryCall(this::sendStatus))
         .build();
   }
 
-  private void getLogPosition(LogPositionRequest request, StreamObserver<LogPosition> response) {
+  private void sendStatus(PeerStatusRequest request, StreamObserver<PeerStatus> response) {
     if (!request.equals(identity)) {
       String description =
           "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();
       response.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
       return;
     }
-    Optional<TermIndex> position = lastPosition.get();
-    if (position.isEmpty()) {
+    Optional<PeerStatus> status = localStatus.get();
+    if (status.isEmpty()) {
       response.onError(Status.UNAVAILABLE.withDescription("the log is not open").asException());
       return;
     }
-    response.onNext(
-        LogPosition.newBuilder()
-            .setTerm(position.get().getTerm())
-            .setIndex(position.get().getIndex())
-            .build());
+    response.onNext(status.get());
     response.onCompleted();
   }
 

@@ -1,132 +1,129 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.ClusterConfig;
-import dev.catchup.config.MonitorConfig;
-import dev.catchup.protocol.v1.LogPositionRequest;
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.core.report.Problem;
+import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
-import java.util.Comparator;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftGroup;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ExitUtils;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replicated log on Apache Ratis. */
 public final class RatisLog implements ReplicatedLog {
-  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
-  private final RaftGroup group;
-  private final RatisStateMachine stateMachine;
-  private final RaftServer server;
+  private final ReplicaContext context;
+  private final ReplicaSupervisor supervisor;
   private final ReadBarrier readBarrier;
-  private final ClientId clientId = ClientId.randomId();
-  private final AtomicLong lastCallId = new AtomicLong();
+  private final AtomicInteger pendingAppendCount = new AtomicInteger();
 
-  /** Null until the server has started. */
-  private volatile RaftServer.@Nullable Division division;
-
-  private RatisLog(ClusterConfig config, MonitorConfig node, Applier applier) throws IOException {
-    group = RatisSettings.createGroup(config);
-    stateMachine = new RatisStateMachine(applier);
-    PeerService peerService = new PeerService(createRequest(node), this::findLastPosition);
-    Parameters parameters = new Parameters();
-    GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, _) -> builder.addService(peerService.createDefinition()));
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(node.name()))
-            .setGroup(group)
-            .setProperties(RatisSettings.createProperties(node))
-            .setParameters(parameters)
-            .setStateMachine(stateMachine)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    List<PeerClient> peers =
-        config.monitors().stream()
-            .filter(monitor -> !monitor.name().equals(node.name()))
-            .map(monitor -> new PeerClient(monitor.raftAddress(), createRequest(monitor)))
-            .toList();
-    readBarrier = new ReadBarrier(new QuorumRead(peers, this::findLastPosition, stateMachine));
+  private RatisLog(ReplicaContext context, ReplicaSupervisor.SpaceProbe spaceProbe) {
+    this.context = context;
+    supervisor = new ReplicaSupervisor(context, spaceProbe);
+    readBarrier = new ReadBarrier(new QuorumRead(context, supervisor::findReplica));
   }
 
-  /** Recovers the log from the node's data directory, and joins the other monitors. */
-  public static ReplicatedLog start(ClusterConfig config, MonitorConfig node, Applier applier)
+  /** Opens the log in the node's data directory, and begins to recover. Owns {@code context}. */
+  public static ReplicatedLog start(ReplicaContext context) throws IOException {
+    return start(context, directory -> Files.getFileStore(directory).getUsableSpace());
+  }
+
+  static ReplicatedLog start(ReplicaContext context, ReplicaSupervisor.SpaceProbe spaceProbe)
       throws IOException {
     // Otherwise Ratis ends the process when it cannot bind its port.
     ExitUtils.disableSystemExit();
-    RatisLog log = null;
+    RatisLog log = new RatisLog(context, spaceProbe);
     try {
-      log = new RatisLog(config, node, applier);
-      log.server.start();
-      log.division = log.server.getDivision(log.group.getGroupId());
-      log.readBarrier.start();
-      return log;
+      log.supervisor.start();
     } catch (IOException | RuntimeException e) {
-      if (log != null) {
-        log.close();
-      }
+      context.close();
       throw new IOException(
           "cannot start Raft on %s with data directory %s: %s"
               .formatted(
-                  node.raftListenAddress(),
-                  node.dataDirectory(),
+                  context.node.raftListenAddress(),
+                  context.node.dataDirectory(),
                   Throwables.getRootCause(e).getMessage()),
           e);
     }
+    log.readBarrier.start();
+    return log;
+  }
+
+  @Override
+  public void applyConfig(ClusterConfig config, String inventoryFingerprint) {
+    context.applyConfig(config, inventoryFingerprint);
+  }
+
+  @Override
+  public boolean isInventoryShared(String fingerprint) throws InterruptedException {
+    RatisReplica replica = supervisor.findReplica().orElse(null);
+    PeerStatus local = replica == null ? null : replica.findStatus().orElse(null);
+    if (replica == null || local == null) {
+      return false;
+    }
+    Membership membership = replica.getMembership();
+    Predicate<List<PeerStatus>> isShared =
+        statuses ->
+            membership.isQuorum(
+                PeerStatuses.selectNames(
+                    statuses, status -> status.getInventoryFingerprint().equals(fingerprint)));
+    return isShared.test(context.collectStatuses(local, STATUS_TIMEOUT, isShared));
+  }
+
+  @Override
+  public Problem getOutageCause() {
+    return supervisor.getOutageCause();
+  }
+
+  @Override
+  public Set<String> listMemberNames() {
+    return supervisor
+        .findReplica()
+        .<Set<String>>map(replica -> replica.getMembership().listNames())
+        .orElse(Set.of());
   }
 
   @Override
   public boolean isLeader() {
-    return findDivision().filter(running -> running.getInfo().isLeaderReady()).isPresent();
+    return findLeaderReplica().isPresent();
   }
 
   @Override
   public Optional<String> findLeaderName() {
-    return findDivision().map(running -> running.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    return supervisor
+        .findReplica()
+        .map(replica -> replica.getInfo().getLeaderId())
+        .map(RaftPeerId::toString);
   }
 
   @Override
   public CompletableFuture<Void> appendEntry(byte[] entry) {
-    RaftClientRequest request =
-        RaftClientRequest.newBuilder()
-            .setClientId(clientId)
-            .setServerId(server.getId())
-            .setGroupId(group.getGroupId())
-            .setCallId(lastCallId.incrementAndGet())
-            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
-            .setType(RaftClientRequest.writeRequestType())
-            .build();
+    int pendingCount = pendingAppendCount.incrementAndGet();
+    CompletableFuture<Void> result;
     try {
-      return server
-          .submitClientRequestAsync(request)
-          .thenAccept(
-              reply -> {
-                if (!reply.isSuccess()) {
-                  throw new CompletionException(reply.getException());
-                }
-              });
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
+      RatisReplica replica =
+          findLeaderReplica().orElseThrow(() -> new IOException("this monitor is not the leader"));
+      announceEntries(replica, pendingCount);
+      result = replica.requests.appendEntry(entry);
+    } catch (IOException | RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      result = CompletableFuture.failedFuture(e);
     }
+    return result.whenComplete((_, _) -> pendingAppendCount.decrementAndGet());
   }
 
   @Override
@@ -136,43 +133,27 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public void close() {
-    division = null;
     readBarrier.close();
-    try {
-      server.close();
-    } catch (IOException e) {
-      LOG.warn("Cannot close the Raft server", e);
+    supervisor.close();
+    context.close();
+  }
+
+  private Optional<RatisReplica> findLeaderReplica() {
+    return supervisor.findReplica().filter(replica -> replica.getInfo().isLeaderReady());
+  }
+
+  /** Tells the witnesses before the append, so they know of every entry that a client can read. */
+  private void announceEntries(RatisReplica replica, int entryCount)
+      throws IOException, InterruptedException {
+    LogPosition last = replica.getLastPosition();
+    WitnessRecord announced =
+        new WitnessRecord(
+            new LogPosition(last.term(), last.index() + entryCount),
+            context.recoveryTarget.getLastFindingId());
+    long witnessedId = context.witnesses.writeRecord(announced).lastFindingId();
+    if (witnessedId > announced.lastFindingId()) {
+      context.recoveryTarget.reserveFindingIds(witnessedId);
+      throw new IOException("finding IDs up to " + witnessedId + " were issued before");
     }
-  }
-
-  private Optional<RaftServer.Division> findDivision() {
-    return Optional.ofNullable(division).filter(running -> running.getInfo().isAlive());
-  }
-
-  /** A snapshot may have replaced the whole log, and may not have been applied yet. */
-  private Optional<TermIndex> findLastPosition() {
-    try {
-      return findDivision()
-          .flatMap(
-              running ->
-                  Stream.of(
-                          running.getRaftLog().getLastEntryTermIndex(),
-                          stateMachine.getLatestSnapshot() == null
-                              ? null
-                              : stateMachine.getLatestSnapshot().getTermIndex(),
-                          stateMachine.getLastAppliedTermIndex())
-                      .filter(Objects::nonNull)
-                      .max(Comparator.naturalOrder()));
-    } catch (IllegalStateException | IllegalArgumentException e) {
-      LOG.debug("The log was closed during a read of its last position", e);
-      return Optional.empty();
-    }
-  }
-
-  private LogPositionRequest createRequest(MonitorConfig monitor) {
-    return LogPositionRequest.newBuilder()
-        .setGroupId(group.getGroupId().getUuid().toString())
-        .setMonitorName(monitor.name())
-        .build();
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.monitor.raft;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -21,26 +22,35 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftGroup createGroup(ClusterConfig config) {
-    UUID groupId = UUID.nameUUIDFromBytes(config.name().getBytes(StandardCharsets.UTF_8));
+  static RaftGroupId createGroupId(ClusterConfig config) {
+    return RaftGroupId.valueOf(
+        UUID.nameUUIDFromBytes(config.name().getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Ratis uses these members only while its log is empty. */
+  static RaftGroup createGroup(RaftGroupId groupId, ClusterConfig config) {
     return RaftGroup.valueOf(
-        RaftGroupId.valueOf(groupId),
-        config.monitors().stream()
-            .map(
-                monitor ->
-                    RaftPeer.newBuilder()
-                        .setId(monitor.name())
-                        .setAddress(monitor.raftAddress().toString())
-                        .build())
-            .toList());
+        groupId, config.monitors().stream().map(RatisSettings::createPeer).toList());
+  }
+
+  static RaftPeer createPeer(MonitorConfig monitor) {
+    return RaftPeer.newBuilder()
+        .setId(monitor.name())
+        .setAddress(monitor.raftAddress().toString())
+        .build();
+  }
+
+  static Path getStorageDirectory(MonitorConfig node) {
+    return node.dataDirectory().resolve("raft");
   }
 
   static RaftProperties createProperties(MonitorConfig node) {
     RaftProperties properties = new RaftProperties();
     GrpcConfigKeys.Server.setHost(properties, node.raftListenAddress().host());
     GrpcConfigKeys.Server.setPort(properties, node.raftListenAddress().port());
-    RaftServerConfigKeys.setStorageDir(
-        properties, List.of(node.dataDirectory().resolve("raft").toFile()));
+    RaftServerConfigKeys.setStorageDir(properties, List.of(getStorageDirectory(node).toFile()));
+    // Without metadata entries, the index that a leader announces to the witnesses is exact.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     configureTimeouts(properties);
     configureCompaction(properties);
     return properties;
@@ -50,9 +60,9 @@ final class RatisSettings {
     // The default of 150 to 300 ms is shorter than a scheduling delay on a saturated machine.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(1_000));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(2_000));
-    // Pre-vote keeps a monitor that starts early from deposing a live leader.
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(800));
+    // Ratis can pause elections only once it runs; RatisReplica does so before this timeout ends.
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(2_000));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(2_500));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, toTimeDuration(3_000));
     // By default Ratis shuts down for good after the process was paused for a minute.

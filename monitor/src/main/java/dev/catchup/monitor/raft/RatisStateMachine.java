@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.io.MD5Hash;
@@ -24,12 +25,14 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Passes committed entries and snapshots between Ratis and a {@link ReplicatedLog.Applier}. */
 final class RatisStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedLog.Applier applier;
   private final Object appliedSignal = new Object();
+  private volatile @Nullable Throwable logFailure;
 
   RatisStateMachine(ReplicatedLog.Applier applier) {
     this.applier = applier;
@@ -47,6 +50,16 @@ final class RatisStateMachine extends BaseStateMachine {
       }
       return true;
     }
+  }
+
+  /** Returns why Ratis cannot write its log any more, if it cannot. */
+  Optional<Throwable> findLogFailure() {
+    return Optional.ofNullable(logFailure);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailure = cause;
   }
 
   @Override

@@ -57,7 +57,6 @@ final class ReadBarrier implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
-    quorumRead.close();
   }
 
   private void runReads() {

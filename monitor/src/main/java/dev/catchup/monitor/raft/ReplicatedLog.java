@@ -1,10 +1,13 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The monitors' replicated log, as the rest of a monitor sees it. Thread-safe. */
@@ -17,7 +20,35 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /** Replaces the whole state. */
     void restoreSnapshot(InputStream input) throws IOException;
+
+    /** Replaces the whole state with that of an empty log. */
+    void resetState();
   }
+
+  /** The part of a monitor's state that recovery needs; see {@code MonitorState}. */
+  interface RecoveryTarget {
+    void setOutageCause(Problem cause);
+
+    long getLastFindingId();
+
+    void reserveFindingIds(long lastFindingId);
+
+    void recordLogLoss();
+
+    boolean checkFindingsRebuilt();
+  }
+
+  /** Applies the monitors and the witnesses of {@code config}. */
+  void applyConfig(ClusterConfig config, String inventoryFingerprint);
+
+  /** Asks the monitors whether a majority has the inventory of {@code fingerprint} configured. */
+  boolean isInventoryShared(String fingerprint) throws InterruptedException;
+
+  /** Returns why {@link #awaitReadBarrier} fails, if it does. */
+  Problem getOutageCause();
+
+  /** Returns the voting monitors according to this monitor's log; empty while it is closed. */
+  Set<String> listMemberNames();
 
   /** Returns whether this monitor is the leader and has applied the entries of earlier leaders. */
   boolean isLeader();

@@ -2,6 +2,7 @@ package dev.catchup.monitor.state;
 
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.Settings;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import java.time.Duration;
 import java.util.Optional;
@@ -65,8 +66,7 @@ public final class Proposer implements AutoCloseable {
       return false;
     }
     try {
-      Optional<Batch> batch =
-          state.compute(locked -> locked.planBatch(System.nanoTime(), System.currentTimeMillis()));
+      Optional<Batch> batch = planBatch();
       if (batch.isPresent()) {
         log.appendEntry(StateCodec.encodeBatch(batch.get()).toByteArray())
             .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -79,5 +79,18 @@ public final class Proposer implements AutoCloseable {
     }
     Thread.sleep(POLL_INTERVAL);
     return false;
+  }
+
+  /** An outdated configuration file on the leader alone must not change the inventory. */
+  private Optional<Batch> planBatch() throws InterruptedException {
+    Optional<Settings> settings = state.read(MonitorState::findUncommittedSettings);
+    boolean isShared =
+        settings.isPresent() && log.isInventoryShared(settings.get().computeInventoryFingerprint());
+    return state.compute(
+        locked ->
+            locked.planBatch(
+                System.nanoTime(),
+                System.currentTimeMillis(),
+                isShared && locked.findUncommittedSettings().equals(settings)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.state;
 
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.MonitorState;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Guards the {@link MonitorState} for the threads of one monitor, and applies the log to it. */
-public final class SharedState implements ReplicatedLog.Applier {
+public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.RecoveryTarget {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final MonitorState state;
 
@@ -64,6 +65,36 @@ public final class SharedState implements ReplicatedLog.Applier {
   public void restoreSnapshot(InputStream input) throws IOException {
     Snapshot snapshot = StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(input));
     update(locked -> locked.restoreSnapshot(snapshot, System.nanoTime()));
+  }
+
+  @Override
+  public void resetState() {
+    update(locked -> locked.resetReplicatedState(System.nanoTime()));
+  }
+
+  @Override
+  public void setOutageCause(Problem cause) {
+    update(locked -> locked.setOutageCause(cause));
+  }
+
+  @Override
+  public long getLastFindingId() {
+    return read(MonitorState::getLastFindingId);
+  }
+
+  @Override
+  public void reserveFindingIds(long lastFindingId) {
+    update(locked -> locked.reserveFindingIds(lastFindingId));
+  }
+
+  @Override
+  public void recordLogLoss() {
+    update(locked -> locked.recordLogLoss(System.nanoTime()));
+  }
+
+  @Override
+  public boolean checkFindingsRebuilt() {
+    return compute(MonitorState::checkFindingsRebuilt);
   }
 
   private <T> T callLocked(Lock heldLock, Function<MonitorState, T> function) {

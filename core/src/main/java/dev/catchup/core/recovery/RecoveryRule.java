@@ -1,0 +1,113 @@
+package dev.catchup.core.recovery;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when a starting monitor knows its {@link RecoveryFloor}. A disk cannot show that it is
+ * old, so the rule applies to every start. See journal/monitor-recovery.md.
+ */
+public final class RecoveryRule {
+  /**
+   * An absent monitor may lead a term that no witness has recorded. Skipping this many terms keeps
+   * its entries from outranking those that are committed without it.
+   */
+  static final long TERM_MARGIN = 1_000;
+
+  /** The result of {@link #decideFloor}. */
+  public sealed interface Decision permits RecoveryFloor, Undecided {}
+
+  /** The responses do not bound what the monitor acknowledged; {@code detail} says what lacks. */
+  public record Undecided(String detail) implements Decision {}
+
+  private final List<ReplicaStatus> replicas;
+  private final ReplicaStatus newestReplica;
+  private final WitnessRecord witnessed;
+  private final boolean hasWitnessMajority;
+
+  /**
+   * Evaluates one round of responses, all of which were requested after the monitor started.
+   *
+   * @param replicas the responding monitors, including the starting one
+   * @param witnessRecords the responding witnesses, requested before {@code replicas}
+   * @param witnessCount the number of witnesses, responding or not
+   */
+  public RecoveryRule(
+      Collection<ReplicaStatus> replicas,
+      Collection<WitnessRecord> witnessRecords,
+      int witnessCount) {
+    this.replicas = List.copyOf(replicas);
+    newestReplica = Collections.max(replicas, Comparator.comparing(ReplicaStatus::lastPosition));
+    witnessed = witnessRecords.stream().reduce(WitnessRecord.NONE, WitnessRecord::merge);
+    hasWitnessMajority = WitnessRecord.isHeldByMajority(witnessRecords, witnessCount);
+  }
+
+  /**
+   * Returns the floor if every monitor responded, if recovered monitors intersect every majority,
+   * or if a majority responded and the witnesses know of no later entry.
+   *
+   * @param mayUseWitnesses false to wait for the monitors, which needs fewer assumptions
+   */
+  public Decision decideFloor(boolean mayUseWitnesses) {
+    Membership membership = getMembership();
+    Set<String> responders = selectNames(_ -> true);
+    long term =
+        replicas.stream()
+            .mapToLong(ReplicaStatus::term)
+            .reduce(witnessed.position().term(), Math::max);
+    if (responders.containsAll(membership.listNames())
+        || membership.intersectsEveryQuorum(selectNames(ReplicaStatus::isRecovered))) {
+      return new RecoveryFloor(term, newestReplica.lastPosition());
+    }
+    if (mayUseWitnesses
+        && membership.isQuorum(responders)
+        && hasWitnessMajority
+        && !isBehindWitnesses()) {
+      return new RecoveryFloor(term + TERM_MARGIN, newestReplica.lastPosition());
+    }
+    return new Undecided(describeAbsence(responders));
+  }
+
+  /**
+   * Returns whether committed entries may be on no disk any more. Meaningful once there is a floor.
+   * A live leader is ahead of its own log at the witnesses while it appends.
+   */
+  public boolean isLossSuspected() {
+    return isBehindWitnesses() && replicas.stream().noneMatch(ReplicaStatus::isLeader);
+  }
+
+  public Membership getMembership() {
+    return newestReplica.membership();
+  }
+
+  public long getLastFindingId() {
+    return witnessed.lastFindingId();
+  }
+
+  private boolean isBehindWitnesses() {
+    return newestReplica.lastPosition().isBefore(witnessed.position());
+  }
+
+  private Set<String> selectNames(Predicate<ReplicaStatus> filter) {
+    return replicas.stream().filter(filter).map(ReplicaStatus::name).collect(Collectors.toSet());
+  }
+
+  private String describeAbsence(Set<String> responders) {
+    Set<String> absentNames = getMembership().listNames();
+    absentNames.removeAll(responders);
+    String detail =
+        "this monitor has started and waits for a response from "
+            + String.join(", ", absentNames)
+            + ", which may hold entries that the other monitors lack";
+    if (isBehindWitnesses()) {
+      return "%s: agents witnessed %s, but the newest log ends at %s"
+          .formatted(detail, witnessed.position(), newestReplica.lastPosition());
+    }
+    return hasWitnessMajority ? detail : detail + "; too few agents can witness the log's position";
+  }
+}

@@ -1,0 +1,99 @@
+package dev.catchup.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RecoveryRuleTest {
+  private static final Membership THREE = Membership.of(Set.of("a", "b", "c"));
+  private static final Membership FIVE = Membership.of(Set.of("a", "b", "c", "d", "e"));
+
+  @Test
+  void takesTheHighestTermAndPositionOnceEveryMonitorResponds() {
+    RecoveryRule rule =
+        new RecoveryRule(
+            List.of(
+                createStatus("a", 9, false, THREE),
+                createStatus("b", 2, false, THREE),
+                new ReplicaStatus("c", 7, LogPosition.EMPTY, false, false, THREE)),
+            List.of(),
+            1);
+
+    assertThat(rule.decideFloor(false)).isEqualTo(new RecoveryFloor(7, new LogPosition(1, 9)));
+    assertThat(rule.isLossSuspected()).isFalse();
+  }
+
+  @Test
+  void needsThreeRecoveredPeersOfFive() {
+    ReplicaStatus a = createStatus("a", 1, false, FIVE);
+    ReplicaStatus b = createStatus("b", 5, true, FIVE);
+    ReplicaStatus c = createStatus("c", 5, true, FIVE);
+
+    assertThat(decideFloor(List.of(a, b, c, createStatus("d", 5, true, FIVE))))
+        .isInstanceOf(RecoveryFloor.class);
+    assertThat(decideFloor(List.of(a, b, c, createStatus("d", 5, false, FIVE))))
+        .isInstanceOf(RecoveryRule.Undecided.class);
+  }
+
+  @Test
+  void acceptsAMajorityOnlyIfAMajorityOfWitnessesKnowsNoLaterEntry() {
+    List<ReplicaStatus> replicas =
+        List.of(createStatus("b", 2, false, THREE), createStatus("c", 5, true, THREE));
+    WitnessRecord current = new WitnessRecord(new LogPosition(1, 5), 0);
+    WitnessRecord later = new WitnessRecord(new LogPosition(1, 6), 1);
+
+    assertThat(decideFloor(replicas, current, current))
+        .isEqualTo(new RecoveryFloor(1 + RecoveryRule.TERM_MARGIN, new LogPosition(1, 5)));
+    assertThat(decideFloor(replicas, current, later)).isInstanceOf(RecoveryRule.Undecided.class);
+    assertThat(decideFloor(replicas, current, WitnessRecord.NONE))
+        .isInstanceOf(RecoveryRule.Undecided.class);
+    assertThat(decideFloor(replicas.subList(1, 2), current, current))
+        .isInstanceOf(RecoveryRule.Undecided.class);
+  }
+
+  @Test
+  void usesTheMembershipOfTheNewestLog() {
+    ReplicaStatus old = createStatus("a", 1, false, Membership.of(Set.of("a")));
+
+    assertThat(decideFloor(List.of(old, createStatus("b", 5, true, THREE))))
+        .isInstanceOfSatisfying(
+            RecoveryRule.Undecided.class,
+            undecided -> assertThat(undecided.detail()).contains("a response from c,"));
+  }
+
+  @Test
+  void continuesAboveTheWitnessedTermAfterALoss() {
+    RecoveryRule rule =
+        new RecoveryRule(
+            List.of(createStatus("a", 1, false, Membership.of(Set.of("a")))),
+            List.of(new WitnessRecord(new LogPosition(4, 30), 12)),
+            1);
+
+    assertThat(rule.decideFloor(false)).isEqualTo(new RecoveryFloor(4, new LogPosition(1, 1)));
+    assertThat(rule.isLossSuspected()).isTrue();
+    assertThat(rule.getLastFindingId()).isEqualTo(12);
+  }
+
+  @Test
+  void floorRefusesWhatTheLostDiskWouldHaveRefused() {
+    RecoveryFloor floor = new RecoveryFloor(3, new LogPosition(2, 8));
+
+    assertThat(floor.acceptsCandidate(4, new LogPosition(2, 8))).isTrue();
+    assertThat(floor.acceptsCandidate(4, new LogPosition(2, 7))).isFalse();
+    assertThat(floor.acceptsCandidate(3, new LogPosition(2, 8))).isFalse();
+    assertThat(floor.acceptsLeader(3)).isTrue();
+    assertThat(floor.acceptsLeader(2)).isFalse();
+  }
+
+  private static RecoveryRule.Decision decideFloor(
+      List<ReplicaStatus> replicas, WitnessRecord... records) {
+    return new RecoveryRule(replicas, List.of(records), 3).decideFloor(true);
+  }
+
+  private static ReplicaStatus createStatus(
+      String name, long lastIndex, boolean isRecovered, Membership membership) {
+    return new ReplicaStatus(name, 1, new LogPosition(1, lastIndex), isRecovered, false, membership);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.protocol.v1.PeerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.protocol.RaftPeer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The periodic work of a leader: refreshing the witnesses and following the configuration. */
+final class LeaderTasks {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+  /** Lets a file that is being rolled out reach the leader before it resigns. */
+  private static final Duration OUTDATED_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ReplicaContext context;
+  private final RatisReplica replica;
+  private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(Void.TYPE);
+  private long lastRunNanos = System.nanoTime() - INTERVAL.toNanos();
+  private long lastUpToDateNanos = System.nanoTime();
+
+  LeaderTasks(ReplicaContext context, RatisReplica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  void runIfDue() throws IOException, InterruptedException {
+    long nowNanos = System.nanoTime();
+    Optional<PeerStatus> local = replica.findStatus();
+    if (local.isEmpty() || !replica.getInfo().isLeaderReady()) {
+      lastUpToDateNanos = nowNanos;
+      return;
+    }
+    if (nowNanos - lastRunNanos < INTERVAL.toNanos()) {
+      return;
+    }
+    lastRunNanos = nowNanos;
+    context.witnesses.writeRecord(
+        new WitnessRecord(replica.getLastPosition(), context.recoveryTarget.getLastFindingId()));
+    if (pendingChange.isDone()) {
+      followConfig(context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false));
+    }
+  }
+
+  /**
+   * Acts on the file that a majority has.
+   *
+   * @param statuses the leader's first
+   */
+  private void followConfig(List<PeerStatus> statuses) throws IOException {
+    Membership membership = replica.getMembership();
+    Optional<PeerStatus> shared =
+        statuses.stream()
+            .filter(
+                status ->
+                    membership.current().contains(status.getReplica().getName())
+                        && membership.isQuorum(
+                            PeerStatuses.selectNames(
+                                statuses, other -> hasSameConfig(status, other))))
+            .findFirst();
+    if (shared.isEmpty() || hasSameConfig(statuses.getFirst(), shared.get())) {
+      lastUpToDateNanos = System.nanoTime();
+      if (shared.isPresent() && membership.previous().isEmpty()) {
+        changeOneMember(membership.current(), shared.get().getConfiguredMonitorsList(), statuses);
+      }
+    } else if (System.nanoTime() - lastUpToDateNanos > OUTDATED_TIMEOUT.toNanos()) {
+      // This leader would neither commit the majority's inventory nor poll its new agents.
+      String successor = shared.get().getReplica().getName();
+      LOG.warn("A majority has another configuration; transferring leadership to {}", successor);
+      trackChange(replica.requests.transferLeadership(successor));
+    }
+  }
+
+  /** Adds before it removes, and makes no change that needs a monitor that does not respond. */
+  private void changeOneMember(
+      Set<String> memberNames, List<String> configuredNames, List<PeerStatus> statuses)
+      throws IOException {
+    Set<String> responders = PeerStatuses.selectNames(statuses, _ -> true);
+    List<RaftPeer> members = new ArrayList<>(replica.listMembers());
+    for (String name : configuredNames) {
+      if (!memberNames.contains(name)) {
+        if (responders.contains(name)) {
+          LOG.info("Adding monitor {}", name);
+          members.add(
+              RatisSettings.createPeer(context.getConfig().findMonitor(name).orElseThrow()));
+          trackChange(replica.requests.setMembers(members));
+        }
+        return;
+      }
+    }
+    for (String name : memberNames) {
+      Set<String> remainingNames = new HashSet<>(memberNames);
+      remainingNames.remove(name);
+      if (!configuredNames.contains(name) && Membership.of(remainingNames).isQuorum(responders)) {
+        LOG.info("Removing monitor {}", name);
+        members.removeIf(member -> member.getId().toString().equals(name));
+        trackChange(replica.requests.setMembers(members));
+        return;
+      }
+    }
+  }
+
+  private void trackChange(CompletableFuture<Void> change) {
+    pendingChange =
+        change.whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                LOG.warn("Cannot change the monitors, which will be retried: {}", error.toString());
+              }
+            });
+  }
+
+  private static boolean hasSameConfig(PeerStatus first, PeerStatus second) {
+    return first.getInventoryFingerprint().equals(second.getInventoryFingerprint())
+        && first.getConfiguredMonitorsList().equals(second.getConfiguredMonitorsList());
+  }
+}

@@ -1,0 +1,188 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.config.Address;
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.ReplicaStatus;
+import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.v1.PeerStatus;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a Ratis server. It starts with elections paused and its gate closed. */
+final class RatisReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisReplica.class);
+
+  final RecoveryGate gate;
+  final RatisRequests requests;
+
+  private final ReplicaContext context;
+  private final RatisStateMachine stateMachine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private volatile boolean isOpen;
+  private volatile boolean isRecovered;
+  private volatile boolean isReadQuorumMember;
+
+  private RatisReplica(ReplicaContext context) throws IOException {
+    this.context = context;
+    RatisStateMachine machine = new RatisStateMachine(context.applier);
+    stateMachine = machine;
+    gate = new RecoveryGate(() -> toPosition(machine.getLastAppliedTermIndex()));
+    PeerService peerService =
+        new PeerService(context.createRequest(context.node.name()), this::findStatus);
+    Parameters parameters = new Parameters();
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters,
+        (builder, _) -> builder.addService(peerService.createDefinition()).intercept(gate));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(context.node.name()))
+            .setGroup(RatisSettings.createGroup(context.groupId, context.getConfig()))
+            .setProperties(RatisSettings.createProperties(context.node))
+            .setParameters(parameters)
+            .setStateMachine(stateMachine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    division = server.getDivision(context.groupId);
+    requests = new RatisRequests(division);
+  }
+
+  /** Opens the log in the node's data directory, and listens on its Raft address. */
+  static RatisReplica start(ReplicaContext context) throws IOException {
+    RatisReplica replica = new RatisReplica(context);
+    try {
+      replica.server.start();
+      replica.requests.pauseElections();
+      replica.isOpen = true;
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+  }
+
+  void markRecovered() {
+    isRecovered = true;
+  }
+
+  void joinReadQuorum() {
+    isReadQuorumMember = true;
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  /** Returns why this replica must be restarted, if it must. */
+  Optional<String> findFailure() {
+    return stateMachine
+        .findLogFailure()
+        .map(cause -> "the Raft log cannot be written: " + cause)
+        .or(() -> Optional.of("the Raft server has stopped").filter(_ -> !getInfo().isAlive()));
+  }
+
+  /** Returns empty while the log is not open, or cannot be trusted. */
+  Optional<PeerStatus> findStatus() {
+    if (!isOpen || gate.isDiverged() || findFailure().isPresent()) {
+      return Optional.empty();
+    }
+    try {
+      // The flags are read first: the position that justifies them was reached before they were
+      // set.
+      PeerStatus.Builder status = PeerStatus.newBuilder().setIsReadQuorumMember(isReadQuorumMember);
+      boolean wasRecovered = isRecovered;
+      ReplicaStatus replica =
+          new ReplicaStatus(
+              context.node.name(),
+              getInfo().getCurrentTerm(),
+              getLastPosition(),
+              wasRecovered,
+              getInfo().isLeader(),
+              getMembership());
+      return Optional.of(
+          status
+              .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
+              .setInventoryFingerprint(context.getInventoryFingerprint())
+              .addAllConfiguredMonitors(context.listConfiguredNames())
+              .build());
+    } catch (IllegalStateException | IllegalArgumentException e) {
+      LOG.debug("The log was closed during a read of its last position", e);
+      return Optional.empty();
+    }
+  }
+
+  /** A snapshot may have replaced the whole log, and may not have been applied yet. */
+  LogPosition getLastPosition() {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    return Stream.of(
+            division.getRaftLog().getLastEntryTermIndex(),
+            snapshot == null ? null : snapshot.getTermIndex(),
+            stateMachine.getLastAppliedTermIndex())
+        .filter(Objects::nonNull)
+        .max(Comparator.naturalOrder())
+        .map(RatisReplica::toPosition)
+        .orElse(LogPosition.EMPTY);
+  }
+
+  Membership getMembership() {
+    RaftConfiguration configuration = division.getRaftConf();
+    return new Membership(
+        listNames(configuration.getCurrentPeers()), listNames(configuration.getPreviousPeers()));
+  }
+
+  List<RaftPeer> listMembers() {
+    return List.copyOf(division.getRaftConf().getAllPeers());
+  }
+
+  Map<String, Address> listMemberAddresses() {
+    return listMembers().stream()
+        .collect(
+            Collectors.toMap(
+                peer -> peer.getId().toString(), peer -> Address.parse(peer.getAddress())));
+  }
+
+  boolean awaitApplied(LogPosition position, long deadlineNanos) throws InterruptedException {
+    return stateMachine.awaitApplied(
+            TermIndex.valueOf(position.term(), position.index()), deadlineNanos)
+        && isOpen;
+  }
+
+  @Override
+  public void close() {
+    isOpen = false;
+    try {
+      server.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot close the Raft server", e);
+    }
+  }
+
+  private static Set<String> listNames(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet());
+  }
+
+  private static LogPosition toPosition(TermIndex termIndex) {
+    return new LogPosition(termIndex.getTerm(), termIndex.getIndex());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.catchup.monitor.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** Submits requests to the Ratis server of this process. */
+final class RatisRequests {
+  private static final long TRANSFER_TIMEOUT_MILLIS = 3_000;
+
+  private final RaftServer.Division division;
+  private final RaftServer server;
+  private final RaftGroupId groupId;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong lastCallId = new AtomicLong();
+
+  RatisRequests(RaftServer.Division division) {
+    this.division = division;
+    server = division.getRaftServer();
+    groupId = division.getMemberId().getGroupId();
+  }
+
+  CompletableFuture<Void> appendEntry(byte[] entry) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(lastCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    return requireSuccess(server.submitClientRequestAsync(request));
+  }
+
+  CompletableFuture<Void> setMembers(List<RaftPeer> members) throws IOException {
+    return requireSuccess(
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                clientId, server.getId(), groupId, lastCallId.incrementAndGet(), members)));
+  }
+
+  CompletableFuture<Void> transferLeadership(String monitorName) throws IOException {
+    return requireSuccess(
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                lastCallId.incrementAndGet(),
+                RaftPeerId.valueOf(monitorName),
+                TRANSFER_TIMEOUT_MILLIS)));
+  }
+
+  /** Throws if an election has already begun, because the monitor would have voted for itself. */
+  void pauseElections() throws IOException {
+    manageElections(
+        LeaderElectionManagementRequest.newPause(
+            clientId, server.getId(), groupId, lastCallId.incrementAndGet()));
+    if (!division.getInfo().isFollower()) {
+      throw new IOException("an election began before the monitor had recovered");
+    }
+  }
+
+  void resumeElections() throws IOException {
+    manageElections(
+        LeaderElectionManagementRequest.newResume(
+            clientId, server.getId(), groupId, lastCallId.incrementAndGet()));
+  }
+
+  /**
+   * Stores {@code term} if it exceeds the current one, and restarts the election timer as a
+   * follower. Ratis has no call for this, but does it on any request for a vote.
+   */
+  void raiseTerm(long term) throws IOException {
+    if (term <= division.getInfo().getCurrentTerm()) {
+      return;
+    }
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(server.getId().toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+            .setCandidateTerm(term)
+            .build());
+  }
+
+  private void manageElections(LeaderElectionManagementRequest request) throws IOException {
+    RaftClientReply reply = server.leaderElectionManagement(request);
+    if (!reply.isSuccess()) {
+      throw reply.getException();
+    }
+  }
+
+  private static CompletableFuture<Void> requireSuccess(CompletableFuture<RaftClientReply> result) {
+    return result.thenAccept(
+        reply -> {
+          if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+          }
+        });
+  }
+}

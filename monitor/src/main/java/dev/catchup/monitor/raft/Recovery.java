@@ -1,0 +1,166 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.RecoveryFloor;
+import dev.catchup.core.recovery.RecoveryRule;
+import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.v1.PeerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one started replica through the {@link RecoveryRule} to full membership. */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Monitors that start together respond within this time. */
+  private static final Duration WITNESS_DELAY = Duration.ofSeconds(3);
+
+  /** A leader contacts a returning follower several times within this time. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Exceeds the interval at which a leader retries an unavailable follower. */
+  private static final Duration LEADER_CONTACT_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** After a loss, a copy agent that is down withholds all answers for no longer than this. */
+  private static final Duration REBUILD_TIMEOUT = Duration.ofSeconds(15);
+
+  private final ReplicaContext context;
+  private final RatisReplica replica;
+  private final long startNanos = System.nanoTime();
+  private long floorNanos;
+  private boolean isMatchIndexReset;
+  private boolean isRecovered;
+  private boolean areElectionsResumed;
+  private boolean isRebuilt;
+
+  Recovery(ReplicaContext context, RatisReplica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Performs the steps that are possible now. Returns what keeps the replica from reading. */
+  Optional<Problem> advanceRecovery() throws IOException, InterruptedException {
+    if (!isRecovered) {
+      Optional<String> obstacle = catchUp();
+      if (obstacle.isPresent()) {
+        return obstacle.map(detail -> new Problem(Reason.NO_QUORUM, detail));
+      }
+      isRecovered = true;
+      replica.markRecovered();
+    }
+    // Ratis shuts down if it starts an election without being a member.
+    if (!areElectionsResumed && replica.getMembership().current().contains(context.node.name())) {
+      resumeElections();
+    }
+    isRebuilt = isRebuilt || context.recoveryTarget.checkFindingsRebuilt();
+    if (!isRebuilt && !hasElapsed(REBUILD_TIMEOUT, floorNanos)) {
+      return Optional.of(ReadTime.FINDINGS_LOST);
+    }
+    replica.joinReadQuorum();
+    return Optional.empty();
+  }
+
+  /** Returns what the replica waits for, or empty once its log has reached its floor. */
+  private Optional<String> catchUp() throws IOException, InterruptedException {
+    if (hasReachedFloor()) {
+      return Optional.empty();
+    }
+    RecoveryRule rule = collectResponses();
+    switch (rule.decideFloor(hasElapsed(WITNESS_DELAY, startNanos))) {
+      case RecoveryFloor floor -> applyFloor(floor, rule);
+      case RecoveryRule.Undecided(String detail) -> {
+        return Optional.of(detail);
+      }
+    }
+    if (hasReachedFloor()) {
+      return Optional.empty();
+    }
+    if (!rule.getMembership().listNames().contains(context.node.name())) {
+      return Optional.of(
+          "this monitor is not a member; it is added once the configuration files of a majority of "
+              + String.join(", ", rule.getMembership().listNames())
+              + " list it");
+    }
+    resetMatchIndex();
+    return Optional.of(
+        "this monitor's log ends at %s, and waits for a leader to send the entries up to %s"
+            .formatted(
+                replica.getLastPosition(), replica.gate.findFloor().orElseThrow().position()));
+  }
+
+  private RecoveryRule collectResponses() throws IOException, InterruptedException {
+    List<WitnessRecord> records = context.witnesses.readRecords();
+    PeerStatus local = replica.findStatus().orElseThrow(() -> new IOException("the log is closed"));
+    return new RecoveryRule(
+        context.collectStatuses(local, STATUS_TIMEOUT, _ -> false).stream()
+            .map(status -> RecoveryCodec.decodeReplicaStatus(status.getReplica()))
+            .toList(),
+        records,
+        context.witnesses.getCount());
+  }
+
+  private void applyFloor(RecoveryFloor learned, RecoveryRule rule) throws IOException {
+    Optional<RecoveryFloor> previous = replica.gate.findFloor();
+    RecoveryFloor floor = previous.map(known -> known.lowerTo(learned)).orElse(learned);
+    if (previous.equals(Optional.of(floor))) {
+      return;
+    }
+    LogPosition position = replica.getLastPosition();
+    LOG.info("The log ends at {}; recovering to {}", position, floor.position());
+    floorNanos = System.nanoTime();
+    context.recoveryTarget.reserveFindingIds(rule.getLastFindingId());
+    if (rule.isLossSuspected()) {
+      LOG.warn("{}", ReadTime.FINDINGS_LOST.detail());
+      context.recoveryTarget.recordLogLoss();
+    }
+    replica.requests.raiseTerm(floor.term());
+    replica.gate.setFloor(floor);
+  }
+
+  /**
+   * A Ratis leader never lowers a follower's match index, so it does not resend entries that the
+   * follower acknowledged and lost. A higher term forces an election, which resets that index.
+   */
+  private void resetMatchIndex() throws IOException {
+    if (!isMatchIndexReset && hasElapsed(STALL_TIMEOUT, floorNanos)) {
+      isMatchIndexReset = true;
+      replica.requests.raiseTerm(replica.getInfo().getCurrentTerm() + 1);
+    }
+  }
+
+  /**
+   * A follower that timed out while elections were paused is a candidate without a timer. A live
+   * leader makes it a follower again; without one, a higher term does.
+   */
+  private void resumeElections() throws IOException, InterruptedException {
+    replica.requests.resumeElections();
+    long deadlineNanos = System.nanoTime() + LEADER_CONTACT_TIMEOUT.toNanos();
+    while (replica.getInfo().isCandidate() && deadlineNanos - System.nanoTime() > 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    if (replica.getInfo().isCandidate()) {
+      replica.requests.raiseTerm(replica.getInfo().getCurrentTerm() + 1);
+    }
+    areElectionsResumed = true;
+  }
+
+  private boolean hasReachedFloor() {
+    LogPosition position = replica.getLastPosition();
+    return replica.gate.findFloor().filter(floor -> floor.isReachedBy(position)).isPresent();
+  }
+
+  private static boolean hasElapsed(Duration duration, long sinceNanos) {
+    return System.nanoTime() - sinceNanos >= duration.toNanos();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.RecoveryFloor;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Enforces the {@link RecoveryFloor} on the Raft messages that Ratis receives. */
+final class RecoveryGate implements ServerInterceptor {
+  private final Supplier<LogPosition> appliedPosition;
+  private volatile @Nullable RecoveryFloor floor;
+  private volatile boolean isDiverged;
+
+  RecoveryGate(Supplier<LogPosition> appliedPosition) {
+    this.appliedPosition = appliedPosition;
+  }
+
+  Optional<RecoveryFloor> findFloor() {
+    return Optional.ofNullable(floor);
+  }
+
+  void setFloor(RecoveryFloor newFloor) {
+    floor = newFloor;
+  }
+
+  /** Returns whether a leader's log lacks an entry that this monitor has applied. */
+  boolean isDiverged() {
+    return isDiverged;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
+        next.startCall(wrapCall(call), headers)) {
+      private boolean isRefused;
+
+      @Override
+      public void onMessage(Q message) {
+        if (!isRefused && !acceptsMessage(message)) {
+          isRefused = true;
+          call.close(
+              Status.UNAVAILABLE.withDescription("the monitor is recovering"), new Metadata());
+        }
+        if (!isRefused) {
+          super.onMessage(message);
+        }
+      }
+
+      @Override
+      public void onHalfClose() {
+        if (!isRefused) {
+          super.onHalfClose();
+        }
+      }
+    };
+  }
+
+  private boolean acceptsMessage(Object message) {
+    return switch (message) {
+      case RequestVoteRequestProto vote -> acceptsCandidate(vote);
+      case AppendEntriesRequestProto append ->
+          acceptsLeader(append.getLeaderTerm()) && checkConsistency(append);
+      case InstallSnapshotRequestProto snapshot -> acceptsLeader(snapshot.getLeaderTerm());
+      default -> true;
+    };
+  }
+
+  /** A pre-vote promises nothing, and its reply tells a candidate the current term. */
+  private boolean acceptsCandidate(RequestVoteRequestProto vote) {
+    long electionTerm = vote.getPreVote() ? Long.MAX_VALUE : vote.getCandidateTerm();
+    LogPosition position = decodePosition(vote.getCandidateLastEntry());
+    return findFloor().filter(known -> known.acceptsCandidate(electionTerm, position)).isPresent();
+  }
+
+  private boolean acceptsLeader(long leaderTerm) {
+    return findFloor().filter(known -> known.acceptsLeader(leaderTerm)).isPresent();
+  }
+
+  /** Ratis never truncates an applied entry; it would reject the leader's entries forever. */
+  private boolean checkConsistency(AppendEntriesRequestProto append) {
+    LogPosition applied = appliedPosition.get();
+    if ((append.hasPreviousLog() && applied.conflictsWith(decodePosition(append.getPreviousLog())))
+        || append.getEntriesList().stream()
+            .anyMatch(
+                entry ->
+                    applied.conflictsWith(new LogPosition(entry.getTerm(), entry.getIndex())))) {
+      isDiverged = true;
+    }
+    return !isDiverged;
+  }
+
+  private static LogPosition decodePosition(TermIndexProto proto) {
+    return new LogPosition(proto.getTerm(), proto.getIndex());
+  }
+
+  /**
+   * Removes the voter's last entry from its vote. Ratis discards the vote of an empty log, so one
+   * intact monitor and a majority of wiped ones would never elect a leader. The floor makes that
+   * check unnecessary.
+   */
+  private static <Q, R> ServerCall<Q, R> wrapCall(ServerCall<Q, R> call) {
+    return new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+      @Override
+      @SuppressWarnings("unchecked") // R is RequestVoteReplyProto if the message is one.
+      public void sendMessage(R message) {
+        super.sendMessage(
+            message instanceof RequestVoteReplyProto vote
+                ? (R) vote.toBuilder().clearLastEntry().build()
+                : message);
+      }
+    };
+  }
+}

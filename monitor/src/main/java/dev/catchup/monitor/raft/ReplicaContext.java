@@ -1,0 +1,104 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.config.Address;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.protocol.v1.PeerServiceGrpc;
+import dev.catchup.protocol.v1.PeerStatus;
+import dev.catchup.protocol.v1.PeerStatusRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** What outlives one {@link RatisReplica}: configuration, state and connections. Thread-safe. */
+public final class ReplicaContext implements AutoCloseable {
+  final MonitorConfig node;
+  final RaftGroupId groupId;
+  final ReplicatedLog.Applier applier;
+  final ReplicatedLog.RecoveryTarget recoveryTarget;
+  final Witnesses witnesses = new Witnesses();
+
+  private final Broadcaster<PeerStatusRequest, PeerStatus> peers =
+      new Broadcaster<>(PeerServiceGrpc.getGetStatusMethod());
+  private volatile ClusterConfig config;
+  private volatile String inventoryFingerprint;
+
+  public ReplicaContext(
+      ClusterConfig config,
+      String inventoryFingerprint,
+      MonitorConfig node,
+      ReplicatedLog.Applier applier,
+      ReplicatedLog.RecoveryTarget recoveryTarget) {
+    this.config = config;
+    this.inventoryFingerprint = inventoryFingerprint;
+    this.node = node;
+    this.applier = applier;
+    this.recoveryTarget = recoveryTarget;
+    groupId = RatisSettings.createGroupId(config);
+    witnesses.applyConfig(config);
+  }
+
+  void applyConfig(ClusterConfig newConfig, String newInventoryFingerprint) {
+    config = newConfig;
+    inventoryFingerprint = newInventoryFingerprint;
+    witnesses.applyConfig(newConfig);
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  String getInventoryFingerprint() {
+    return inventoryFingerprint;
+  }
+
+  List<String> listConfiguredNames() {
+    return config.monitors().stream().map(MonitorConfig::name).sorted().toList();
+  }
+
+  /** Connects to the configured monitors, and to the members that the file does not list. */
+  void connectPeers(Map<String, Address> memberAddresses) {
+    Map<String, Address> addresses = new HashMap<>(memberAddresses);
+    config.monitors().forEach(monitor -> addresses.put(monitor.name(), monitor.raftAddress()));
+    addresses.remove(node.name());
+    peers.setTargets(addresses);
+  }
+
+  /**
+   * Returns {@code localStatus} and the peers' statuses, once they satisfy {@code isSufficient} or
+   * every call has ended.
+   */
+  List<PeerStatus> collectStatuses(
+      PeerStatus localStatus, Duration timeout, Predicate<List<PeerStatus>> isSufficient)
+      throws InterruptedException {
+    return prependStatus(
+        localStatus,
+        peers.collectResponses(
+            this::createRequest,
+            timeout,
+            responses -> isSufficient.test(prependStatus(localStatus, responses))));
+  }
+
+  PeerStatusRequest createRequest(String monitorName) {
+    return PeerStatusRequest.newBuilder()
+        .setGroupId(groupId.getUuid().toString())
+        .setMonitorName(monitorName)
+        .build();
+  }
+
+  @Override
+  public void close() {
+    peers.close();
+    witnesses.close();
+  }
+
+  private static List<PeerStatus> prependStatus(PeerStatus first, List<PeerStatus> others) {
+    List<PeerStatus> statuses = new ArrayList<>(others);
+    statuses.addFirst(first);
+    return statuses;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.JsonNode;
+
+/** The steps and assertions of tests that stop monitors and change their disks. */
+@Execution(ExecutionMode.CONCURRENT)
+abstract class ClusterFixture {
+  static final int SHARD_COUNT = 4;
+
+  @TempDir Path directory;
+  TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  void startCluster(int monitorCount) throws IOException {
+    cluster = new TestCluster(directory, monitorCount, SHARD_COUNT);
+    cluster.startMonitors(IntStream.range(0, monitorCount).toArray());
+    IntStream.range(0, monitorCount).forEach(index -> waitForStatus(index, 0, "CAUGHT_UP"));
+  }
+
+  /** Returns the findings of {@code shard} as monitor {@code index} lists them. */
+  JsonNode openFinding(int index, int shard) throws Exception {
+    cluster.getAgent().setGaps(shard, 41);
+    waitForStatus(index, shard, "MISSING");
+    return cluster.getVerdict(index, shard).get("findings");
+  }
+
+  void waitForStatus(int index, int shard, String expectedStatus) {
+    waitUntilAsserted(
+        () -> {
+          JsonNode verdict = cluster.getVerdict(index, shard);
+          assertThat(verdict.get("status").asString()).as("%s", verdict).isEqualTo(expectedStatus);
+        });
+  }
+
+  /** Returns the first verdict whose reason is not no_quorum. */
+  JsonNode waitForAnswer(int index, int shard) {
+    AtomicReference<JsonNode> verdict = new AtomicReference<>();
+    waitUntilAsserted(
+        () -> {
+          verdict.set(cluster.getVerdict(index, shard));
+          assertThat(verdict.get().get("reason").asString(""))
+              .as("%s", verdict)
+              .isNotEqualTo("no_quorum");
+        });
+    return verdict.get();
+  }
+
+  void assertFindingsAfterRestart(int index, int shard, JsonNode expectedFindings) {
+    assertThat(waitForAnswer(index, shard).get("findings")).isEqualTo(expectedFindings);
+  }
+
+  /** Observes for longer than the wait for witnesses and several elections together. */
+  void assertNoQuorumPersists(int shard, int... indexes) throws Exception {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(9).toNanos();
+    while (deadlineNanos - System.nanoTime() > 0) {
+      for (int index : indexes) {
+        assertThat(cluster.getVerdict(index, shard).get("reason").asString(""))
+            .isEqualTo("no_quorum");
+      }
+    }
+  }
+
+  /** Saves the disk of a stopped monitor for {@link #restoreOldDisk}. */
+  void saveDisk(int index) throws IOException {
+    copyDirectory(cluster.getNode(index).dataDirectory(), directory.resolve("old-" + index));
+  }
+
+  void restoreOldDisk(int index) throws IOException {
+    wipeDisk(index);
+    copyDirectory(directory.resolve("old-" + index), cluster.getNode(index).dataDirectory());
+  }
+
+  void wipeDisk(int index) throws IOException {
+    FileUtils.deleteFully(cluster.getNode(index).dataDirectory());
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Changes of the configuration that go through the replicated log. */
+class MembershipTest extends ClusterFixture {
+  @Test
+  void growsFromOneMonitorToThree() throws Exception {
+    startCluster(1);
+    JsonNode findings = openFinding(0, 1);
+
+    cluster.setMonitors(0, 1, 2);
+    cluster.startMonitors(1, 2);
+
+    waitForMembers(1, 0, 1, 2);
+    waitForMembers(2, 0, 1, 2);
+    assertFindingsAfterRestart(1, 1, findings);
+    assertFindingsAfterRestart(2, 1, findings);
+    cluster.stopMonitors(0);
+    openFinding(2, 2);
+  }
+
+  @Test
+  void replacesAMonitorThatIsDown() throws Exception {
+    startCluster(3);
+    JsonNode findings = openFinding(0, 1);
+    cluster.stopMonitors(0);
+
+    cluster.setMonitors(1, 2, 3);
+    cluster.startMonitors(3);
+
+    waitForMembers(3, 1, 2, 3);
+    assertFindingsAfterRestart(3, 1, findings);
+    cluster.stopMonitors(1);
+    openFinding(3, 2);
+  }
+
+  @Test
+  void removesTheLeaderAndAFollower() throws Exception {
+    startCluster(3);
+    JsonNode findings = openFinding(0, 1);
+    int leader = cluster.findLeader(0);
+    int remaining = (leader + 1) % 3;
+
+    cluster.setMonitors(remaining);
+
+    waitForMembers(remaining, remaining);
+    assertFindingsAfterRestart(remaining, 1, findings);
+    openFinding(remaining, 2);
+    assertThat(cluster.getVerdict(leader, 2).get("reason").asString()).isEqualTo("no_quorum");
+  }
+
+  /** Monitor 0 alone has the longest log, so it must win the election. */
+  @Test
+  void leaderWithAnOutdatedFileKeepsTheInventoryAndResigns() throws Exception {
+    startCluster(3);
+    int shard = SHARD_COUNT - 1;
+    JsonNode findings = openFinding(0, shard);
+    cluster.stopMonitors(0, 1, 2);
+    wipeDisk(1);
+    wipeDisk(2);
+
+    cluster.startOutdatedMonitor(0, SHARD_COUNT - 1);
+    cluster.startMonitors(1, 2);
+
+    waitUntilAsserted(() -> assertThat(cluster.findLeader(1)).isPositive());
+    assertFindingsAfterRestart(1, shard, findings);
+    assertThat(cluster.get(1, "/api/v1/findings?state=closed").body().get("findings")).isEmpty();
+  }
+
+  private void waitForMembers(int index, int... expectedIndexes) {
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.get(index, "/api/v1/cluster").body().get("members"))
+                .extracting(JsonNode::asString)
+                .isEqualTo(
+                    Arrays.stream(expectedIndexes)
+                        .mapToObj(member -> "monitor-" + member)
+                        .toList()));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** Monitors that return with an intact, an empty or an old disk. */
+class RecoveryTest extends ClusterFixture {
+  enum Disk {
+    EMPTY,
+    OLD
+  }
+
+  /** Monitors 0 and 1 hold the finding; the agent would not report it again. */
+  @ParameterizedTest
+  @EnumSource
+  void waitsForTheOnlyMonitorThatStillHoldsAFinding(Disk disk) throws Exception {
+    startClusterAndSaveDisks(3);
+    cluster.stopMonitors(2);
+    JsonNode findings = openFinding(0, 1);
+    cluster.stopMonitors(0, 1);
+    cluster.getAgent().setReporting(false);
+    damageDisks(disk, 1, 2);
+
+    cluster.startMonitors(1, 2);
+
+    assertNoQuorumPersists(1, 1, 2);
+    assertThat(cluster.getVerdict(1, 1).get("reason_detail").asString())
+        .contains("monitor-0", "agents witnessed");
+    assertThat(cluster.get(1, "/readyz").body().get("error").asString()).contains("monitor-0");
+    cluster.startMonitors(0);
+    for (int index = 0; index < 3; index++) {
+      assertFindingsAfterRestart(index, 1, findings);
+    }
+  }
+
+  /** Monitor 2 lags with an intact disk, and the witness has lost its record. */
+  @Test
+  void waitsForEveryMonitorWithoutAWitness() throws Exception {
+    startClusterAndSaveDisks(3);
+    cluster.stopMonitors(2);
+    JsonNode findings = openFinding(0, 1);
+    cluster.stopMonitors(0, 1);
+    cluster.getAgent().close();
+    cluster.getAgent().setReporting(false);
+    cluster.getAgent().start();
+    restoreOldDisk(1);
+
+    cluster.startMonitors(1, 2);
+
+    assertNoQuorumPersists(1, 1, 2);
+    cluster.startMonitors(0);
+    assertFindingsAfterRestart(2, 1, findings);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followerCatchesUpUnderTheSameLeader(Disk disk) throws Exception {
+    startClusterAndSaveDisks(3);
+    int leader = cluster.findLeader(0);
+    int follower = (leader + 1) % 3;
+    JsonNode findings = openFinding(follower, 1);
+    cluster.stopMonitors(follower);
+    damageDisks(disk, follower);
+
+    cluster.startMonitors(follower);
+
+    assertFindingsAfterRestart(follower, 1, findings);
+    cluster.stopMonitors(leader);
+    openFinding(follower, 2);
+  }
+
+  @Test
+  void majorityCatchesUpFromOneRunningMonitor() throws Exception {
+    startCluster(3);
+    JsonNode findings = openFinding(0, 1);
+    cluster.getAgent().setReporting(false);
+    cluster.stopMonitors(1, 2);
+    damageDisks(Disk.EMPTY, 1, 2);
+
+    cluster.startMonitors(1, 2);
+
+    assertFindingsAfterRestart(1, 1, findings);
+  }
+
+  @Test
+  void witnessLetsAMajorityRecoverWithoutTheThirdMonitor() throws Exception {
+    startCluster(3);
+    cluster.stopMonitors(0);
+    JsonNode findings = openFinding(1, 1);
+    cluster.stopMonitors(1, 2);
+    wipeDisk(2);
+
+    cluster.startMonitors(1, 2);
+
+    assertFindingsAfterRestart(2, 1, findings);
+    openFinding(2, 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void opensFindingsAgainUnderNewIdsWhenEveryDiskLostThem(Disk disk) throws Exception {
+    startClusterAndSaveDisks(3);
+    JsonNode lostFinding = openFinding(0, 1).get(0);
+    cluster.stopMonitors(0, 1, 2);
+    damageDisks(disk, 0, 1, 2);
+
+    cluster.startMonitors(0, 1, 2);
+
+    for (int index = 0; index < 3; index++) {
+      assertReopened(waitForAnswer(index, 1), lostFinding);
+    }
+  }
+
+  @Test
+  void singleMonitorWithAnEmptyDiskWaitsForTheReport() throws Exception {
+    startCluster(1);
+    JsonNode lostFinding = openFinding(0, 1).get(0);
+    cluster.stopMonitors(0);
+    cluster.getAgent().setReporting(false);
+    wipeDisk(0);
+
+    cluster.startMonitors(0);
+
+    assertNoQuorumPersists(1, 0);
+    assertThat(cluster.get(0, "/api/v1/findings").statusCode()).isEqualTo(503);
+    cluster.getAgent().setReporting(true);
+    assertReopened(waitForAnswer(0, 1), lostFinding);
+  }
+
+  /** Monitor 0 returns with entries of a history that all disks had lost. */
+  @Test
+  void replacesADivergedLog() throws Exception {
+    startCluster(3);
+    for (int shard = 1; shard < SHARD_COUNT; shard++) {
+      openFinding(0, shard);
+    }
+    cluster.stopMonitors(0, 1, 2);
+    saveDisk(0);
+    damageDisks(Disk.EMPTY, 0, 1, 2);
+    cluster.startMonitors(0, 1, 2);
+    JsonNode findings = waitForAnswer(1, 1).get("findings");
+    cluster.stopMonitors(0);
+    restoreOldDisk(0);
+
+    cluster.startMonitors(0);
+
+    assertFindingsAfterRestart(0, 1, findings);
+    assertThat(cluster.getNode(0).dataDirectory().resolve("raft.diverged")).isDirectory();
+  }
+
+  private void startClusterAndSaveDisks(int monitorCount) throws IOException {
+    startCluster(monitorCount);
+    for (int index = 0; index < monitorCount; index++) {
+      // The log is idle, so the copy is what a power loss would leave.
+      saveDisk(index);
+    }
+    waitUntilAsserted(() -> assertThat(cluster.findLeader(0)).isNotNegative());
+  }
+
+  private void damageDisks(Disk disk, int... indexes) throws IOException {
+    for (int index : indexes) {
+      switch (disk) {
+        case EMPTY -> wipeDisk(index);
+        case OLD -> restoreOldDisk(index);
+      }
+    }
+  }
+
+  private static void assertReopened(JsonNode verdict, JsonNode lostFinding) {
+    assertThat(verdict.get("findings")).hasSize(1);
+    JsonNode finding = verdict.get("findings").get(0);
+    assertThat(finding.get("from_position")).isEqualTo(lostFinding.get("from_position"));
+    assertThat(finding.get("id")).isNotEqualTo(lostFinding.get("id"));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.catchup.protocol;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.ReplicaStatus;
+import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.protocol.v1.LogPositionProto;
+import dev.catchup.protocol.v1.ReplicaStatusProto;
+import dev.catchup.protocol.v1.WitnessRecordProto;
+import java.util.Set;
+
+/** Converts the records of {@code core.recovery} to and from their wire form. */
+public final class RecoveryCodec {
+  private RecoveryCodec() {}
+
+  public static ReplicaStatusProto encodeReplicaStatus(ReplicaStatus status) {
+    return ReplicaStatusProto.newBuilder()
+        .setName(status.name())
+        .setTerm(status.term())
+        .setLastPosition(encodePosition(status.lastPosition()))
+        .setIsRecovered(status.isRecovered())
+        .setIsLeader(status.isLeader())
+        .addAllCurrentMembers(status.membership().current())
+        .addAllPreviousMembers(status.membership().previous())
+        .build();
+  }
+
+  public static ReplicaStatus decodeReplicaStatus(ReplicaStatusProto proto) {
+    return new ReplicaStatus(
+        proto.getName(),
+        proto.getTerm(),
+        decodePosition(proto.getLastPosition()),
+        proto.getIsRecovered(),
+        proto.getIsLeader(),
+        new Membership(
+            Set.copyOf(proto.getCurrentMembersList()), Set.copyOf(proto.getPreviousMembersList())));
+  }
+
+  public static WitnessRecordProto encodeWitnessRecord(WitnessRecord record) {
+    return WitnessRecordProto.newBuilder()
+        .setPosition(encodePosition(record.position()))
+        .setLastFindingId(record.lastFindingId())
+        .build();
+  }
+
+  public static WitnessRecord decodeWitnessRecord(WitnessRecordProto proto) {
+    return new WitnessRecord(decodePosition(proto.getPosition()), proto.getLastFindingId());
+  }
+
+  public static LogPosition decodePosition(LogPositionProto proto) {
+    return new LogPosition(proto.getTerm(), proto.getIndex());
+  }
+
+  private static LogPositionProto encodePosition(LogPosition position) {
+    return LogPositionProto.newBuilder()
+        .setTerm(position.term())
+        .setIndex(position.index())
+        .build();
+  }
+}
