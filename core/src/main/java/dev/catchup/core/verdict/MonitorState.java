@@ -316,6 +316,11 @@ public final class MonitorState {
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
     return new VerdictEvaluator(
-        settings, evidenceTable, replicated.getFindings(), replicated.getThrottles(), recovery, time);
+        settings,
+        evidenceTable,
+        replicated.getFindings(),
+        replicated.getThrottles(),
+        recovery,
+        time);
   }
 }

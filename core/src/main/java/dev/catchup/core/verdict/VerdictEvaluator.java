@@ -30,11 +30,11 @@ final class VerdictEvaluator {
       Settings settings,
       EvidenceTable evidenceTable,
       FindingTable findingTable,
-ThrottleTable throttleTable,
+      ThrottleTable throttleTable,
       RecoveryState recovery,
       ReadTime time) {
     this.recovery = recovery;
-this.throttleTable = throttleTable;
+    this.throttleTable = throttleTable;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
     this.findingTable = findingTable;

@@ -94,6 +94,7 @@ class RecoveryRuleTest {
 
   private static ReplicaStatus createStatus(
       String name, long lastIndex, boolean isRecovered, Membership membership) {
-    return new ReplicaStatus(name, 1, new LogPosition(1, lastIndex), isRecovered, false, membership);
+    return new ReplicaStatus(
+        name, 1, new LogPosition(1, lastIndex), isRecovered, false, membership);
   }
 }
