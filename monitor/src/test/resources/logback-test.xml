@@ -5,6 +5,8 @@
     </encoder>
   </appender>
   <logger name="dev.catchup" level="INFO"/>
+  <!-- Concurrent test clusters register the same bean names. -->
+  <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

@@ -3,7 +3,6 @@ package dev.catchup.monitor.raft;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.v1.PeerStatus;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,7 +34,7 @@ final class LeaderTasks {
     this.replica = replica;
   }
 
-  void runIfDue() throws IOException, InterruptedException {
+  void runIfDue() throws InterruptedException {
     long nowNanos = System.nanoTime();
     Optional<PeerStatus> local = replica.findStatus();
     if (local.isEmpty() || !replica.getInfo().isLeaderReady()) {
@@ -58,7 +57,7 @@ final class LeaderTasks {
    *
    * @param statuses the leader's first
    */
-  private void followConfig(List<PeerStatus> statuses) throws IOException {
+  private void followConfig(List<PeerStatus> statuses) {
     Membership membership = replica.getMembership();
     Optional<PeerStatus> shared =
         statuses.stream()
@@ -84,8 +83,7 @@ final class LeaderTasks {
 
   /** Adds before it removes, and makes no change that needs a monitor that does not respond. */
   private void changeOneMember(
-      Set<String> memberNames, List<String> configuredNames, List<PeerStatus> statuses)
-      throws IOException {
+      Set<String> memberNames, List<String> configuredNames, List<PeerStatus> statuses) {
     Set<String> responders = PeerStatuses.selectNames(statuses, _ -> true);
     List<RaftPeer> members = new ArrayList<>(replica.listMembers());
     for (String name : configuredNames) {
@@ -98,6 +96,14 @@ final class LeaderTasks {
         }
         return;
       }
+    }
+    if (!configuredNames.contains(context.node.name())) {
+      // Ratis stops a leader that removes itself, so a remaining monitor makes the changes.
+      configuredNames.stream()
+          .filter(responders::contains)
+          .findFirst()
+          .ifPresent(successor -> trackChange(replica.requests.transferLeadership(successor)));
+      return;
     }
     for (String name : memberNames) {
       Set<String> remainingNames = new HashSet<>(memberNames);

@@ -48,7 +48,9 @@ final class RatisReplica implements AutoCloseable {
     this.context = context;
     RatisStateMachine machine = new RatisStateMachine(context.applier);
     stateMachine = machine;
-    gate = new RecoveryGate(() -> toPosition(machine.getLastAppliedTermIndex()));
+    gate =
+        new RecoveryGate(
+            () -> toPosition(machine.getLastAppliedTermIndex()), () -> getInfo().getCurrentTerm());
     PeerService peerService =
         new PeerService(context.createRequest(context.node.name()), this::findStatus);
     Parameters parameters = new Parameters();

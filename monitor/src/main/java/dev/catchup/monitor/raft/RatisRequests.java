@@ -2,8 +2,10 @@ package dev.catchup.monitor.raft;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -20,10 +22,12 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.JavaUtils;
 
 /** Submits requests to the Ratis server of this process. */
 final class RatisRequests {
   private static final long TRANSFER_TIMEOUT_MILLIS = 3_000;
+  private static final long CHANGE_TIMEOUT_SECONDS = 30;
 
   private final RaftServer.Division division;
   private final RaftServer server;
@@ -50,23 +54,23 @@ final class RatisRequests {
     return requireSuccess(server.submitClientRequestAsync(request));
   }
 
-  CompletableFuture<Void> setMembers(List<RaftPeer> members) throws IOException {
-    return requireSuccess(
-        server.setConfigurationAsync(
-            new SetConfigurationRequest(
-                clientId, server.getId(), groupId, lastCallId.incrementAndGet(), members)));
+  CompletableFuture<Void> setMembers(List<RaftPeer> members) {
+    SetConfigurationRequest request =
+        new SetConfigurationRequest(
+            clientId, server.getId(), groupId, lastCallId.incrementAndGet(), members);
+    return callInBackground(() -> server.setConfiguration(request));
   }
 
-  CompletableFuture<Void> transferLeadership(String monitorName) throws IOException {
-    return requireSuccess(
-        server.transferLeadershipAsync(
-            new TransferLeadershipRequest(
-                clientId,
-                server.getId(),
-                groupId,
-                lastCallId.incrementAndGet(),
-                RaftPeerId.valueOf(monitorName),
-                TRANSFER_TIMEOUT_MILLIS)));
+  CompletableFuture<Void> transferLeadership(String monitorName) {
+    TransferLeadershipRequest request =
+        new TransferLeadershipRequest(
+            clientId,
+            server.getId(),
+            groupId,
+            lastCallId.incrementAndGet(),
+            RaftPeerId.valueOf(monitorName),
+            TRANSFER_TIMEOUT_MILLIS);
+    return callInBackground(() -> server.transferLeadership(request));
   }
 
   /** Throws if an election has already begun, because the monitor would have voted for itself. */
@@ -109,6 +113,14 @@ final class RatisRequests {
     if (!reply.isSuccess()) {
       throw reply.getException();
     }
+  }
+
+  /** The asynchronous forms of these calls block too, and forever if the server stops meanwhile. */
+  private static CompletableFuture<Void> callInBackground(Callable<RaftClientReply> call) {
+    return requireSuccess(
+            CompletableFuture.supplyAsync(
+                () -> JavaUtils.callAsUnchecked(call), Thread::startVirtualThread))
+        .orTimeout(CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private static CompletableFuture<Void> requireSuccess(CompletableFuture<RaftClientReply> result) {

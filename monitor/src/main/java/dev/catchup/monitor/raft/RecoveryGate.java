@@ -3,6 +3,7 @@ package dev.catchup.monitor.raft;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.RecoveryFloor;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Enforces the {@link RecoveryFloor} on the Raft messages that Ratis receives. */
 final class RecoveryGate implements ServerInterceptor {
   private final Supplier<LogPosition> appliedPosition;
+  private final LongSupplier currentTerm;
   private volatile @Nullable RecoveryFloor floor;
   private volatile boolean isDiverged;
 
-  RecoveryGate(Supplier<LogPosition> appliedPosition) {
+  RecoveryGate(Supplier<LogPosition> appliedPosition, LongSupplier currentTerm) {
+    this.currentTerm = currentTerm;
     this.appliedPosition = appliedPosition;
   }
 
@@ -73,8 +76,10 @@ final class RecoveryGate implements ServerInterceptor {
     return switch (message) {
       case RequestVoteRequestProto vote -> acceptsCandidate(vote);
       case AppendEntriesRequestProto append ->
-          acceptsLeader(append.getLeaderTerm()) && checkConsistency(append);
-      case InstallSnapshotRequestProto snapshot -> acceptsLeader(snapshot.getLeaderTerm());
+          isDeposed(append.getLeaderTerm())
+              || (acceptsLeader(append.getLeaderTerm()) && checkConsistency(append));
+      case InstallSnapshotRequestProto snapshot ->
+          isDeposed(snapshot.getLeaderTerm()) || acceptsLeader(snapshot.getLeaderTerm());
       default -> true;
     };
   }
@@ -84,6 +89,11 @@ final class RecoveryGate implements ServerInterceptor {
     long electionTerm = vote.getPreVote() ? Long.MAX_VALUE : vote.getCandidateTerm();
     LogPosition position = decodePosition(vote.getCandidateLastEntry());
     return findFloor().filter(known -> known.acceptsCandidate(electionTerm, position)).isPresent();
+  }
+
+  /** Ratis rejects such a leader itself, with a reply that makes it step down. */
+  private boolean isDeposed(long leaderTerm) {
+    return findFloor().isPresent() && leaderTerm < currentTerm.getAsLong();
   }
 
   private boolean acceptsLeader(long leaderTerm) {

@@ -103,6 +103,9 @@ final class ReplicaSupervisor implements AutoCloseable {
       stopReplica();
       return diskProblem;
     }
+    if (run == null && !context.listConfiguredNames().contains(context.node.name())) {
+      return Optional.of(new Problem(Reason.NO_QUORUM, "this monitor was removed from 'monitors'"));
+    }
     Run current = run == null ? startReplica() : run;
     RatisReplica replica = current.replica();
     if (replica.gate.isDiverged()) {
