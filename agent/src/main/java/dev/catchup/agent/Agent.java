@@ -1,5 +1,6 @@
 package dev.catchup.agent;
 
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
 import dev.catchup.agent.copy.StoreEndpoint;
@@ -23,12 +24,19 @@ public final class Agent implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Agent.class);
 
   private final String name;
+  private final CheckpointDirectory checkpoints;
   private final SourceRole sourceRole;
   private final CopyRole copyRole;
   private final Server server;
 
-  private Agent(String name, SourceRole sourceRole, CopyRole copyRole, Server server) {
+  private Agent(
+      String name,
+      CheckpointDirectory checkpoints,
+      SourceRole sourceRole,
+      CopyRole copyRole,
+      Server server) {
     this.name = name;
+    this.checkpoints = checkpoints;
     this.sourceRole = sourceRole;
     this.copyRole = copyRole;
     this.server = server;
@@ -50,8 +58,9 @@ public final class Agent implements AutoCloseable {
       throw new IOException("cannot create data_directory " + config.dataDirectory() + ": " + e, e);
     }
     ThrottleEndpoint throttles = new ThrottleEndpoint();
-    SourceRole sourceRole = new SourceRole(throttles);
-    CopyRole copyRole = new CopyRole(throttles);
+    CheckpointDirectory checkpoints = new CheckpointDirectory(config.dataDirectory());
+    SourceRole sourceRole = new SourceRole(throttles, checkpoints);
+    CopyRole copyRole = new CopyRole(throttles, checkpoints);
     Address address = config.listenAddress();
     Server server =
         Transport.startServer(
@@ -63,7 +72,7 @@ public final class Agent implements AutoCloseable {
             throttles,
             new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
-    Agent agent = new Agent(nodeName, sourceRole, copyRole, server);
+    Agent agent = new Agent(nodeName, checkpoints, sourceRole, copyRole, server);
     agent.applyConfig(cluster);
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;
@@ -78,10 +87,13 @@ public final class Agent implements AutoCloseable {
       sourceRole.stopFollowing();
       return;
     }
+    checkpoints.setRoundInterval(cluster.audit().roundInterval());
     sourceRole.applyConfig(cluster, config);
     copyRole.applyConfig(cluster, config);
+    checkpoints.deleteUnusedFiles();
   }
 
+  /** Stops the agent, and writes its final checkpoints. */
   @Override
   public synchronized void close() {
     server.shutdownNow();

@@ -76,6 +76,18 @@ public class AgentGroup implements AutoCloseable {
     agents.remove(name).close();
   }
 
+  public void stopAgents() {
+    List.copyOf(agents.keySet()).forEach(this::stopAgent);
+  }
+
+  public Path getCheckpointDirectory(String name) {
+    return directory.resolve(name).resolve("checkpoints");
+  }
+
+  public void waitUntilVerified(long position) {
+    ownedShards.forEach(shard -> waitForReport(shard, isVerifiedTo(position)));
+  }
+
   void reloadAgent(String name) {
     agents.get(name).applyConfig(createConfig());
   }
@@ -125,7 +137,7 @@ public class AgentGroup implements AutoCloseable {
   @Override
   public void close() {
     channel.shutdownNow();
-    agents.values().forEach(Agent::close);
+    stopAgents();
   }
 
   private ClusterConfig createConfig() {

@@ -6,15 +6,18 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A store that is the list of its own changes. */
-final class InMemoryCopy implements Copy {
+public final class InMemoryCopy implements Copy {
   private sealed interface Change {
     int shard();
   }
@@ -24,15 +27,22 @@ final class InMemoryCopy implements Copy {
   private record Watermark(int shard, long position) implements Change {}
 
   private final List<Change> changes = new CopyOnWriteArrayList<>();
+  final AtomicInteger deliveredCount = new AtomicInteger();
   volatile boolean isUnreadable;
+  volatile boolean storesWatermarks = true;
   volatile boolean isScrubStuck;
 
-  void putRecord(int shard, String key, String document, long position) {
+  public void putRecord(int shard, String key, String document, long position) {
     changes.add(new Put(shard, key, document, position));
   }
 
-  void setWatermark(int shard, long position) {
+  public void setWatermark(int shard, long position) {
     changes.add(new Watermark(shard, position));
+  }
+
+  /** Forgets the newest changes, as a restore from a backup does. */
+  void dropChanges(int changeCount) {
+    changes.subList(changes.size() - changeCount, changes.size()).clear();
   }
 
   @Override
@@ -43,6 +53,15 @@ final class InMemoryCopy implements Copy {
   @Override
   public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
     return new Reader(shards, hasher);
+  }
+
+  @Override
+  public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
+      throws IOException {
+    Reader reader = new Reader(shards, hasher);
+    int nextIndex = checkpoint.readInt();
+    reader.nextIndex = nextIndex <= changes.size() ? nextIndex : 0;
+    return reader;
   }
 
   private final class Reader implements CopyReader {
@@ -85,9 +104,18 @@ final class InMemoryCopy implements Copy {
     }
 
     @Override
+    public void writeCheckpoint(DataOutput output) throws IOException {
+      output.writeInt(nextIndex);
+    }
+
+    @Override
     public void close() {}
 
     private void deliverChange(CopySink sink, Change change) {
+      deliveredCount.incrementAndGet();
+      if (change instanceof Watermark && !storesWatermarks) {
+        return;
+      }
       switch (change) {
         case Watermark(int shard, long position) -> sink.setWatermark(shard, position);
         case Put(int shard, String name, String document, long position) -> {

@@ -3,6 +3,7 @@ package dev.catchup.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
@@ -13,17 +14,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A log per shard, in which the position of an entry is its index. */
 final class InMemorySource implements Source {
   private record Entry(String key, String document, long timeMillis) {}
 
   private final Map<Integer, List<Entry>> logs = new ConcurrentHashMap<>();
+  final AtomicInteger deliveredCount = new AtomicInteger();
   volatile boolean isUnreachable;
 
   /** Returns the position of the new entry. */
   long appendEntry(int shard, String key, String document) {
-    getLog(shard).add(new Entry(key, document, System.currentTimeMillis()));
+    return appendEntry(shard, key, document, System.currentTimeMillis());
+  }
+
+  long appendEntry(int shard, String key, String document, long timeMillis) {
+    getLog(shard).add(new Entry(key, document, timeMillis));
     return getLog(shard).size() - 1L;
   }
 
@@ -56,6 +63,7 @@ final class InMemorySource implements Source {
     int endPosition = getLog(shard).size();
     for (int position = firstPosition; position < endPosition; position++) {
       Entry entry = getLog(shard).get(position);
+      deliveredCount.incrementAndGet();
       sink.appendEntry(
           shard,
           position,

@@ -2,8 +2,11 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.agent.support.Environment;
 import dev.catchup.config.AgentConfig;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
+import dev.catchup.core.copy.InferredWatermark;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
@@ -12,6 +15,7 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +48,7 @@ public final class AuditedShard {
   private int consecutiveFailureCount;
   private @Nullable Problem lastRefusal;
   private @Nullable Problem readProblem;
+  private boolean isRestored;
   private boolean isInRound;
   private boolean isFlooded;
   private long nextRoundNanos;
@@ -71,6 +76,7 @@ public final class AuditedShard {
 
   public synchronized void reset() {
     session.reset();
+    isRestored = false;
   }
 
   public synchronized void setWatermark(long position) {
@@ -80,6 +86,44 @@ public final class AuditedShard {
   /** Reports {@code problem} instead of auditing what the present read delivers. */
   synchronized void skipNextRound(Problem problem) {
     readProblem = problem;
+  }
+
+  /** States that the index comes from a checkpoint, until the next {@link #reset}. */
+  synchronized void markRestored() {
+    isRestored = true;
+  }
+
+  /**
+   * Skips the next round if the index comes from a checkpoint. That may predate damage which only
+   * the scrub sees; a round before the end of a pass would report such damage as repaired.
+   */
+  synchronized void skipRoundIfRestored() {
+    if (isRestored) {
+      skipNextRound(
+          new Problem(
+              Reason.REBUILDING,
+              "the copy agent has loaded its checkpoint, and is scrubbing the store at scrub_max_rate"));
+    }
+  }
+
+  synchronized long getChangeCount() {
+    return session.getIndex().getChangeCount();
+  }
+
+  synchronized void writeCheckpoint(CheckpointOutput output) throws IOException {
+    session.writeCheckpoint(output);
+  }
+
+  synchronized void readCheckpoint(CheckpointInput input) throws IOException {
+    session.readCheckpoint(input);
+  }
+
+  synchronized Optional<InferredWatermark> findInferredWatermark() {
+    return session.findInferredWatermark();
+  }
+
+  synchronized void restoreInferredWatermark(InferredWatermark watermark) {
+    session.restoreInferredWatermark(watermark);
   }
 
   /** Replaces the source agents. One that does not know the session asks for a restart. */

@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
@@ -16,9 +17,11 @@ public final class CopyRole {
   private final RateLimiter scrubLimiter =
       RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
   private final ThrottleEndpoint throttles;
+  private final CheckpointDirectory checkpoints;
   private volatile List<StoreAuditor> auditors = List.of();
 
-  public CopyRole(ThrottleEndpoint throttles) {
+  public CopyRole(ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+    this.checkpoints = checkpoints;
     this.throttles = throttles;
   }
 
@@ -44,6 +47,7 @@ public final class CopyRole {
                 copy,
                 client,
                 scrubLimiter,
+                checkpoints,
                 new StoreControl(copy.view(), throttles),
                 auditor);
         auditor.start();
@@ -57,7 +61,7 @@ public final class CopyRole {
   public synchronized void stopAuditing() {
     List<StoreAuditor> stopped = auditors;
     auditors = List.of();
-    stopped.forEach(StoreAuditor::close);
+    stopped.parallelStream().forEach(StoreAuditor::shutDown);
     client.closeChannels();
   }
 

@@ -2,6 +2,7 @@ package dev.catchup.agent.copy;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.AuditedShard.Round;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
@@ -47,6 +48,9 @@ final class StoreAuditor implements AutoCloseable {
   /** A source agent that is slower than this stops holding up the shards of the others. */
   private static final long BATCH_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /** An interrupted read leaves no state from which a checkpoint could be written. */
+  private static final Duration SHUTDOWN_READ_TIMEOUT = Duration.ofSeconds(3);
+
   private static final long NAMING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Identity identity;
@@ -54,12 +58,14 @@ final class StoreAuditor implements AutoCloseable {
   private final AuditRequest requestHeader;
   private final SourceAgentClient client;
   private final ScrubSchedule scrubSchedule;
+  private final StoreCheckpoints checkpoints;
   private final StoreReader reader;
   private final StoreControl control;
   private final @Nullable LivenessProbe probe;
   private final PeriodicThread thread;
   private volatile Duration roundInterval = Duration.ZERO;
   private volatile @Nullable Failure readFailure;
+  private volatile boolean needsFinalCheckpoint;
 
   /** Audits the shards that this auditor shares with it, until this one has scanned the store. */
   private volatile @Nullable StoreAuditor predecessor;
@@ -70,6 +76,7 @@ final class StoreAuditor implements AutoCloseable {
       CopyConfig copy,
       SourceAgentClient client,
       RateLimiter scrubLimiter,
+      CheckpointDirectory checkpointDirectory,
       StoreControl control,
       @Nullable StoreAuditor predecessor) {
     this.control = control;
@@ -94,11 +101,12 @@ final class StoreAuditor implements AutoCloseable {
     ViewConfig view = getView(cluster, copy.view());
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
+    checkpoints = new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards);
     reader =
         new StoreReader(
             copy,
             Hashers.createRowHasher(view.projection(), cluster.hashSeed()),
-            new IndexingSink(shards.values()),
+            checkpoints,
             scrubSchedule,
             scrubLimiter);
     probe = copy.healthUrl() == null ? null : new LivenessProbe(copy.healthUrl());
@@ -153,6 +161,12 @@ final class StoreAuditor implements AutoCloseable {
         .toList();
   }
 
+  /** Closes the auditor after its present read, and writes a final checkpoint. */
+  void shutDown() {
+    needsFinalCheckpoint = true;
+    thread.closeAfterStep(SHUTDOWN_READ_TIMEOUT);
+  }
+
   @Override
   public void close() {
     thread.close();
@@ -168,7 +182,8 @@ final class StoreAuditor implements AutoCloseable {
       return active.findFailure(shard);
     }
     Failure livenessFailure = probe == null ? null : probe.getFailure();
-    return livenessFailure != null ? livenessFailure : readFailure;
+    Failure storeFailure = livenessFailure != null ? livenessFailure : readFailure;
+    return storeFailure != null ? storeFailure : checkpoints.findFailure();
   }
 
   private Duration auditStore() throws InterruptedException {
@@ -195,6 +210,7 @@ final class StoreAuditor implements AutoCloseable {
       }
       runRounds(readTime);
       nameKeys();
+      reader.writeCheckpoint(false);
     } catch (IOException e) {
       failStore(Reason.COPY_UNREADABLE, String.valueOf(e.getMessage()), null);
     } catch (RuntimeException e) {
@@ -204,6 +220,9 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private void runRounds(ReadTime readTime) throws InterruptedException {
+    if (readTime.storageCheckedNanos().isEmpty()) {
+      shards.values().forEach(AuditedShard::skipRoundIfRestored);
+    }
     List<Round> rounds =
         shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
@@ -253,9 +272,16 @@ final class StoreAuditor implements AutoCloseable {
 
   private void releaseResources() {
     closePredecessor();
-    reader.closeReader();
-    if (probe != null) {
-      probe.close();
+    try {
+      if (needsFinalCheckpoint) {
+        reader.writeCheckpoint(true);
+      }
+    } finally {
+      reader.closeReader();
+      checkpoints.close();
+      if (probe != null) {
+        probe.close();
+      }
     }
   }
 

@@ -3,7 +3,6 @@ package dev.catchup.agent.copy;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
@@ -22,7 +21,7 @@ final class StoreReader {
 
   private final CopyConfig config;
   private final RowHasher hasher;
-  private final CopySink sink;
+  private final StoreCheckpoints checkpoints;
   private final ScrubSchedule schedule;
   private final RateLimiter scrubLimiter;
   private @Nullable CopyReader reader;
@@ -31,12 +30,12 @@ final class StoreReader {
   StoreReader(
       CopyConfig config,
       RowHasher hasher,
-      CopySink sink,
+      StoreCheckpoints checkpoints,
       ScrubSchedule schedule,
       RateLimiter scrubLimiter) {
     this.config = config;
     this.hasher = hasher;
-    this.sink = sink;
+    this.checkpoints = checkpoints;
     this.schedule = schedule;
     this.scrubLimiter = scrubLimiter;
   }
@@ -50,9 +49,9 @@ final class StoreReader {
             System.nanoTime(),
             scrubber == null ? OptionalLong.empty() : scrubber.getCheckedNanos());
     if (reader == null) {
-      reader = config.copy().openReader(config.shards(), hasher);
+      reader = checkpoints.openReader(config, hasher);
     }
-    reader.readChanges(sink);
+    reader.readChanges(checkpoints.getSink());
     if (scrubber == null) {
       scrubber = new Scrubber(reader, schedule, scrubLimiter);
       scrubber.start();
@@ -88,7 +87,17 @@ final class StoreReader {
     return names;
   }
 
+  /** Continues the periodic checkpoint, or writes a whole one if {@code isFinal}. */
+  void writeCheckpoint(boolean isFinal) {
+    if (reader != null && isFinal) {
+      checkpoints.writeFinal(reader);
+    } else if (reader != null) {
+      checkpoints.continueWriting(reader);
+    }
+  }
+
   void closeReader() {
+    checkpoints.discardWritten();
     try (CopyReader _ = reader;
         Scrubber _ = scrubber) {
       reader = null;

@@ -4,6 +4,8 @@ import dev.catchup.agent.support.Environment;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.RoundContext;
 import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -12,10 +14,13 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,6 +61,7 @@ public final class FollowedShard {
   private final Map<SessionKey, Session> sessions = new HashMap<>();
   private @Nullable SourceShard state;
   private @Nullable Synchronization synchronization;
+  private @Nullable ResumePoint restoredPoint;
   private @Nullable Problem failure;
   private @Nullable Duration compactionAge;
 
@@ -71,6 +77,7 @@ public final class FollowedShard {
       state.releaseMemory();
     }
     state = newState;
+    restoredPoint = null;
     synchronization = null;
     failure = null;
   }
@@ -112,7 +119,37 @@ public final class FollowedShard {
 
   synchronized Optional<ResumePoint> findResumePoint() {
     return Optional.ofNullable(synchronization)
-        .map(last -> new ResumePoint(getState().getHistoryId(), last.head(), last.token()));
+        .map(last -> new ResumePoint(getState().getHistoryId(), last.head(), last.token()))
+        .or(() -> Optional.ofNullable(restoredPoint));
+  }
+
+  /** Returns the resume point if a head has been read, and the history reaches back to it. */
+  synchronized Optional<ResumePoint> findCheckpointPoint() {
+    return findResumePoint()
+        .filter(
+            point -> synchronization != null && getState().getHistoryFloor() <= point.position());
+  }
+
+  /** Requires {@link #findCheckpointPoint}, under the same hold of this object's lock. */
+  synchronized void writeCheckpoint(CheckpointOutput output) throws IOException {
+    long slowestWatermark =
+        sessions.values().stream()
+            .mapToLong(session -> session.audit.getLastWatermark())
+            .min()
+            .orElse(Positions.MAX);
+    SourceShardCodec.writeShard(
+        output, getState(), findCheckpointPoint().orElseThrow(), slowestWatermark, readClocks());
+  }
+
+  /** Restores the shard. It judges no copy until its reader has reached a new head. */
+  void readCheckpoint(CheckpointInput input, int projectionCount, ChunkPool pool)
+      throws IOException {
+    SourceShardCodec.RestoredShard restored =
+        SourceShardCodec.readShard(input, projectionCount, pool, readClocks());
+    synchronized (this) {
+      beginHistory(restored.shard());
+      restoredPoint = restored.resumePoint();
+    }
   }
 
   /** Blocks until {@link #tryAcceptSnapshot} has a reply. */
@@ -142,7 +179,8 @@ public final class FollowedShard {
       return new Refusal(failure);
     }
     if (last == null) {
-      return new Refusal(new Problem(Reason.REBUILDING, "it is reading the shard from the start"));
+      String origin = restoredPoint == null ? "the start" : "its checkpoint";
+      return new Refusal(new Problem(Reason.REBUILDING, "it is reading the shard from " + origin));
     }
     if (last.requestedNanos() - arrivalNanos >= 0 && getState().getHistoryFloor() <= last.head()) {
       RoundContext context =
@@ -225,6 +263,10 @@ public final class FollowedShard {
     if (state != null) {
       state.trimHistory(cutoffNanos, maxPosition);
     }
+  }
+
+  private SourceShardCodec.ClockReading readClocks() {
+    return new SourceShardCodec.ClockReading(environment.readNanos(), environment.readWallMillis());
   }
 
   private AuditSession openSession(SessionKey key, ViewPolicy policy) {

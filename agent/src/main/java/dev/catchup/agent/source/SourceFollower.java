@@ -47,8 +47,9 @@ final class SourceFollower implements AutoCloseable {
     thread = new PeriodicThread(name, this::readEntries, this::closeReader);
   }
 
-  void start() {
-    thread.start();
+  /** Starts the thread, which first restores its shards from {@code checkpoints}. */
+  void start(SourceCheckpoints checkpoints) {
+    thread.start(() -> checkpoints.restoreShards(shards.keySet()));
   }
 
   @Override

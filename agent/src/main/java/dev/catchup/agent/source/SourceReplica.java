@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.AgentConfig;
@@ -49,6 +50,8 @@ final class SourceReplica implements AutoCloseable {
   private final AuditConfig audit;
   private final HistoryFile historyFile;
   private final ChunkPool pool;
+  private final CheckpointDirectory checkpointDirectory;
+  private final SourceCheckpoints checkpoints;
   private final RowHasher keyHasher;
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
   private final List<SourceFollower> followers = new ArrayList<>();
@@ -56,9 +59,14 @@ final class SourceReplica implements AutoCloseable {
   private final long startNanos = System.nanoTime();
 
   SourceReplica(
-      Definition definition, ClusterConfig cluster, AgentConfig agent, BooleanSupplier isPaused) {
+      Definition definition,
+      ClusterConfig cluster,
+      AgentConfig agent,
+      CheckpointDirectory checkpointDirectory,
+      BooleanSupplier isPaused) {
     keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, definition.hashSeed());
     this.definition = definition;
+    this.checkpointDirectory = checkpointDirectory;
     audit = cluster.audit();
     historyFile = new HistoryFile(agent.dataDirectory(), audit.historyMaxByteCount());
     pool =
@@ -70,6 +78,7 @@ final class SourceReplica implements AutoCloseable {
     definition
         .shards()
         .forEach(shard -> shards.put(shard, new FollowedShard(limits, Environment.SYSTEM)));
+    checkpoints = new SourceCheckpoints(checkpointDirectory, definition, shards, pool);
     for (Map<Integer, FollowedShard> part : partitionShards()) {
       followers.add(
           new SourceFollower(
@@ -83,7 +92,8 @@ final class SourceReplica implements AutoCloseable {
   }
 
   void start() {
-    followers.forEach(SourceFollower::start);
+    followers.forEach(follower -> follower.start(checkpoints));
+    checkpoints.start();
     trimThread.start();
   }
 
@@ -101,13 +111,15 @@ final class SourceReplica implements AutoCloseable {
 
   /** Returns what keeps the replica from judging any shard. */
   @Nullable Problem getProblem() {
-    return historyFile.getProblem();
+    Problem problem = historyFile.getProblem();
+    return problem != null ? problem : checkpointDirectory.findProblem();
   }
 
   @Override
   public void close() {
     trimThread.close();
     followers.forEach(SourceFollower::close);
+    checkpoints.close();
   }
 
   private List<Map<Integer, FollowedShard>> partitionShards() {

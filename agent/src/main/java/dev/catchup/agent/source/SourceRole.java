@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
@@ -20,14 +21,18 @@ public final class SourceRole {
   record AuditedView(SourceReplica replica, ViewPolicy policy, long projectionFingerprint) {}
 
   private final ThrottleEndpoint throttles;
+  private final CheckpointDirectory checkpoints;
   private volatile @Nullable SourceReplica replica;
   private volatile Map<String, AuditedView> viewsByName = Map.of();
 
-  public SourceRole(ThrottleEndpoint throttles) {
+  public SourceRole(ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+    this.checkpoints = checkpoints;
     this.throttles = throttles;
   }
 
-  /** A new projection, source or set of shards makes the agent read the source from the start. */
+  /**
+   * A new projection or source causes a rebuild. A shard that stays resumes from its checkpoint.
+   */
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     Set<Integer> shards =
         agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
@@ -41,7 +46,7 @@ public final class SourceRole {
       if (shards.isEmpty() || projections.isEmpty()) {
         return;
       }
-      replica = new SourceReplica(definition, cluster, agent, this::areAllViewsPaused);
+      replica = new SourceReplica(definition, cluster, agent, checkpoints, this::areAllViewsPaused);
       replica.start();
     }
     Map<String, AuditedView> views = new HashMap<>();

@@ -21,6 +21,7 @@ public final class PeriodicThread implements AutoCloseable {
   private final Semaphore wakeSignal = new Semaphore(0);
   private volatile boolean isClosed;
   private final Thread thread;
+  private Runnable setup = () -> {};
 
   /** Creates the thread; {@code cleanup} runs on it after the last step. */
   public PeriodicThread(String name, Step step, Runnable cleanup) {
@@ -40,6 +41,20 @@ public final class PeriodicThread implements AutoCloseable {
     wakeSignal.release();
   }
 
+  /** Starts the thread; {@code newSetup} runs on it before the first step. */
+  public void start(Runnable newSetup) {
+    setup = newSetup;
+    start();
+  }
+
+  /** Like {@link #close}, but lets the present step and the cleanup run for {@code timeout}. */
+  public void closeAfterStep(Duration timeout) {
+    isClosed = true;
+    wakeUp();
+    Uninterruptibles.joinUninterruptibly(thread, timeout);
+    close();
+  }
+
   /** Interrupts the present step, and waits for the thread to end. */
   @Override
   public void close() {
@@ -55,6 +70,7 @@ public final class PeriodicThread implements AutoCloseable {
 
   private void runSteps(Step step, Runnable cleanup) {
     try {
+      setup.run();
       do {
         long nextStartNanos = System.nanoTime() + runStepSafely(step).toNanos();
         if (wakeSignal.tryAcquire(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {

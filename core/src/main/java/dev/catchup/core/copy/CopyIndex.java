@@ -3,6 +3,8 @@ package dev.catchup.core.copy;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
@@ -10,6 +12,7 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -49,8 +52,15 @@ public final class CopyIndex {
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
   private boolean hasRowWithoutPosition;
+  private long changeCount;
+
+  /** Returns a number that grows whenever the rows may have changed. */
+  public long getChangeCount() {
+    return changeCount;
+  }
 
   public void clear() {
+    changeCount++;
     hasSnapshot = false;
     hasStoredPosition = false;
     hasRowWithoutPosition = false;
@@ -200,6 +210,30 @@ public final class CopyIndex {
     }
   }
 
+  /** Writes the present state, not the snapshot. */
+  void writeCheckpoint(CheckpointOutput output) throws IOException {
+    output.writeBoolean(hasStoredPosition);
+    output.writeBoolean(hasRowWithoutPosition);
+    records.writeCheckpoint(output);
+    rows.writeCheckpoint(output);
+  }
+
+  /** Replaces the contents. After an exception the index must be cleared. */
+  void readCheckpoint(CheckpointInput input) throws IOException {
+    clear();
+    hasStoredPosition = input.readBoolean();
+    hasRowWithoutPosition = input.readBoolean();
+    records.readCheckpoint(input);
+    rows.readCheckpoint(input);
+    for (long slot = records.findNextSlot(0); slot != NO_SLOT; slot = records.findNextSlot(slot)) {
+      if (isChanged(slot)) {
+        settleSlot(slot); // A removal moves another key into this slot.
+      } else {
+        slot++;
+      }
+    }
+  }
+
   /** Keeps the stored fingerprint: the source may move a record, but never define its content. */
   private void moveRecord(StoredRecord adoption, long oldPosition, long fingerprint) {
     KeyId key = adoption.key();
@@ -221,6 +255,7 @@ public final class CopyIndex {
   }
 
   private long beginChange(long keyHigh, long keyLow) {
+    changeCount++;
     if (undoLength == MAX_UNDO_LENGTH) {
       abandonSnapshot();
     }

@@ -1,5 +1,7 @@
 package dev.catchup.core.copy;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RangeSummary;
@@ -13,6 +15,7 @@ import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +128,31 @@ public final class CopySession {
     historyFloor = judgement.historyFloor();
     historyId = judgement.result().historyId();
     inferredWatermark = judgement.result().watermark();
+  }
+
+  /** Returns empty if the copy stores its watermark, or no round has been judged. */
+  public Optional<InferredWatermark> findInferredWatermark() {
+    return isWatermarkInferred() && !historyId.isEmpty()
+        ? Optional.of(new InferredWatermark(historyId, inferredWatermark))
+        : Optional.empty();
+  }
+
+  /** Continues from the watermark of an earlier process. Must precede the first round. */
+  public void restoreInferredWatermark(InferredWatermark watermark) {
+    historyId = watermark.historyId();
+    inferredWatermark = watermark.position();
+  }
+
+  /** Writes what the store's reader has delivered: the rows and the stored watermark. */
+  public void writeCheckpoint(CheckpointOutput output) throws IOException {
+    output.writeLong(storedWatermark);
+    index.writeCheckpoint(output);
+  }
+
+  /** After an exception the session must be {@link #reset}. */
+  public void readCheckpoint(CheckpointInput input) throws IOException {
+    storedWatermark = input.readPosition();
+    index.readCheckpoint(input);
   }
 
   /** Returns whether the source can tell the key and the content from the position alone. */

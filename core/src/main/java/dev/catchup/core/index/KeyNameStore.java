@@ -3,6 +3,9 @@ package dev.catchup.core.index;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
 /** Holds the bytes of keys off-heap, so that a finding can name a record that the copy lacks. */
@@ -43,6 +46,28 @@ public final class KeyNameStore {
   /** Returns whether moving the remaining keys to a new store would halve the memory. */
   public boolean isMostlyReleased() {
     return releasedByteCount > INITIAL_BYTE_COUNT + usedByteCount / 2;
+  }
+
+  /** Returns whether a key can be read at {@code offset}. */
+  public boolean isValidOffset(long offset) {
+    long availableByteCount = usedByteCount - offset - Integer.BYTES;
+    return availableByteCount >= 0
+        && Integer.toUnsignedLong(getLength(offset)) <= availableByteCount;
+  }
+
+  public void writeCheckpoint(CheckpointOutput output) throws IOException {
+    output.writeLong(releasedByteCount);
+    output.writeLong(usedByteCount);
+    output.writeSegment(buffer.getSegment().asSlice(0, usedByteCount));
+  }
+
+  /** Replaces the contents; every key keeps its offset. */
+  public void readCheckpoint(CheckpointInput input) throws IOException {
+    releasedByteCount = input.readLong();
+    usedByteCount = input.readCount(1);
+    buffer.free();
+    buffer = new NativeBuffer(usedByteCount + INITIAL_BYTE_COUNT);
+    input.readSegment(buffer.getSegment().asSlice(0, usedByteCount));
   }
 
   private int getLength(long offset) {

@@ -2,6 +2,9 @@ package dev.catchup.core.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -103,6 +106,26 @@ public final class KeyTable {
 
   public void setColumn(long slot, int column, long value) {
     setWord(slot, KEY_WORD_COUNT + column, value);
+  }
+
+  /** Writes the slots as they are in memory, so that loading needs no insertions. */
+  public void writeCheckpoint(CheckpointOutput output) throws IOException {
+    output.writeLong(capacity);
+    output.writeSegment(slots);
+  }
+
+  /** Replaces the contents. After an exception the table must be cleared. */
+  public void readCheckpoint(CheckpointInput input) throws IOException {
+    long newCapacity = input.readCount((long) slotWordCount * Long.BYTES);
+    CheckpointInput.checkValue(newCapacity >= INITIAL_CAPACITY, "capacity", newCapacity);
+    replaceBuffer(newCapacity).free();
+    input.readSegment(slots);
+    size = 0;
+    for (long slot = 0; slot < capacity; slot++) {
+      size += isEmpty(slot) ? 0 : 1;
+    }
+    // A probe ends only at an empty slot.
+    CheckpointInput.checkValue(size <= capacity * MAX_LOAD, "key count", size);
   }
 
   /** Returns the slot that holds a key, or the empty slot where it belongs. */

@@ -2,6 +2,9 @@ package dev.catchup.core.source;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -150,7 +153,7 @@ public final class ChangeHistory {
 
   /** Returns the index that follows the oldest chunk. */
   long getOldestChunkEnd() {
-    return (firstChunkNumber + 1) << chunkShift;
+    return getChunkEnd(firstChunkNumber << chunkShift);
   }
 
   void dropEntriesBefore(long index) {
@@ -161,6 +164,53 @@ public final class ChangeHistory {
   /** Returns all memory to the pool. The history must not be used afterwards. */
   void releaseMemory() {
     releaseChunks(chunks.size());
+  }
+
+  /** Writes the entries from {@code startIndex} on. */
+  void writeCheckpoint(CheckpointOutput output, long startIndex) throws IOException {
+    output.writeLong(startIndex);
+    output.writeLong(endIndex - startIndex);
+    for (long index = startIndex; index < endIndex; index = getChunkEnd(index)) {
+      output.writeSegment(sliceChunk(index, endIndex));
+    }
+  }
+
+  /** Fills an empty history, and adds {@code shiftNanos} to each commit time. */
+  void readCheckpoint(CheckpointInput input, long shiftNanos) throws IOException {
+    long startIndex = input.readPosition();
+    CheckpointInput.checkValue(startIndex >= 0, "entry index", startIndex);
+    firstIndex = startIndex;
+    endIndex = startIndex;
+    firstChunkNumber = startIndex >>> chunkShift;
+    long savedEndIndex = startIndex + input.readCount((long) entryWordCount * Long.BYTES);
+    while (endIndex < savedEndIndex) {
+      if (!reserveEntry()) {
+        throw new IOException("its history exceeds history_max_size or the free disk space");
+      }
+      input.readSegment(sliceChunk(endIndex, savedEndIndex));
+      long chunkEnd = Math.min(getChunkEnd(endIndex), savedEndIndex);
+      for (; endIndex < chunkEnd; endIndex++) {
+        long previousIndex = getPreviousIndex(endIndex);
+        CheckpointInput.checkValue(previousIndex < endIndex, "previous index", previousIndex);
+        setWord(endIndex, COMMIT_NANOS, getCommitNanos(endIndex) + shiftNanos);
+      }
+    }
+  }
+
+  /** Drops the newest entries. Their chunks stay reserved. */
+  void dropEntriesFrom(long index) {
+    endIndex = index;
+  }
+
+  private long getChunkEnd(long index) {
+    return ((index >>> chunkShift) + 1) << chunkShift;
+  }
+
+  /** Returns the entries from {@code index} to the end of its chunk, or to {@code limitIndex}. */
+  private MemorySegment sliceChunk(long index, long limitIndex) {
+    long entryCount = Math.min(getChunkEnd(index), limitIndex) - index;
+    return getChunk(index)
+        .asSlice(getWordOffset(index) * Long.BYTES, entryCount * entryWordCount * Long.BYTES);
   }
 
   private void releaseChunks(int chunkCount) {

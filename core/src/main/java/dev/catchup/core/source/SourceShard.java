@@ -2,12 +2,15 @@ package dev.catchup.core.source;
 
 import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.index.KeyNameStore;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -226,6 +229,64 @@ public final class SourceShard {
       if (written <= position && fingerprint != Fingerprints.ABSENT) {
         visitor.addRecord(
             history.getKeyHigh(entry), history.getKeyLow(entry), written, fingerprint);
+      }
+    }
+  }
+
+  /** Writes the shard, with its history from entry {@code startIndex} on. */
+  void writeCheckpoint(CheckpointOutput output, long startIndex) throws IOException {
+    boolean isShortened = startIndex > history.getFirstIndex();
+    output.writeLong(
+        isShortened ? Math.max(historyFloor, history.getPosition(startIndex - 1)) : historyFloor);
+    output.writeLong(getCommitNanos(startIndex - 1));
+    index.writeCheckpoint(output);
+    keyNames.writeCheckpoint(output);
+    history.writeCheckpoint(output, startIndex);
+  }
+
+  /** Fills an empty shard with the saved state as of {@code position}. */
+  void readCheckpoint(CheckpointInput input, long position, long shiftNanos) throws IOException {
+    historyFloor = input.readPosition();
+    CheckpointInput.checkValue(historyFloor <= position, "history floor", historyFloor);
+    floorCommitNanos = input.readLong() + shiftNanos;
+    index.readCheckpoint(input);
+    keyNames.readCheckpoint(input);
+    history.readCheckpoint(input, shiftNanos);
+    long endIndex = history.findIndexAbove(position);
+    for (long entry = history.getEndIndex() - 1; entry >= endIndex; entry--) {
+      undoEntry(entry);
+    }
+    history.dropEntriesFrom(endIndex);
+    lastPosition = position;
+    purgeDeletedKeys();
+  }
+
+  private void undoEntry(long entry) throws IOException {
+    long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
+    CheckpointInput.checkValue(slot != NO_SLOT, "key of entry", entry);
+    boolean isAbsent = true;
+    for (int projection = 0; projection < projectionCount; projection++) {
+      long fingerprint = history.getPreviousFingerprint(entry, projection);
+      index.setColumn(slot, FINGERPRINTS + projection, fingerprint);
+      isAbsent &= fingerprint == Fingerprints.ABSENT;
+    }
+    index.setColumn(slot, POSITION, history.getPreviousPosition(entry));
+    index.setColumn(slot, ENTRY_NUMBER, history.getPreviousIndex(entry) + 1);
+    index.setColumn(slot, NAME, getNameOffset(slot) << 1 | (isAbsent ? 1 : 0));
+  }
+
+  /** Forgets the deleted keys whose last entry a checkpoint left out. */
+  private void purgeDeletedKeys() throws IOException {
+    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
+      long entry = getEntryIndex(slot);
+      CheckpointInput.checkValue(entry < history.getEndIndex(), "entry index", entry);
+      if (isDeleted(slot) && entry < history.getFirstIndex()) {
+        long offset = getNameOffset(slot);
+        CheckpointInput.checkValue(keyNames.isValidOffset(offset), "name offset", offset);
+        keyNames.releaseKey(offset);
+        index.removeSlot(slot);
+      } else {
+        slot++;
       }
     }
   }

@@ -1,0 +1,131 @@
+package dev.catchup.agent.checkpoint;
+
+import dev.catchup.core.report.Problem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The checkpoints of one agent, which share a write budget and a disk. Thread-safe. */
+public final class CheckpointDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDirectory.class);
+  private static final long MAX_BYTES_PER_SECOND = 32 << 20;
+
+  /** What a small file counts as, which limits the rate of fsync calls. */
+  private static final long MIN_CHARGED_BYTE_COUNT = 4 << 20;
+
+  private static final int MIN_INTERVAL_ROUND_COUNT = 30;
+  private static final int SHORT_INTERVAL_ROUND_COUNT = 5;
+
+  private final Path path;
+  private final Set<CheckpointFile> files = ConcurrentHashMap.newKeySet();
+  private final Map<CheckpointFile, Problem> failures = new ConcurrentHashMap<>();
+  private volatile Duration roundInterval = Duration.ofSeconds(1);
+  private volatile long failureNanos;
+
+  public CheckpointDirectory(Path dataDirectory) {
+    path = dataDirectory.resolve("checkpoints");
+  }
+
+  /** Returns the share of the write budget that a file of {@code byteCount} uses. */
+  public static Duration computeWriteDuration(long byteCount) {
+    return Duration.ofSeconds(Math.max(byteCount, MIN_CHARGED_BYTE_COUNT))
+        .dividedBy(MAX_BYTES_PER_SECOND);
+  }
+
+  public void setRoundInterval(Duration interval) {
+    roundInterval = interval;
+  }
+
+  /** Opens the checkpoint {@code name}, which is valid only for an equal {@code binding}. */
+  public CheckpointFile openFile(String name, String binding) {
+    CheckpointFile file =
+        new CheckpointFile(this, path.resolve(name), CheckpointFormat.hashBinding(binding));
+    files.add(file);
+    return file;
+  }
+
+  /** Opens a checkpoint whose name is {@code prefix} and the hash of {@code binding}. */
+  public CheckpointFile openFileByBinding(String prefix, String binding) {
+    return openFile("%s-%016x".formatted(prefix, CheckpointFormat.hashBinding(binding)), binding);
+  }
+
+  /** Returns the time between two writes of each checkpoint at which all stay within the budget. */
+  public Duration computeInterval() {
+    Duration duration =
+        files.stream()
+            .map(file -> computeWriteDuration(file.getByteCount()))
+            .reduce(Duration.ZERO, Duration::plus);
+    return Collections.max(List.of(duration, roundInterval.multipliedBy(MIN_INTERVAL_ROUND_COUNT)));
+  }
+
+  /** Returns the time between two writes of a checkpoint of a few bytes per shard. */
+  public Duration getShortInterval() {
+    return roundInterval.multipliedBy(SHORT_INTERVAL_ROUND_COUNT);
+  }
+
+  /** Returns why the last write of some checkpoint failed. */
+  public @Nullable Problem findProblem() {
+    return failures.isEmpty() ? null : failures.values().stream().findAny().orElse(null);
+  }
+
+  /** Returns when the outage that {@link #findProblem} describes began. */
+  public long getFailureNanos() {
+    return failureNanos;
+  }
+
+  /** Deletes the checkpoints of shards and stores that the configuration no longer has. */
+  public void deleteUnusedFiles() {
+    if (!Files.isDirectory(path)) {
+      return;
+    }
+    Set<Path> usedPaths = new HashSet<>();
+    for (CheckpointFile file : files) {
+      usedPaths.add(file.getPath());
+      usedPaths.add(Path.of(file.getPath() + CheckpointFile.TEMPORARY_SUFFIX));
+    }
+    try (Stream<Path> paths = Files.list(path)) {
+      for (Path unused : paths.filter(Predicate.not(usedPaths::contains)).toList()) {
+        LOGGER.info("Deleting checkpoint {}, which does not fit the configuration", unused);
+        Files.deleteIfExists(unused);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the unused checkpoints in {}: {}", path, e.toString());
+    }
+  }
+
+  Duration computeRetryDelay(long attemptedByteCount) {
+    return getShortInterval().plus(computeWriteDuration(attemptedByteCount));
+  }
+
+  boolean hasFailed(CheckpointFile file) {
+    return failures.containsKey(file);
+  }
+
+  synchronized void recordFailure(CheckpointFile file, Problem problem) {
+    if (failures.isEmpty()) {
+      failureNanos = System.nanoTime();
+    }
+    failures.put(file, problem);
+  }
+
+  void recordSuccess(CheckpointFile file) {
+    failures.remove(file);
+  }
+
+  void releaseFile(CheckpointFile file) {
+    files.remove(file);
+    failures.remove(file);
+  }
+}

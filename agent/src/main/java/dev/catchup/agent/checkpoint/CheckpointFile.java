@@ -1,0 +1,177 @@
+package dev.catchup.agent.checkpoint;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One checkpoint, and when it is written next. A failed write is logged and becomes the agent's
+ * problem until a later one succeeds. One thread at a time may load or write.
+ */
+public final class CheckpointFile {
+  /** Restores state from the body of a checkpoint. */
+  public interface Decoder {
+    void readBody(CheckpointInput input) throws IOException;
+  }
+
+  /** Appends to a checkpoint. */
+  public interface Encoder {
+    void writeBody(CheckpointOutput output) throws IOException;
+  }
+
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointFile.class);
+
+  /** A connector's resume point can expire, so an unchanged state is also written this often. */
+  private static final long REFRESH_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final CheckpointDirectory directory;
+  private final Path path;
+  private final long bindingHash;
+  private @Nullable CheckpointWriter writer;
+  private @Nullable Thread commitThread;
+  private volatile @Nullable Object savedVersion;
+  private volatile long lastWriteNanos = System.nanoTime() - REFRESH_NANOS;
+  private volatile long byteCount;
+
+  CheckpointFile(CheckpointDirectory directory, Path path, long bindingHash) {
+    this.directory = directory;
+    this.path = path;
+    this.bindingHash = bindingHash;
+  }
+
+  /** Returns false if the checkpoint is absent or unusable. {@code decoder} may then have run. */
+  public boolean load(Decoder decoder) {
+    if (!Files.exists(path)) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      CheckpointFormat.readFile(path, bindingHash, decoder);
+      byteCount = Files.size(path);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("Discarding checkpoint {}: {}", path, e.toString());
+      return false;
+    }
+    lastWriteNanos = System.nanoTime();
+    LOGGER.info(
+        "Loaded checkpoint {} ({} bytes) in {} ms",
+        path,
+        byteCount,
+        TimeUnit.NANOSECONDS.toMillis(lastWriteNanos - startNanos));
+    return true;
+  }
+
+  /** Returns whether a state of {@code version}, which is compared by equals, should be written. */
+  public boolean isDue(Object version, Duration interval) {
+    long ageNanos = System.nanoTime() - lastWriteNanos;
+    if (commitThread != null && commitThread.isAlive()) {
+      return false;
+    }
+    if (directory.hasFailed(this)) {
+      return ageNanos >= directory.computeRetryDelay(byteCount).toNanos();
+    }
+    return ageNanos >= (version.equals(savedVersion) ? REFRESH_NANOS : interval.toNanos());
+  }
+
+  /** Appends to the open checkpoint, or begins one. Returns false if that discarded it. */
+  public boolean append(Encoder encoder) {
+    try {
+      if (writer == null) {
+        waitForCommit();
+        writer = new CheckpointWriter(path, Path.of(path + TEMPORARY_SUFFIX), bindingHash);
+      }
+      encoder.writeBody(writer.getOutput());
+      return true;
+    } catch (IOException e) {
+      recordFailure(writer, e);
+      writer = null;
+      return false;
+    }
+  }
+
+  /** Returns the size of the open checkpoint. */
+  public long getAppendedByteCount() {
+    return writer == null ? 0 : writer.getByteCount();
+  }
+
+  /** Makes the open checkpoint durable and then current, on another thread. */
+  public void startCommit(Object version) {
+    CheckpointWriter committed = Objects.requireNonNull(writer, "no checkpoint is open");
+    writer = null;
+    commitThread = Thread.ofPlatform().name("checkpoint").start(() -> commit(committed, version));
+  }
+
+  public void waitForCommit() {
+    if (commitThread != null) {
+      Uninterruptibles.joinUninterruptibly(commitThread);
+    }
+  }
+
+  /** Drops the open checkpoint, if there is one. */
+  public void discardAppended() {
+    discardWriter(writer);
+    writer = null;
+  }
+
+  /** Waits for the last commit, and stops counting towards the agent's pace and problem. */
+  public void close() {
+    discardAppended();
+    waitForCommit();
+    directory.releaseFile(this);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Returns the size of the last checkpoint that was loaded, written or attempted. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  private void commit(CheckpointWriter committed, Object version) {
+    try {
+      committed.commit();
+      byteCount = committed.getByteCount();
+      savedVersion = version;
+      lastWriteNanos = System.nanoTime();
+      directory.recordSuccess(this);
+    } catch (IOException e) {
+      recordFailure(committed, e);
+    }
+  }
+
+  private void recordFailure(@Nullable CheckpointWriter failed, IOException cause) {
+    discardWriter(failed);
+    byteCount = failed == null ? 0 : failed.getByteCount();
+    lastWriteNanos = System.nanoTime();
+    String detail = "the agent cannot write checkpoint " + path + ": " + cause.getMessage();
+    if (!directory.hasFailed(this)) {
+      LOGGER.warn("{}", detail);
+    }
+    directory.recordFailure(this, new Problem(Reason.DISK_FULL, detail));
+  }
+
+  private void discardWriter(@Nullable CheckpointWriter discarded) {
+    try {
+      if (discarded != null) {
+        discarded.discard();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the temporary file of checkpoint {}: {}", path, e.toString());
+    }
+  }
+}

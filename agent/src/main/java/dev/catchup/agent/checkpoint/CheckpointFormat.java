@@ -1,0 +1,73 @@
+package dev.catchup.agent.checkpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** The layout of a checkpoint file: magic, version, binding, body, and the CRC-32C of all those. */
+final class CheckpointFormat {
+  static final int BUFFER_BYTE_COUNT = 64 << 10;
+
+  private static final int MAGIC = 0x43434b50;
+
+  /** Changes with the layout of any body, including that of the off-heap tables. */
+  private static final int VERSION = 1;
+
+  private CheckpointFormat() {}
+
+  /** Hashes the settings on which a checkpoint depends. Tables are saved in native byte order. */
+  static long hashBinding(String binding) {
+    return Hashing.sha256().hashString(ByteOrder.nativeOrder() + binding, UTF_8).asLong();
+  }
+
+  static void writeHeader(CheckpointOutput output, long bindingHash) throws IOException {
+    output.writeInt(MAGIC);
+    output.writeInt(VERSION);
+    output.writeLong(bindingHash);
+  }
+
+  /** Passes the body to {@code decoder} only after the whole file has matched its checksum. */
+  static void readFile(Path path, long bindingHash, CheckpointFile.Decoder decoder)
+      throws IOException {
+    long byteCount = Files.size(path);
+    try (InputStream stream = new FileInputStream(path.toFile())) {
+      CheckpointInput input =
+          new CheckpointInput(new BufferedInputStream(stream, BUFFER_BYTE_COUNT), byteCount);
+      int magic = input.readInt();
+      CheckpointInput.checkValue(magic == MAGIC, "magic number", magic);
+      int version = input.readInt();
+      CheckpointInput.checkValue(version == VERSION, "format version", version);
+      if (input.readLong() != bindingHash) {
+        throw new IOException("it belongs to another store, projection or hash_seed");
+      }
+      verifyChecksum(path, byteCount);
+      decoder.readBody(input);
+    }
+  }
+
+  private static void verifyChecksum(Path path, long byteCount) throws IOException {
+    try (DataInputStream input = new DataInputStream(new FileInputStream(path.toFile()))) {
+      CRC32C checksum = new CRC32C();
+      byte[] block = new byte[BUFFER_BYTE_COUNT];
+      for (long remaining = byteCount - Integer.BYTES; remaining > 0; remaining -= block.length) {
+        int length = (int) Math.min(remaining, block.length);
+        input.readFully(block, 0, length);
+        checksum.update(block, 0, length);
+      }
+      if (input.readInt() != (int) checksum.getValue()) {
+        throw new IOException("it does not match its checksum");
+      }
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.checkpoint.CheckpointFile;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint of one store's indexes and reader. Confined to the store's thread.
+ *
+ * <p>A reader has one resume point for all shards, but writing them all between two reads would
+ * stall the rounds. So a few shards are written after each read, later changes to those shards
+ * follow as a redo log, and the reader's own checkpoint ends the file.
+ */
+final class IndexCheckpoint {
+  private static final int SHARD_TAG = 1;
+  private static final int CHANGE_TAG = 2;
+  private static final int READER_TAG = 3;
+
+  private final CheckpointFile file;
+  private final Map<Integer, AuditedShard> shards;
+  private final CopySink sink;
+
+  /** The shards that the open checkpoint holds; empty if none is open. */
+  private final Set<Integer> writtenShards = new HashSet<>();
+
+  private boolean isReaderResumable = true;
+  private @Nullable CopyReader resumedReader;
+
+  IndexCheckpoint(CheckpointFile file, Map<Integer, AuditedShard> shards) {
+    this.file = file;
+    this.shards = shards;
+    sink = new IndexingSink(shards.values());
+  }
+
+  /** Returns the sink for the next read. */
+  CopySink getSink() {
+    return writtenShards.isEmpty() ? sink : new RecordingSink(sink, this::recordChange);
+  }
+
+  /** Restores the indexes. Returns null if a new reader has to reset and scan them. */
+  @Nullable CopyReader resumeReader(CopyConfig config, RowHasher hasher) {
+    boolean isLoaded =
+        file.load(
+            input -> {
+              readIndexes(input);
+              resumedReader = config.copy().resumeReader(config.shards(), hasher, input);
+            });
+    shards.values().forEach(isLoaded ? AuditedShard::markRestored : AuditedShard::reset);
+    CopyReader reader = resumedReader;
+    resumedReader = null;
+    return reader;
+  }
+
+  /** Writes for about {@code timeout} if a checkpoint is open or due. Must follow a whole read. */
+  void continueWriting(CopyReader reader, Duration interval, Duration timeout) {
+    if (!writtenShards.isEmpty() || file.isDue(countChanges(), interval)) {
+      writeShards(reader, timeout);
+    }
+  }
+
+  /** Like {@link #continueWriting}, but whether or not a checkpoint is due. */
+  void writeShards(CopyReader reader, Duration timeout) {
+    if (!isReaderResumable) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    for (AuditedShard shard : shards.values()) {
+      if (!writtenShards.contains(shard.getNumber())
+          && (!writeShard(shard) || System.nanoTime() - startNanos > timeout.toNanos())) {
+        break;
+      }
+    }
+    if (writtenShards.size() == shards.size()) {
+      writeReader(reader);
+    }
+  }
+
+  /** Drops the open checkpoint, as is necessary once a read has failed halfway. */
+  void discardWritten() {
+    writtenShards.clear();
+    file.discardAppended();
+  }
+
+  void close() {
+    file.close();
+  }
+
+  private void readIndexes(CheckpointInput input) throws IOException {
+    Map<Integer, AuditedShard> unreadShards = new HashMap<>(shards);
+    for (int tag = input.readByte(); tag != READER_TAG; tag = input.readByte()) {
+      if (tag == CHANGE_TAG) {
+        RowChange.readFrom(input).applyTo(sink);
+      } else {
+        CheckpointInput.checkValue(tag == SHARD_TAG, "tag", tag);
+        int number = input.readInt();
+        CheckpointInput.checkValue(unreadShards.containsKey(number), "shard", number);
+        Objects.requireNonNull(unreadShards.remove(number)).readCheckpoint(input);
+      }
+    }
+    CheckpointInput.checkValue(unreadShards.isEmpty(), "absent shard count", unreadShards.size());
+  }
+
+  private boolean writeShard(AuditedShard shard) {
+    writtenShards.add(shard.getNumber());
+    return appendSection(
+        SHARD_TAG,
+        output -> {
+          output.writeInt(shard.getNumber());
+          shard.writeCheckpoint(output);
+        });
+  }
+
+  private void recordChange(RowChange change) {
+    if (writtenShards.contains(change.shard())) {
+      appendSection(CHANGE_TAG, change::writeTo);
+    }
+  }
+
+  private void writeReader(CopyReader reader) {
+    long emptyByteCount = file.getAppendedByteCount() + Byte.BYTES;
+    if (!appendSection(READER_TAG, reader::writeCheckpoint)) {
+      return;
+    }
+    // A reader that saves nothing scans the store at every start, whatever the indexes hold.
+    isReaderResumable = file.getAppendedByteCount() > emptyByteCount;
+    if (isReaderResumable) {
+      writtenShards.clear();
+      file.startCommit(countChanges());
+    } else {
+      discardWritten();
+      file.close();
+    }
+  }
+
+  private boolean appendSection(int tag, CheckpointFile.Encoder encoder) {
+    boolean isAppended =
+        file.append(
+            output -> {
+              output.writeByte(tag);
+              encoder.writeBody(output);
+            });
+    if (!isAppended) {
+      writtenShards.clear();
+    }
+    return isAppended;
+  }
+
+  private long countChanges() {
+    return shards.values().stream().mapToLong(AuditedShard::getChangeCount).sum();
+  }
+}

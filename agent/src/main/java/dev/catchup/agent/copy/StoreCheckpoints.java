@@ -1,0 +1,78 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.core.report.Problem;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the checkpoints of one store are loaded and written. */
+final class StoreCheckpoints {
+  /** The time after each read in which shards are written; at least one is. */
+  private static final Duration SLICE_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration FINAL_TIMEOUT = Duration.ofDays(1);
+
+  private final CheckpointDirectory directory;
+  private final IndexCheckpoint indexes;
+  private final WatermarkCheckpoint watermarks;
+  private boolean hasLoaded;
+
+  StoreCheckpoints(
+      CheckpointDirectory directory,
+      StoreAuditor.Identity identity,
+      long hashSeed,
+      Map<Integer, AuditedShard> shards) {
+    this.directory = directory;
+    String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
+    indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
+    watermarks =
+        new WatermarkCheckpoint(directory.openFileByBinding("watermarks", binding), shards);
+  }
+
+  /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */
+  CopyReader openReader(CopyConfig config, RowHasher hasher) throws IOException {
+    CopyReader reader = null;
+    if (!hasLoaded) {
+      hasLoaded = true;
+      watermarks.restoreWatermarks();
+      reader = indexes.resumeReader(config, hasher);
+    }
+    return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
+  }
+
+  CopySink getSink() {
+    return indexes.getSink();
+  }
+
+  /** Returns why the agent cannot write its checkpoints. May be called on any thread. */
+  @Nullable Failure findFailure() {
+    Problem problem = directory.findProblem();
+    return problem == null ? null : new Failure(problem, directory.getFailureNanos());
+  }
+
+  void continueWriting(CopyReader reader) {
+    watermarks.writeIfDue(directory.getShortInterval());
+    indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
+  }
+
+  void writeFinal(CopyReader reader) {
+    indexes.writeShards(reader, FINAL_TIMEOUT);
+  }
+
+  void discardWritten() {
+    indexes.discardWritten();
+  }
+
+  void close() {
+    watermarks.close();
+    indexes.close();
+  }
+}
