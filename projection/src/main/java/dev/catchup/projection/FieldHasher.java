@@ -17,6 +17,7 @@ final class FieldHasher {
   private final @Nullable TextHasher textHasher;
   private final @Nullable JsonDocument jsonValue;
   private final long nameHash;
+  private final boolean isString;
 
   FieldHasher(FieldDeclaration field, ValueHasher hasher, JsonHasher jsonHasher) {
     this.hasher = hasher;
@@ -25,6 +26,7 @@ final class FieldHasher {
     textHasher = field.type() == FieldType.TEXT ? new TextHasher(field, hasher) : null;
     jsonValue = field.type() == FieldType.JSON ? new JsonDocument(hasher) : null;
     nameHash = hasher.hashName(field.name());
+    isString = field.type() == FieldType.STRING;
   }
 
   /** Returns the hash of the field's name, which also identifies its member in a stored row. */
@@ -67,7 +69,7 @@ final class FieldHasher {
 
   private long sumValues(Node node) {
     return switch (node.kind) {
-      case STRING -> hashNextString(node.getText());
+      case STRING -> isString ? bindName(node.hashString()) : hashNextString(node.getText());
       case LONG -> hashLong(node.longValue);
       case DECIMAL -> bindName(scalarHasher.hashDecimal(node.getDecimal()));
       case TRUE -> bindName(scalarHasher.hashBoolean(true));

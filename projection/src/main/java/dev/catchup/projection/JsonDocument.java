@@ -1,6 +1,8 @@
 package dev.catchup.projection;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,6 +47,16 @@ final class JsonDocument {
       return CharBuffer.wrap(text, textOffset, textLength);
     }
 
+    /** Equals {@link ValueHasher#hashString} of the text, which reads one character at a time. */
+    long hashString() {
+      if (textBytes.length < textLength * Character.BYTES) {
+        textBytes = new byte[2 * textLength * Character.BYTES];
+        textView = createCharView(textBytes);
+      }
+      textView.put(0, text, textOffset, textLength);
+      return hasher.hashUtf16String(textBytes, textLength * Character.BYTES);
+    }
+
     BigDecimal getDecimal() {
       return Numbers.parseDecimal(getText());
     }
@@ -63,11 +75,17 @@ final class JsonDocument {
   /** Every integer with at most this many characters fits a long. */
   private static final int MAX_LONG_LENGTH = 18;
 
+  private static final int NAME_CACHE_SIZE = 256;
+
   private final ValueHasher hasher;
   private Node[] nodes = new Node[64];
   private int nodeCount;
   private char[] text = new char[1024];
   private int textSize;
+  private byte[] textBytes = new byte[1024];
+  private CharBuffer textView = createCharView(textBytes);
+  private final @Nullable String[] cachedNames = new String[NAME_CACHE_SIZE];
+  private final long[] cachedNameHashes = new long[NAME_CACHE_SIZE];
   private long[] nameHashes = new long[16];
 
   JsonDocument(ValueHasher hasher) {
@@ -126,7 +144,7 @@ final class JsonDocument {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Node member = readValue(parser, parser.nextToken());
       member.name = name;
-      member.nameHash = hasher.hashName(name);
+      member.nameHash = hashName(name);
       prependMember(object, member);
       memberCount++;
     }
@@ -134,6 +152,20 @@ final class JsonDocument {
       removeOverriddenMembers(object);
     }
     return Kind.OBJECT;
+  }
+
+  /** The parser returns the same string for a repeated name, so a hit costs one comparison. */
+  private long hashName(String name) {
+    int index = name.hashCode() & (NAME_CACHE_SIZE - 1);
+    if (!name.equals(cachedNames[index])) {
+      cachedNames[index] = name;
+      cachedNameHashes[index] = hasher.hashName(name);
+    }
+    return cachedNameHashes[index];
+  }
+
+  private static CharBuffer createCharView(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();
   }
 
   private Kind readElements(JsonParser parser, Node array) {

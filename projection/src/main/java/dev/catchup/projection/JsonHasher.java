@@ -18,7 +18,7 @@ final class JsonHasher {
     return switch (node.kind) {
       case OBJECT -> hashObject(node, null);
       case ARRAY -> hashArray(node);
-      case STRING -> hasher.hashString(node.getText());
+      case STRING -> node.hashString();
       case LONG -> hasher.hashLong(node.longValue);
       case DECIMAL -> hasher.hashDecimal(node.getDecimal());
       case TRUE -> hasher.hashBoolean(true);

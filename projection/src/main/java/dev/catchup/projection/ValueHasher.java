@@ -84,6 +84,11 @@ final class ValueHasher {
     return hashPair(STRING_TAG, hasher.hashCharsToLong(value));
   }
 
+  /** Equals {@link #hashString} of the same characters, given in little-endian order. */
+  long hashUtf16String(byte[] characters, int byteCount) {
+    return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, 0, byteCount));
+  }
+
   long hashTimestamp(Instant value, TimestampUnit precision) {
     int truncatedNanos = value.getNano() - value.getNano() % precision.getNanos();
     return hasher.hashLongLongLongToLong(TIMESTAMP_TAG, value.getEpochSecond(), truncatedNanos);
