@@ -12,15 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** The replicated list of expected view-shards and their owners. */
 final class Inventory {
   private final SortedMap<ViewShard, Assignment> assignments = new TreeMap<>();
+
+  /** The same entries: every report needs a lookup, which in the tree dominated collection. */
+  private final Map<ViewShard, Assignment> assignmentIndex = new HashMap<>();
+
   private final Map<String, Set<ViewShard>> viewShardsByOwner = new HashMap<>();
 
   void assign(ViewShard viewShard, Assignment assignment) {
     remove(viewShard);
     assignments.put(viewShard, assignment);
+    assignmentIndex.put(viewShard, assignment);
     viewShardsByOwner.computeIfAbsent(assignment.owner(), _ -> new TreeSet<>()).add(viewShard);
   }
 
   void remove(ViewShard viewShard) {
+    assignmentIndex.remove(viewShard);
     Assignment previous = assignments.remove(viewShard);
     if (previous != null) {
       viewShardsByOwner.computeIfPresent(
@@ -33,7 +39,7 @@ final class Inventory {
   }
 
   @Nullable Assignment getAssignment(ViewShard viewShard) {
-    return assignments.get(viewShard);
+    return assignmentIndex.get(viewShard);
   }
 
   SortedMap<ViewShard, Assignment> getAssignments() {

@@ -19,7 +19,8 @@ record JvmSizing(Scenario scenario, Machine machine) {
     List<String> options = new ArrayList<>();
     long heapBytes =
         Math.min(estimateHeapBytes(role), Math.max(512 * MIB, machine.memoryBytes() / 8));
-    options.add("-Xms128m");
+    // A heap that starts small is collected, and marked concurrently, many times as often.
+    options.add("-Xms" + (machine.isSmall() ? 128 : heapBytes / MIB / 3) + "m");
     options.add("-Xmx" + heapBytes / MIB + "m");
     // The default limit is the heap size, which says nothing of an agent's off-heap index.
     options.add("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 / MIB + "m");
