@@ -15,6 +15,7 @@ public interface SourceSink {
 
   /**
    * Adds a committed entry. Positions never decrease within a history, and no entry is repeated.
+   * The sink keeps both arrays, so the reader must not reuse them.
    *
    * @param document a UTF-8 JSON object, or null for a delete
    * @param commitTimeMillis the commit time by the source's wall clock

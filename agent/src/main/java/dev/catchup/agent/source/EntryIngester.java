@@ -29,6 +29,7 @@ final class EntryIngester implements SourceSink, RowSink {
   private final long[] fingerprints;
   private final RateLimiter warningLimiter = RateLimiter.create(1);
   private @Nullable String rejectionCause;
+  private @Nullable Duration compactionAge;
 
   EntryIngester(
       Map<Integer, FollowedShard> shards, List<Projection> projections, long seed, ChunkPool pool) {
@@ -103,7 +104,10 @@ final class EntryIngester implements SourceSink, RowSink {
 
   @Override
   public void setCompactionAge(Duration minAge) {
-    shards.values().forEach(shard -> shard.setCompactionAge(minAge));
+    if (!minAge.equals(compactionAge)) {
+      compactionAge = minAge;
+      shards.values().forEach(shard -> shard.setCompactionAge(minAge));
+    }
   }
 
   private FollowedShard getShard(int shard) {

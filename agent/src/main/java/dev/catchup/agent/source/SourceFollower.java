@@ -6,7 +6,6 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
-import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads some shards of the source on one thread, at a fixed pace that spares the store. */
+/** Reads the shards of the source on one thread, at a fixed pace that spares the store. */
 final class SourceFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceFollower.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
@@ -24,7 +23,7 @@ final class SourceFollower implements AutoCloseable {
   private final String name;
   private final Source source;
   private final Map<Integer, FollowedShard> shards;
-  private final SourceSink sink;
+  private final ParallelSink sink;
   private final Duration readInterval;
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
@@ -35,7 +34,7 @@ final class SourceFollower implements AutoCloseable {
       String name,
       Source source,
       Map<Integer, FollowedShard> shards,
-      SourceSink sink,
+      ParallelSink sink,
       Duration readInterval,
       BooleanSupplier isPaused) {
     this.isPaused = isPaused;
@@ -55,6 +54,7 @@ final class SourceFollower implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    sink.close();
   }
 
   private Duration readEntries() {
@@ -68,7 +68,11 @@ final class SourceFollower implements AutoCloseable {
       if (reader == null) {
         reader = source.openReader(name, shards.keySet(), collectResumePoints());
       }
-      reader.readEntries(sink, READ_TIMEOUT);
+      try {
+        reader.readEntries(sink, READ_TIMEOUT);
+      } finally {
+        sink.awaitCalls();
+      }
       lastFailure = null;
     } catch (IOException e) {
       failShards(new Problem(Reason.SOURCE_UNREACHABLE, String.valueOf(e.getMessage())), null);

@@ -1,7 +1,5 @@
 package dev.catchup.agent.source;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
@@ -17,12 +15,12 @@ import dev.catchup.projection.Projection;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,7 @@ final class SourceReplica implements AutoCloseable {
   }
 
   private static final int ENTRIES_PER_CHUNK = 256;
-  private static final int MAX_FOLLOWER_COUNT = 4;
+  private static final int MAX_WORKER_COUNT = 8;
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
 
@@ -54,7 +52,7 @@ final class SourceReplica implements AutoCloseable {
   private final SourceCheckpoints checkpoints;
   private final RowHasher keyHasher;
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
-  private final List<SourceFollower> followers = new ArrayList<>();
+  private final SourceFollower follower;
   private final PeriodicThread trimThread = new PeriodicThread("history-trim", this::trimHistory);
   private final long startNanos = System.nanoTime();
 
@@ -79,20 +77,26 @@ final class SourceReplica implements AutoCloseable {
         .shards()
         .forEach(shard -> shards.put(shard, new FollowedShard(limits, Environment.SYSTEM)));
     checkpoints = new SourceCheckpoints(checkpointDirectory, definition, shards, pool);
-    for (Map<Integer, FollowedShard> part : partitionShards()) {
-      followers.add(
-          new SourceFollower(
-              agent.name() + "-" + followers.size(),
-              cluster.source().source(),
-              part,
-              new EntryIngester(part, definition.projections(), definition.hashSeed(), pool),
-              audit.roundInterval().dividedBy(2),
-              isPaused));
-    }
+    int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, shards.size());
+    List<EntryIngester> ingesters =
+        Stream.generate(
+                () ->
+                    new EntryIngester(
+                        shards, definition.projections(), definition.hashSeed(), pool))
+            .limit(Math.min(workerCount, MAX_WORKER_COUNT))
+            .toList();
+    follower =
+        new SourceFollower(
+            agent.name(),
+            cluster.source().source(),
+            shards,
+            new ParallelSink(ingesters),
+            audit.roundInterval().dividedBy(2),
+            isPaused);
   }
 
   void start() {
-    followers.forEach(follower -> follower.start(checkpoints));
+    follower.start(checkpoints);
     checkpoints.start();
     trimThread.start();
   }
@@ -118,17 +122,8 @@ final class SourceReplica implements AutoCloseable {
   @Override
   public void close() {
     trimThread.close();
-    followers.forEach(SourceFollower::close);
+    follower.close();
     checkpoints.close();
-  }
-
-  private List<Map<Integer, FollowedShard>> partitionShards() {
-    int followerCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FOLLOWER_COUNT);
-    int partSize = Math.ceilDiv(shards.size(), followerCount);
-    return Lists.partition(shards.keySet().stream().sorted().toList(), partSize).stream()
-        .map(part -> Map.copyOf(Maps.filterKeys(shards, Set.copyOf(part)::contains)))
-        .toList();
   }
 
   private Duration trimHistory() {
