@@ -4,6 +4,7 @@ import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.PositionList;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
@@ -16,7 +17,6 @@ import dev.catchup.protocol.v1.JudgementProto;
 import dev.catchup.protocol.v1.QueryProto;
 import dev.catchup.protocol.v1.SessionStartProto;
 import dev.catchup.protocol.v1.SourceMessageProto;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -68,11 +68,7 @@ public final class AuditCodec {
         CopySnapshotProto.newBuilder()
             .setWatermark(snapshot.watermark())
             .setRoot(DigestCodec.encodeDigest(snapshot.root()));
-    long previous = snapshot.watermark();
-    for (long position : snapshot.frontier()) {
-      proto.addFrontierDeltas(position - previous);
-      previous = position;
-    }
+    encodeFrontier(snapshot, proto);
     if (!snapshot.overrides().isEmpty()) {
       proto.setOverrides(DigestCodec.encodeRecords(snapshot.overrides()));
     }
@@ -92,12 +88,7 @@ public final class AuditCodec {
   }
 
   private static Snapshot decodeSnapshot(long sequence, CopySnapshotProto proto) {
-    List<Long> frontier = new ArrayList<>(proto.getFrontierDeltasCount());
-    long position = DigestCodec.checkPosition(proto.getWatermark());
-    for (int index = 0; index < proto.getFrontierDeltasCount(); index++) {
-      position += proto.getFrontierDeltas(index);
-      frontier.add(DigestCodec.checkPosition(position));
-    }
+
     SessionStartProto start = proto.getStart();
     return new Snapshot(
         sequence,
@@ -109,10 +100,47 @@ public final class AuditCodec {
                 start.getIsPositionless())
             : null,
         proto.getWatermark(),
-        frontier,
+        decodeFrontier(proto),
         DigestCodec.decodeRecords(proto.getOverrides()),
         DigestCodec.decodeDigest(proto.getRoot()),
         proto.hasKnownGaps() ? ReportCodec.decodeKnownGaps(proto.getKnownGaps()) : null);
+  }
+
+  private static void encodeFrontier(Snapshot snapshot, CopySnapshotProto.Builder proto) {
+    List<Long> frontier = snapshot.frontier();
+    long previous = snapshot.watermark();
+    for (int first = 0; first < frontier.size(); ) {
+      long position = frontier.get(first);
+      int runLength = 1;
+      while (first + runLength < frontier.size()
+          && frontier.get(first + runLength) == position + runLength) {
+        runLength++;
+      }
+      proto.addFrontierRuns(position - previous);
+      if (runLength > 1) {
+        proto.addFrontierRuns(1L - runLength);
+      }
+      previous = position + runLength - 1;
+      first += runLength;
+    }
+  }
+
+  private static List<Long> decodeFrontier(CopySnapshotProto proto) {
+    PositionList frontier = new PositionList();
+    long position = DigestCodec.checkPosition(proto.getWatermark());
+    for (int index = 0; index < proto.getFrontierRunsCount(); index++) {
+      long value = proto.getFrontierRuns(index);
+      boolean isRun = index > 0 && value <= 0;
+      for (long remaining = isRun ? value : -1; remaining < 0; remaining++) {
+        if (frontier.size() == Snapshot.MAX_FRONTIER_SIZE) {
+          throw new IllegalArgumentException(
+              "the frontier exceeds " + Snapshot.MAX_FRONTIER_SIZE + " positions");
+        }
+        position += isRun ? 1 : value;
+        frontier.addPosition(DigestCodec.checkPosition(position));
+      }
+    }
+    return frontier;
   }
 
   private static AnswerProto encodeAnswer(Answer answer) {

@@ -1,5 +1,9 @@
 package dev.catchup.agent.copy;
 
+import static dev.catchup.core.copy.ChangeBatch.NO_ID;
+
+import dev.catchup.core.copy.ChangeBatch;
+import dev.catchup.core.copy.ChangeBatch.Operation;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.CopySink;
@@ -8,16 +12,29 @@ import java.util.Collection;
 
 /** Applies the changes that a reader delivers to the indexes of their view-shards. */
 final class IndexingSink implements CopySink {
+  private final Collection<AuditedShard> shards;
   private final AuditedShard[] shardsByNumber;
+  private final ChangeBatch[] batchesByNumber;
 
   IndexingSink(Collection<AuditedShard> shards) {
+    this.shards = shards;
     shardsByNumber =
         new AuditedShard[shards.stream().mapToInt(AuditedShard::getNumber).max().orElse(0) + 1];
-    shards.forEach(shard -> shardsByNumber[shard.getNumber()] = shard);
+    batchesByNumber = new ChangeBatch[shardsByNumber.length];
+    for (AuditedShard shard : shards) {
+      shardsByNumber[shard.getNumber()] = shard;
+      batchesByNumber[shard.getNumber()] = new ChangeBatch();
+    }
+  }
+
+  /** Must follow each read; until then the indexes may lack its last changes. */
+  void flushChanges() {
+    shards.forEach(shard -> flushShard(shard.getNumber()));
   }
 
   @Override
   public void resetShard(int shard) {
+    flushShard(shard);
     shardsByNumber[shard].reset();
   }
 
@@ -33,49 +50,47 @@ final class IndexingSink implements CopySink {
 
   @Override
   public void putRecord(int shard, KeyId key, long position, long rowHash) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().putRecord(key, position, rowHash);
-    }
+    addChange(shard, Operation.PUT_RECORD, NO_ID, key, position, rowHash);
   }
 
   @Override
   public void deleteRecord(int shard, KeyId key) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().deleteRecord(key);
-    }
+    addChange(shard, Operation.DELETE_RECORD, NO_ID, key, 0, 0);
   }
 
   @Override
   public void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().putRow(rowId, key, position, rowHash);
-    }
+    addChange(shard, Operation.PUT_ROW, rowId, key, position, rowHash);
   }
 
   @Override
   public void deleteRow(int shard, KeyId rowId) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().deleteRow(rowId);
-    }
+    addChange(shard, Operation.DELETE_ROW, rowId, NO_ID, 0, 0);
   }
 
   @Override
   public void addRow(int shard, KeyId key, long position, long rowHash) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().addRow(key, position, rowHash);
-    }
+    addChange(shard, Operation.ADD_ROW, NO_ID, key, position, rowHash);
   }
 
   @Override
   public void removeRow(int shard, KeyId key, long rowHash) {
-    AuditedShard target = shardsByNumber[shard];
-    synchronized (target) {
-      target.getIndex().removeRow(key, rowHash);
+    addChange(shard, Operation.REMOVE_ROW, NO_ID, key, 0, rowHash);
+  }
+
+  private void addChange(
+      int shard, Operation operation, KeyId rowId, KeyId key, long position, long rowHash) {
+    if (batchesByNumber[shard].addChange(operation, rowId, key, position, rowHash)) {
+      flushShard(shard);
+    }
+  }
+
+  private void flushShard(int shard) {
+    if (!batchesByNumber[shard].isEmpty()) {
+      AuditedShard target = shardsByNumber[shard];
+      synchronized (target) {
+        batchesByNumber[shard].applyTo(target.getIndex());
+      }
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.report.Problem;
 import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,7 +47,7 @@ final class StoreCheckpoints {
     return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
   }
 
-  CopySink getSink() {
+  IndexingSink getSink() {
     return indexes.getSink();
   }
 

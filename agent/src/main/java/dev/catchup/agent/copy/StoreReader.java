@@ -52,6 +52,7 @@ final class StoreReader {
       reader = checkpoints.openReader(config, hasher);
     }
     reader.readChanges(checkpoints.getSink());
+    checkpoints.getSink().flushChanges();
     if (scrubber == null) {
       scrubber = new Scrubber(reader, schedule, scrubLimiter);
       scrubber.start();

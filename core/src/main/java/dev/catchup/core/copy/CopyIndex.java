@@ -42,6 +42,7 @@ public final class CopyIndex {
 
   private static final int UNDO_STRIDE = 4;
   private static final int MAX_UNDO_LENGTH = UNDO_STRIDE << 19;
+  private static final int PREFETCH_LENGTH = UNDO_STRIDE * 32;
   private static final long[] EMPTY_UNDO_LOG = {};
 
   private final KeyTable records = new KeyTable(2);
@@ -106,6 +107,11 @@ public final class CopyIndex {
     subtractTerm(key.high(), key.low(), Fingerprints.computeRowTerm(rowHash));
   }
 
+  void prefetchSlots(long rowIdHigh, long keyHigh) {
+    rows.prefetchSlot(rowIdHigh);
+    records.prefetchSlot(keyHigh);
+  }
+
   /** Returns false before the first snapshot, after {@link #clear}, and after too many changes. */
   boolean hasSnapshot() {
     return hasSnapshot;
@@ -124,6 +130,9 @@ public final class CopyIndex {
   /** Pins the present state. Reports the changes only if there was a snapshot before. */
   void takeSnapshot(ChangeConsumer consumer) {
     for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
+      if (offset % PREFETCH_LENGTH == 0) {
+        prefetchUndoSlots(offset);
+      }
       long high = undoLog[offset];
       long low = undoLog[offset + 1];
       long oldPosition = undoLog[offset + 2];
@@ -239,6 +248,13 @@ public final class CopyIndex {
     KeyId key = adoption.key();
     digests.replaceRecord(
         key.high(), key.low(), oldPosition, fingerprint, adoption.position(), fingerprint);
+  }
+
+  private void prefetchUndoSlots(int firstOffset) {
+    int endOffset = Math.min(firstOffset + PREFETCH_LENGTH, undoLength);
+    for (int offset = firstOffset; offset < endOffset; offset += UNDO_STRIDE) {
+      records.prefetchSlot(undoLog[offset]);
+    }
   }
 
   private void subtractRow(long rowSlot) {

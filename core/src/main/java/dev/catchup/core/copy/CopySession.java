@@ -11,6 +11,7 @@ import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.PositionList;
 import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ public final class CopySession {
   /** Opens a round. The index must be at a state that is at least as new as the watermark. */
   public Snapshot takeSnapshot(@Nullable KnownGaps knownGaps) {
     long watermark = isWatermarkInferred() ? inferredWatermark : storedWatermark;
-    LongStream.Builder frontier = LongStream.builder();
+    PositionList frontier = new PositionList();
     List<StoredRecord> overrides = new ArrayList<>();
     SessionStart start = null;
     if (isStarting()) {
@@ -86,18 +86,19 @@ public final class CopySession {
       index.takeSnapshot(
           (high, low, oldPosition, position, fingerprint) -> {
             if (isOrdinaryWrite(oldPosition, position, fingerprint)) {
-              frontier.add(position);
+              frontier.addPosition(position);
             } else {
               overrides.add(new StoredRecord(new KeyId(high, low), position, fingerprint));
             }
           });
     }
     isJudged = false;
+    frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
     return new Snapshot(
         ++sequence,
         start,
         watermark,
-        frontier.build().sorted().distinct().boxed().toList(),
+        frontier,
         overrides,
         index.getDigests().computeRoot(),
         knownGaps);
@@ -166,12 +167,11 @@ public final class CopySession {
     return storedWatermark == Positions.NONE;
   }
 
-  private record FrontierCollector(long watermark, LongStream.Builder frontier)
-      implements RecordVisitor {
+  private record FrontierCollector(long watermark, PositionList frontier) implements RecordVisitor {
     @Override
     public void addRecord(long keyHigh, long keyLow, long position, long fingerprint) {
       if (position > watermark) {
-        frontier.add(position);
+        frontier.addPosition(position);
       }
     }
 

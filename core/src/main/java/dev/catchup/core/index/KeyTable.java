@@ -30,6 +30,9 @@ public final class KeyTable {
   private long capacity = INITIAL_CAPACITY;
   private long size;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch; the store keeps the loads alive.
+  private long prefetchedBits;
+
   public KeyTable(int columnCount) {
     slotWordCount = KEY_WORD_COUNT + columnCount;
     buffer = allocateSlots(capacity);
@@ -38,6 +41,12 @@ public final class KeyTable {
 
   public long getSize() {
     return size;
+  }
+
+  /** Starts loading the slots in which a key is most likely, without waiting for them. */
+  public void prefetchSlot(long keyHigh) {
+    long slot = getHomeSlot(keyHigh);
+    prefetchedBits |= getKeyHigh(slot) | getKeyHigh(Math.min(slot + 2, capacity - 1));
   }
 
   public long findSlot(long keyHigh, long keyLow) {

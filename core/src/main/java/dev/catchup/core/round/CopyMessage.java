@@ -31,7 +31,10 @@ public sealed interface CopyMessage {
       List<StoredRecord> overrides,
       Digest root,
       @Nullable KnownGaps knownGaps)
-      implements CopyMessage {}
+      implements CopyMessage {
+    /** Bounds a message. Narrowing finds the records whose positions do not fit. */
+    public static final int MAX_FRONTIER_SIZE = 1 << 22;
+  }
 
   /**
    * Answers a {@link SourceMessage.Query} from the snapshot that opened the round.
