@@ -36,6 +36,7 @@
     <module>testbed/copy-host</module>
     <module>testbed/checker</module>
     <module>testbed/runner</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

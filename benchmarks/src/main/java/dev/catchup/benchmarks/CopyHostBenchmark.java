@@ -1,0 +1,249 @@
+package dev.catchup.benchmarks;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.sun.net.httpserver.HttpServer;
+import dev.catchup.agent.Agent;
+import dev.catchup.config.Address;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigLoader;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CollectRequest;
+import dev.catchup.protocol.v1.ReportServiceGrpc;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One copy agent, in its own process, beside a RocksDB replica at full density. The writer and the
+ * source agent run in this process, and are not measured.
+ */
+final class CopyHostBenchmark {
+  private static final int WRITER_COUNT = 8;
+  private static final int BATCH_SIZE = 500;
+  private static final Duration WARMUP = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(15);
+
+  private final Workload workload;
+  private final SyntheticLog log;
+  private final ReplicaWriter writer;
+  private final ProductProcess agent;
+  private final ManagedChannel channel;
+  private final LongAdder appliedCount = new LongAdder();
+
+  private CopyHostBenchmark(
+      Workload workload,
+      SyntheticLog log,
+      ReplicaWriter writer,
+      ProductProcess agent,
+      ManagedChannel channel) {
+    this.workload = workload;
+    this.log = log;
+    this.writer = writer;
+    this.agent = agent;
+    this.channel = channel;
+  }
+
+  static void runBenchmark(Workload workload, int rate, Duration duration, Path directory)
+      throws Exception {
+    HttpServer health =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    health.createContext("/", exchange -> exchange.sendResponseHeaders(204, -1));
+    health.start();
+    Path configFile = writeConfig(directory, workload.shardCount, health.getAddress().getPort());
+    ClusterConfig cluster = ConfigLoader.load(configFile);
+    Address address = cluster.findAgent("copy").orElseThrow().address();
+    ManagedChannel channel = Transport.openChannel(address.host(), address.port());
+    SyntheticLog log = new SyntheticLog(workload);
+    try (Agent _ = Agent.start(replaceSource(cluster, log), "source");
+        ReplicaWriter writer = new ReplicaWriter(workload, log, directory.resolve("replica"));
+        ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT)) {
+      awaitTasks(
+          IntStream.range(0, workload.shardCount)
+              .mapToObj(
+                  shard ->
+                      executor.submit(
+                          () -> {
+                            writer.loadShard(shard);
+                            return shard;
+                          }))
+              .toList());
+      try (ProductProcess agent =
+          new ProductProcess(
+              directory.resolve("agent.log"),
+              "agent",
+              "--config",
+              configFile.toString(),
+              "--node",
+              "copy")) {
+        new CopyHostBenchmark(workload, log, writer, agent, channel)
+            .measureAgent(rate, duration, executor);
+      }
+    } finally {
+      channel.shutdownNow();
+      health.stop(0);
+    }
+  }
+
+  private void measureAgent(int rate, Duration duration, ExecutorService executor)
+      throws Exception {
+    Measurements.printFigure(
+        "copy host, first verdicts", waitForReports(CopyHostBenchmark::areCaughtUp), "s");
+    RateLimiter limiter = RateLimiter.create(rate);
+    long endNanos = System.nanoTime() + WARMUP.plus(duration).toNanos();
+    List<Future<Integer>> writers =
+        IntStream.range(0, Math.min(WRITER_COUNT, workload.shardCount))
+            .mapToObj(index -> executor.submit(() -> writeUntil(index, limiter, endNanos)))
+            .toList();
+    Thread.sleep(WARMUP);
+    double startCpuSeconds = agent.getCpuSeconds();
+    appliedCount.reset();
+    long maxAgeMillis = 0;
+    while (System.nanoTime() - endNanos < 0) {
+      for (ViewShardReport report : collectReports()) {
+        AuditResult result = report.result();
+        Measurements.checkResult(
+            result != null && result.gaps().isEmpty() && report.scrubProblem() == null, report);
+        maxAgeMillis = Math.max(maxAgeMillis, report.resultAgeMillis());
+      }
+      Thread.sleep(500);
+    }
+    double cpuSeconds = agent.getCpuSeconds() - startCpuSeconds;
+    Measurements.printFigure(
+        "copy host, achieved rate",
+        (double) appliedCount.sum() / duration.toSeconds(),
+        "applies/s");
+    Measurements.printFigure("copy host, agent CPU", cpuSeconds / duration.toSeconds(), "cores");
+    Measurements.printFigure("copy host, oldest verdict", maxAgeMillis / 1000.0, "s");
+    Measurements.printFigure(
+        "copy host, agent memory",
+        (double) agent.readAnonymousBytes() / workload.shardCount / workload.recordsPerShard,
+        "bytes per record");
+    awaitTasks(writers);
+    waitForReports(CopyHostBenchmark::areCaughtUp);
+    long lastPosition = log.commitEntries(0, 0) - 1;
+    writer.deleteRecord(0, lastPosition);
+    Measurements.printFigure(
+        "copy host, deleted record confirmed",
+        waitForReports(reports -> hasConfirmedGap(reports, lastPosition)),
+        "s");
+  }
+
+  private int writeUntil(int writerIndex, RateLimiter limiter, long endNanos) throws Exception {
+    while (System.nanoTime() - endNanos < 0) {
+      for (int shard = writerIndex; shard < workload.shardCount; shard += WRITER_COUNT) {
+        limiter.acquire(BATCH_SIZE);
+        writer.applyEntries(shard, log.commitEntries(shard, BATCH_SIZE), BATCH_SIZE);
+        appliedCount.add(BATCH_SIZE);
+      }
+    }
+    return writerIndex;
+  }
+
+  /** Returns the seconds until {@code condition} held. */
+  private double waitForReports(Predicate<List<ViewShardReport>> condition)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<ViewShardReport> reports = collectReports();
+    while (reports.size() < workload.shardCount || !condition.test(reports)) {
+      Measurements.checkResult(
+          System.nanoTime() - startNanos < CATCH_UP_TIMEOUT.toNanos(), reports);
+      Thread.sleep(100);
+      reports = collectReports();
+    }
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private List<ViewShardReport> collectReports() {
+    return ReportServiceGrpc.newBlockingStub(channel)
+        .withWaitForReady()
+        .withDeadlineAfter(1, TimeUnit.MINUTES)
+        .collectReports(CollectRequest.newBuilder().setAgentName("copy").build())
+        .getReportsList()
+        .stream()
+        .map(ReportCodec::decodeViewShardReport)
+        .toList();
+  }
+
+  private static boolean areCaughtUp(List<ViewShardReport> reports) {
+    return reports.stream()
+        .allMatch(
+            report ->
+                report.failure() == null
+                    && report.result() != null
+                    && report.result().verifiedPosition() == report.result().head());
+  }
+
+  private static boolean hasConfirmedGap(List<ViewShardReport> reports, long position) {
+    return reports.stream()
+        .flatMap(
+            report ->
+                report.result() == null
+                    ? Stream.<GapGroup>empty()
+                    : report.result().gaps().stream())
+        .anyMatch(gap -> gap.isConfirmed() && gap.fromPosition() == position);
+  }
+
+  private static void awaitTasks(List<Future<Integer>> tasks) throws Exception {
+    for (Future<Integer> task : tasks) {
+      task.get();
+    }
+  }
+
+  private static ClusterConfig replaceSource(ClusterConfig cluster, SyntheticLog log) {
+    SourceConfig source =
+        new SourceConfig("synthetic", cluster.source().shardCount(), 1, log, "synthetic");
+    return new ClusterConfig(
+        cluster.name(),
+        cluster.hashSeed(),
+        cluster.audit(),
+        cluster.monitors(),
+        source,
+        cluster.views(),
+        cluster.agents());
+  }
+
+  private static Path writeConfig(Path directory, int shardCount, int healthPort)
+      throws IOException {
+    return Files.writeString(
+        directory.resolve("catchup.yaml"),
+        """
+        cluster: benchmark
+        data_directory: data
+        audit: {history_max_size: 2GiB}
+        source: {connector: kafka, shards: %d, options: {bootstrap_servers: "127.0.0.1:1", topic: unused}}
+        views: {replica: {watermark: contiguous}}
+        agents:
+          - {name: source, address: "127.0.0.1:%d", source: true}
+          - name: copy
+            address: "127.0.0.1:%d"
+            copies:
+              - view: replica
+                connector: rocksdb
+                health_url: http://127.0.0.1:%d/
+                options: {path: replica, key_layout: "d/{shard}/{key}", watermark_key: "w/{shard}"}
+        """
+            .formatted(
+                shardCount,
+                ProductProcess.findFreePort(),
+                ProductProcess.findFreePort(),
+                healthPort));
+  }
+}

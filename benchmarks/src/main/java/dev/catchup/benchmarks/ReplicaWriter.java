@@ -1,0 +1,102 @@
+package dev.catchup.benchmarks;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** Applies a {@link SyntheticLog} to a RocksDB replica. Thread-safe for distinct shards. */
+final class ReplicaWriter implements AutoCloseable {
+  private static final int RECORDS_PER_FILE = 250_000;
+
+  private final Workload workload;
+  private final SyntheticLog log;
+  private final Path directory;
+  private final Options options =
+      new Options()
+          .setCreateIfMissing(true)
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setCompactionStyle(CompactionStyle.LEVEL)
+          .setWriteBufferSize(256 << 20)
+          .setMaxWriteBufferNumber(6)
+          .setMaxBackgroundJobs(8)
+          .setWalSizeLimitMB(2048)
+          .setWalTtlSeconds(20);
+  private final WriteOptions writeOptions = new WriteOptions();
+  private final RocksDB database;
+
+  ReplicaWriter(Workload workload, SyntheticLog log, Path directory) throws RocksDBException {
+    this.workload = workload;
+    this.log = log;
+    this.directory = directory;
+    database = RocksDB.open(options, directory.toString());
+  }
+
+  /** Stores the initial records of a shard by ingesting sorted files. */
+  void loadShard(int shard) throws RocksDBException {
+    String file = directory.resolveSibling("load-" + shard + ".sst").toString();
+    for (int first = 0; first < workload.recordsPerShard; first += RECORDS_PER_FILE) {
+      try (EnvOptions environment = new EnvOptions();
+          SstFileWriter writer = new SstFileWriter(environment, options);
+          IngestExternalFileOptions ingestion =
+              new IngestExternalFileOptions().setMoveFiles(true)) {
+        writer.open(file);
+        for (int position = first;
+            position < Math.min(first + RECORDS_PER_FILE, workload.recordsPerShard);
+            position++) {
+          writer.put(encodeKey(shard, position), encodeRow(position));
+        }
+        writer.finish();
+        database.ingestExternalFile(List.of(file), ingestion);
+      }
+    }
+    applyEntries(shard, workload.recordsPerShard, 0);
+  }
+
+  void applyEntries(int shard, long firstPosition, int entryCount) throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (long position = firstPosition; position < firstPosition + entryCount; position++) {
+        batch.put(encodeKey(shard, position), encodeRow(position));
+      }
+      batch.put(
+          ("w/" + shard).getBytes(US_ASCII),
+          Long.toString(firstPosition + entryCount - 1).getBytes(US_ASCII));
+      database.write(writeOptions, batch);
+    }
+  }
+
+  /** Deletes the record that the entry at {@code position} wrote. */
+  void deleteRecord(int shard, long position) throws RocksDBException {
+    database.delete(encodeKey(shard, position));
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    writeOptions.close();
+    options.close();
+  }
+
+  private byte[] encodeKey(int shard, long position) {
+    return ("d/" + shard + "/" + log.getKey(position)).getBytes(US_ASCII);
+  }
+
+  private byte[] encodeRow(long position) {
+    byte[] document = workload.getDocument(position);
+    byte[] prefix = ("{\"_position\":" + position + ",").getBytes(US_ASCII);
+    byte[] row = Arrays.copyOf(prefix, prefix.length + document.length - 1);
+    System.arraycopy(document, 1, row, prefix.length, document.length - 1);
+    return row;
+  }
+}

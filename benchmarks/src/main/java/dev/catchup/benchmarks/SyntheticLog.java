@@ -1,0 +1,90 @@
+package dev.catchup.benchmarks;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.catchup.benchmarks.Workload.Distribution;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A source whose entries are computed from their positions, so that it sustains any rate. The first
+ * entries of a shard insert its keys in order, and later ones overwrite them.
+ */
+final class SyntheticLog implements Source {
+  private static final int SAMPLE_COUNT = 1 << 23;
+  private static final long FIRST_KEY_NUMBER = 1_000_000_000;
+
+  private final Workload workload;
+  private final int[] keySamples;
+  private final AtomicLongArray endPositions;
+
+  SyntheticLog(Workload workload) {
+    this.workload = workload;
+    keySamples = Workload.sampleKeys(Distribution.UNIFORM, workload.recordsPerShard, SAMPLE_COUNT);
+    endPositions = new AtomicLongArray(workload.shardCount);
+    for (int shard = 0; shard < workload.shardCount; shard++) {
+      endPositions.set(shard, workload.recordsPerShard);
+    }
+  }
+
+  /** Commits entries, and returns the position of the first. */
+  long commitEntries(int shard, int entryCount) {
+    return endPositions.getAndAdd(shard, entryCount);
+  }
+
+  /** All keys have the same length, so that the initial ones are sorted. */
+  String getKey(long position) {
+    long key =
+        position < workload.recordsPerShard
+            ? position
+            : keySamples[(int) (position % SAMPLE_COUNT)];
+    return "doc-" + (FIRST_KEY_NUMBER + key);
+  }
+
+  @Override
+  public SourceReader openReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    Map<Integer, Long> nextPositions = new HashMap<>();
+    return new SourceReader() {
+      @Override
+      public void readEntries(SourceSink sink, Duration timeout) {
+        long requestedNanos = System.nanoTime();
+        for (int shard : shards) {
+          long first = nextPositions.computeIfAbsent(shard, _ -> deliverSnapshot(sink, shard));
+          long end = endPositions.get(shard);
+          deliverEntries(sink, shard, first, end);
+          sink.markSynchronized(shard, end - 1, requestedNanos, "");
+          nextPositions.put(shard, end);
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private long deliverSnapshot(SourceSink sink, int shard) {
+    sink.beginHistory(shard, "synthetic", 0);
+    deliverEntries(sink, shard, 0, workload.recordsPerShard);
+    sink.markCompacted(shard, workload.recordsPerShard - 1L);
+    return workload.recordsPerShard;
+  }
+
+  private void deliverEntries(SourceSink sink, int shard, long first, long end) {
+    long timeMillis = System.currentTimeMillis();
+    for (long position = first; position < end; position++) {
+      sink.appendEntry(
+          shard,
+          position,
+          getKey(position).getBytes(US_ASCII),
+          workload.getDocument(position),
+          timeMillis);
+    }
+  }
+}
