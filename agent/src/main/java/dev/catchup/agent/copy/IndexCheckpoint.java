@@ -4,7 +4,6 @@ import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,7 +28,7 @@ final class IndexCheckpoint {
 
   private final CheckpointFile file;
   private final Map<Integer, AuditedShard> shards;
-  private final CopySink sink;
+  private final IndexingSink sink;
 
   /** The shards that the open checkpoint holds; empty if none is open. */
   private final Set<Integer> writtenShards = new HashSet<>();
@@ -43,9 +42,11 @@ final class IndexCheckpoint {
     sink = new IndexingSink(shards.values());
   }
 
-  /** Returns the sink for the next read. */
-  CopySink getSink() {
-    return writtenShards.isEmpty() ? sink : new RecordingSink(sink, this::recordChange);
+  /** Applies the changes of one read to the indexes, and to the open checkpoint. */
+  void readChanges(CopyReader reader) throws IOException {
+    reader.readChanges(
+        writtenShards.isEmpty() ? sink : new RecordingSink(sink, this::recordChange));
+    sink.flushChanges();
   }
 
   /** Restores the indexes. Returns null if a new reader has to reset and scan them. */
@@ -56,6 +57,7 @@ final class IndexCheckpoint {
               readIndexes(input);
               resumedReader = config.copy().resumeReader(config.shards(), hasher, input);
             });
+    sink.flushChanges();
     shards.values().forEach(isLoaded ? AuditedShard::markRestored : AuditedShard::reset);
     CopyReader reader = resumedReader;
     resumedReader = null;

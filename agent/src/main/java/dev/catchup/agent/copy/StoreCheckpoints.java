@@ -47,8 +47,8 @@ final class StoreCheckpoints {
     return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
   }
 
-  IndexingSink getSink() {
-    return indexes.getSink();
+  void readChanges(CopyReader reader) throws IOException {
+    indexes.readChanges(reader);
   }
 
   /** Returns why the agent cannot write its checkpoints. May be called on any thread. */

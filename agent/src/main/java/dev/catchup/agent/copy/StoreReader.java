@@ -51,8 +51,7 @@ final class StoreReader {
     if (reader == null) {
       reader = checkpoints.openReader(config, hasher);
     }
-    reader.readChanges(checkpoints.getSink());
-    checkpoints.getSink().flushChanges();
+    checkpoints.readChanges(reader);
     if (scrubber == null) {
       scrubber = new Scrubber(reader, schedule, scrubLimiter);
       scrubber.start();
