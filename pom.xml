@@ -32,6 +32,7 @@
     <module>monitor</module>
     <module>cli</module>
     <module>integration-tests</module>
+    <module>simulation</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>
     <module>testbed/checker</module>

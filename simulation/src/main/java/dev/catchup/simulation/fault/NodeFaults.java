@@ -1,0 +1,153 @@
+package dev.catchup.simulation.fault;
+
+import dev.catchup.simulation.check.PromiseChecker;
+import dev.catchup.simulation.engine.Network;
+import dev.catchup.simulation.engine.Node;
+import dev.catchup.simulation.engine.Scheduler;
+import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.node.MonitorNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Injects the faults of processes, disks, clocks and the network. */
+public final class NodeFaults {
+  private enum Kind {
+    KILL_NODE,
+    KILL_COPY_AGENT,
+    KILL_SOURCE_AGENTS,
+    KILL_MONITORS,
+    WIPE_DISK,
+    RESTORE_OLD_DISK,
+    PAUSE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    UNRELIABLE_NETWORK,
+    SKEW_CLOCK,
+    MOVE_SHARD
+  }
+
+  /** Covers a poll that times out, and an election. */
+  private static final long RECOVERY_MILLIS = 8_000;
+
+  /** A process takes longer to start than the interval at which monitors poll. */
+  private static final long STARTUP_MILLIS = 600;
+
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final PromiseChecker checker;
+  private final RandomGenerator random;
+
+  /** Only one monitor loses its disk: an entry that two of three have lost is gone. */
+  private final MonitorNode fragileMonitor;
+
+  private long faultEndMillis;
+
+  public NodeFaults(Cluster cluster, PromiseChecker checker, RandomGenerator random) {
+    this.cluster = cluster;
+    this.checker = checker;
+    this.random = random;
+    scheduler = cluster.scheduler;
+    fragileMonitor = pickElement(cluster.monitors);
+    scheduler.schedule(random.nextLong(20_000), fragileMonitor::backUpDisk);
+  }
+
+  /** Returns whether every fault has ended, and the nodes have had time to reconnect. */
+  public boolean isRecovered() {
+    return isAuditResumed() && scheduler.getMillis() >= faultEndMillis + RECOVERY_MILLIS;
+  }
+
+  /** Returns whether a round has been completed that began after the last fault ended. */
+  public boolean isAuditResumed() {
+    return checker.getLastJudgedReadMillis() >= faultEndMillis;
+  }
+
+  /** Injects a random fault that ends within {@code maxDurationMillis}. */
+  public void injectFault(long maxDurationMillis) {
+    Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+    long durationMillis =
+        random.nextLong(1, Math.min(maxDurationMillis, 1_000L << random.nextInt(6)) + 1);
+    Node node = pickElement(cluster.listNodes());
+    scheduler.trace(
+        () -> "fault %s node=%s durationMillis=%d".formatted(kind, node.getName(), durationMillis));
+    // The age of an unconfirmed gap is held in memory only, so simultaneous faults may lose it.
+    // Beyond the key limit, only one source agent holds it.
+    if (!isRecovered() || cluster.parameters.hasLowGapLimits()) {
+      cluster.getApplier().getStore().getOracle().resetDetectionClocks();
+    }
+    faultEndMillis =
+        Math.max(faultEndMillis, scheduler.getMillis() + durationMillis + STARTUP_MILLIS);
+    switch (kind) {
+      case KILL_NODE -> killNodes(List.of(node), durationMillis);
+      case KILL_COPY_AGENT -> killNodes(List.of(cluster.getOwner()), durationMillis);
+      case KILL_SOURCE_AGENTS -> killNodes(cluster.sourceAgents, durationMillis);
+      case KILL_MONITORS -> killNodes(cluster.monitors, durationMillis);
+      case WIPE_DISK, RESTORE_OLD_DISK -> loseDisk(kind == Kind.WIPE_DISK, durationMillis);
+      case PAUSE -> node.pause(durationMillis);
+      case PARTITION, ONE_WAY_PARTITION ->
+          partitionNode(node, kind == Kind.ONE_WAY_PARTITION, durationMillis);
+      case UNRELIABLE_NETWORK -> {
+        cluster.network.setFaultProbability(random.nextDouble(0.3));
+        scheduler.schedule(durationMillis, () -> cluster.network.setFaultProbability(0));
+      }
+      case SKEW_CLOCK -> {
+        checker.recordClockSkew();
+        node.setWallClockSkew(random.nextLong(-3_600_000, 3_600_000));
+        scheduler.schedule(durationMillis, () -> node.setWallClockSkew(0));
+      }
+      case MOVE_SHARD -> {
+        if (cluster.canMoveShard() && !cluster.getApplier().isStopped()) {
+          cluster.moveShard(durationMillis);
+        }
+      }
+    }
+  }
+
+  private void killNodes(List<? extends Node> nodes, long durationMillis) {
+    for (Node node : nodes) {
+      node.kill();
+      scheduler.schedule(STARTUP_MILLIS + random.nextLong(durationMillis), node::start);
+    }
+  }
+
+  /** Plain Raft loses an entry if the third monitor trails, so that one is often cut off first. */
+  private void loseDisk(boolean isEmpty, long durationMillis) {
+    List<MonitorNode> others = new ArrayList<>(cluster.monitors);
+    others.remove(fragileMonitor);
+    MonitorNode trailing = others.remove(random.nextInt(others.size()));
+    long phaseMillis = durationMillis / 2 + 1;
+    if (random.nextBoolean()) {
+      partitionNode(trailing, false, phaseMillis);
+    }
+    scheduler.schedule(
+        phaseMillis,
+        () -> {
+          fragileMonitor.kill();
+          fragileMonitor.replaceDisk(isEmpty);
+          killNodes(List.of(fragileMonitor), phaseMillis / 4 + 1);
+          killNodes(random.nextBoolean() ? others : List.of(), phaseMillis);
+        });
+  }
+
+  /** Cuts {@code node} off from all other nodes, or from a random subset. */
+  private void partitionNode(Node node, boolean isOneWay, long durationMillis) {
+    boolean isComplete = random.nextBoolean();
+    boolean isOutbound = random.nextBoolean();
+    List<Network.Link> links = new ArrayList<>();
+    for (Node other : cluster.listNodes()) {
+      boolean isCutOff = isComplete || random.nextBoolean();
+      if (isCutOff && (!isOneWay || isOutbound)) {
+        links.add(new Network.Link(node, other));
+      }
+      if (isCutOff && (!isOneWay || !isOutbound)) {
+        links.add(new Network.Link(other, node));
+      }
+    }
+    cluster.network.blockLinks(links);
+    scheduler.schedule(durationMillis, () -> cluster.network.unblockLinks(links));
+  }
+
+  private <T> T pickElement(List<T> list) {
+    return list.get(random.nextInt(list.size()));
+  }
+}

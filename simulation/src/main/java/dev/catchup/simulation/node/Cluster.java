@@ -1,0 +1,102 @@
+package dev.catchup.simulation.node;
+
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.simulation.engine.Network;
+import dev.catchup.simulation.engine.Node;
+import dev.catchup.simulation.engine.Parameters;
+import dev.catchup.simulation.engine.Scheduler;
+import dev.catchup.simulation.store.Applier;
+import dev.catchup.simulation.store.SourceStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One view-shard with its source, two source agents, two copy hosts and three monitors. */
+public final class Cluster {
+  static final ViewShard VIEW_SHARD = new ViewShard("view", 0);
+
+  public final Scheduler scheduler;
+  public final Parameters parameters;
+  public final Network network;
+  public final SourceStore source;
+  public final List<SourceAgentNode> sourceAgents;
+  public final List<CopyAgentNode> copyAgents;
+  public final List<MonitorNode> monitors;
+  final ClusterObserver observer;
+  final CommittedLog committedLog = new CommittedLog();
+  private final SplittableRandom random;
+  private final List<Applier> appliers = new ArrayList<>();
+
+  public Cluster(
+      Scheduler scheduler,
+      SplittableRandom random,
+      Parameters parameters,
+      SourceStore source,
+      ClusterObserver observer) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.parameters = parameters;
+    this.source = source;
+    this.observer = observer;
+    network = new Network(random.split());
+    sourceAgents =
+        IntStream.range(0, 2)
+            .mapToObj(index -> new SourceAgentNode(index, this, random.split()))
+            .toList();
+    copyAgents =
+        IntStream.range(0, 2)
+            .mapToObj(index -> new CopyAgentNode(index, this, random.split()))
+            .toList();
+    monitors =
+        IntStream.range(0, 3)
+            .mapToObj(index -> new MonitorNode(index, this, random.split()))
+            .toList();
+  }
+
+  /** Loads the source with most of the keys, and starts every node. */
+  public void start() {
+    for (int key = 0; key < parameters.keyCount() - 1; key++) {
+      source.commitEntry(key);
+    }
+    buildCopy();
+    listNodes().forEach(Node::start);
+  }
+
+  public List<Node> listNodes() {
+    return Stream.of(List.of(source), sourceAgents, copyAgents, monitors)
+        .<Node>flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns the applier of the present owner. */
+  public Applier getApplier() {
+    return appliers.getLast();
+  }
+
+  public CopyAgentNode getOwner() {
+    return copyAgents.get(appliers.size() - 1);
+  }
+
+  public boolean canMoveShard() {
+    return appliers.size() < copyAgents.size();
+  }
+
+  /**
+   * Rebuilds the copy on the next host. Each node notices the new configuration at its own time.
+   */
+  public void moveShard(long maxReloadMillis) {
+    getApplier().stop();
+    buildCopy();
+    copyAgents.forEach(
+        agent -> agent.schedule(random.nextLong(maxReloadMillis), agent::loadConfiguration));
+    monitors.forEach(
+        monitor -> monitor.schedule(random.nextLong(maxReloadMillis), monitor::loadConfiguration));
+  }
+
+  private void buildCopy() {
+    appliers.add(new Applier(scheduler, random.split(), parameters, source));
+    observer.observeStore(getApplier().getStore());
+  }
+}

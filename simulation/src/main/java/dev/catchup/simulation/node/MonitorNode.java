@@ -1,0 +1,183 @@
+package dev.catchup.simulation.node;
+
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Settings;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.KnownGapsProto;
+import dev.catchup.protocol.v1.ViewShardReportProto;
+import dev.catchup.simulation.engine.Node;
+import dev.catchup.simulation.engine.Parameters;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a {@link MonitorState} as a monitor's collector, proposer and status endpoint do. */
+public final class MonitorNode extends Node {
+  /** A client's request, waiting for the read barrier. */
+  private static final class Request {
+    final long millis;
+    @Nullable RaftEntry quorumEntry;
+
+    Request(long millis) {
+      this.millis = millis;
+    }
+  }
+
+  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  private static final long BARRIER_TIMEOUT_MILLIS = 2_000;
+
+  private final Cluster cluster;
+  private final RaftModel raft;
+  private final List<Request> requests = new ArrayList<>();
+  private final Set<String> pendingAgentNames = new HashSet<>();
+  private RaftDisk backup = RaftDisk.EMPTY;
+  private MonitorState state = new MonitorState(createSettings(Assignment.NO_OWNER), 0);
+
+  MonitorNode(int index, Cluster cluster, RandomGenerator random) {
+    super("monitor-" + index, cluster.scheduler, random);
+    this.cluster = cluster;
+    raft = new RaftModel(this, cluster, random);
+  }
+
+  public boolean isLeader() {
+    return isRunning() && raft.isLeader();
+  }
+
+  public void backUpDisk() {
+    backup = raft.getDisk();
+  }
+
+  /** Replaces the disk of a stopped monitor with an empty one, or with the last backup. */
+  public void replaceDisk(boolean isEmpty) {
+    raft.setDisk(isEmpty ? RaftDisk.EMPTY : backup);
+  }
+
+  /** Serves a client's request for the verdict. */
+  public void requestVerdict() {
+    Request request = new Request(scheduler.getMillis());
+    schedule(
+        0,
+        () -> {
+          requests.add(request);
+          raft.readQuorumPosition(
+              entry ->
+                  request.quorumEntry = Objects.requireNonNullElse(request.quorumEntry, entry));
+          schedule(
+              BARRIER_TIMEOUT_MILLIS,
+              () -> {
+                if (requests.remove(request)) {
+                  cluster.observer.observeReply(
+                      getVerdict(OptionalLong.of(readNanos())), request.millis);
+                }
+              });
+        });
+  }
+
+  RaftModel getRaft() {
+    return raft;
+  }
+
+  void loadConfiguration() {
+    state.applySettings(createSettings(cluster.getOwner().getName()));
+  }
+
+  void applyEntry(RaftEntry entry) {
+    if (entry.batch != null) {
+      scheduler.trace(() -> getName() + " applies index=" + entry.index + " " + entry.batch);
+      state.applyBatch(entry.batch, readNanos());
+    }
+    if (random.nextInt(4) == 0) {
+      raft.setDisk(raft.getDisk().withSnapshot(entry, state.createSnapshot()));
+    }
+  }
+
+  @Override
+  protected void initializeProcess() {
+    state = new MonitorState(createSettings(cluster.getOwner().getName()), readNanos());
+    Optional.ofNullable(raft.getDisk().snapshot())
+        .ifPresent(snapshot -> state.restoreSnapshot(snapshot, readNanos()));
+    requests.clear();
+    pendingAgentNames.clear();
+    raft.start();
+    scheduleRepeatedly(
+        Parameters.ROUND_INTERVAL_MILLIS / 2,
+        () -> {
+          // A host that has never had the view-shard has nothing to report.
+          for (CopyAgentNode agent :
+              cluster.copyAgents.subList(0, cluster.copyAgents.indexOf(cluster.getOwner()) + 1)) {
+            pollAgent(agent);
+          }
+        });
+  }
+
+  @Override
+  protected void finishEvent() {
+    if (raft.canAppend() && state.hasPendingChanges()) {
+      state.planBatch(readNanos(), readWallMillis()).ifPresent(raft::appendEntry);
+    }
+    Verdict verdict = getVerdict(OptionalLong.empty());
+    cluster.observer.observeLocalVerdict(verdict);
+    requests.removeIf(
+        request -> {
+          RaftEntry entry = request.quorumEntry;
+          boolean isCurrent =
+              entry != null && entry.index >= 0 && !entry.isAfter(raft.getAppliedEntry());
+          if (isCurrent) {
+            scheduler.trace(() -> getName() + " replies " + verdict);
+            cluster.observer.observeReply(verdict, request.millis);
+          }
+          return isCurrent;
+        });
+  }
+
+  private void pollAgent(CopyAgentNode agent) {
+    String name = agent.getName();
+    if (!pendingAgentNames.add(name)) {
+      return;
+    }
+    long requestNanos = readNanos();
+    KnownGaps gaps = state.listKnownGaps(name, requestNanos).get(Cluster.VIEW_SHARD);
+    KnownGapsProto request = gaps == null ? null : ReportCodec.encodeKnownGaps(gaps);
+    cluster.network.<List<ViewShardReportProto>>call(
+        this,
+        agent,
+        CALL_TIMEOUT_MILLIS,
+        respond -> respond.accept(agent.collectReports(request)),
+        response -> {
+          pendingAgentNames.remove(name);
+          response.ifPresentOrElse(
+              reports ->
+                  state.recordReports(
+                      name,
+                      reports.stream().map(ReportCodec::decodeViewShardReport).toList(),
+                      requestNanos,
+                      readNanos()),
+              () -> state.recordCallFailure(name, "no response", requestNanos));
+        });
+  }
+
+  private Verdict getVerdict(OptionalLong noQuorumSinceNanos) {
+    return state
+        .getVerdict(Cluster.VIEW_SHARD, new ReadTime(readNanos(), noQuorumSinceNanos))
+        .orElseThrow();
+  }
+
+  private static Settings createSettings(String owner) {
+    return new Settings(
+        Parameters.MAX_VERDICT_AGE,
+        Map.of(Cluster.VIEW_SHARD.view(), Parameters.MAX_LAG),
+        new TreeMap<>(Map.of(Cluster.VIEW_SHARD, owner)));
+  }
+}

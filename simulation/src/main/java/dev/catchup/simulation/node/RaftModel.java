@@ -1,0 +1,245 @@
+package dev.catchup.simulation.node;
+
+import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.RecoveryFloor;
+import dev.catchup.core.recovery.RecoveryRule;
+import dev.catchup.core.recovery.ReplicaStatus;
+import dev.catchup.core.verdict.Batch;
+import dev.catchup.simulation.engine.Node;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft for three monitors, in place of Ratis. A leader sends its whole log, and one other monitor
+ * makes a majority. The product's {@link RecoveryRule} decides when a started monitor may vote and
+ * acknowledge.
+ */
+final class RaftModel {
+  private static final long HEARTBEAT_MILLIS = 500;
+  private static final long MIN_ELECTION_TIMEOUT_MILLIS = 1_000;
+
+  private final MonitorNode node;
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private @Nullable RecoveryFloor floor;
+  private RaftDisk disk = RaftDisk.EMPTY;
+  private RaftEntry appliedEntry = RaftEntry.EMPTY_LOG;
+  private boolean isLeader;
+  private long lastContactMillis;
+
+  RaftModel(MonitorNode node, Cluster cluster, RandomGenerator random) {
+    this.node = node;
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  RaftDisk getDisk() {
+    return disk;
+  }
+
+  void setDisk(RaftDisk newDisk) {
+    disk = newDisk;
+  }
+
+  RaftEntry getAppliedEntry() {
+    return appliedEntry;
+  }
+
+  boolean isLeader() {
+    return isLeader;
+  }
+
+  /** Returns whether this monitor leads, and has applied all that it has appended. */
+  boolean canAppend() {
+    return isLeader && appliedEntry.equals(disk.lastEntry());
+  }
+
+  void start() {
+    isLeader = false;
+    appliedEntry = disk.snapshotEntry();
+    floor = null;
+    node.scheduleRepeatedly(
+        HEARTBEAT_MILLIS,
+        () -> {
+          replicateLog();
+          collectStatuses();
+        });
+    scheduleElection();
+  }
+
+  void appendEntry(@Nullable Batch batch) {
+    disk = disk.withLastEntry(new RaftEntry(disk.term(), batch, disk.lastEntry()));
+    replicateLog();
+  }
+
+  /** Passes on the highest last entry of each majority that responds, as the read barrier does. */
+  void readQuorumPosition(Consumer<RaftEntry> onPosition) {
+    RaftEntry localEntry = disk.lastEntry();
+    if (!isCaughtUp()) {
+      return;
+    }
+    sendToPeers(
+        peer -> {
+          RaftEntry peerEntry = peer.disk.lastEntry();
+          if (peer.isCaughtUp()) {
+            peer.sendTo(
+                this,
+                () -> onPosition.accept(peerEntry.isAfter(localEntry) ? peerEntry : localEntry));
+          }
+        });
+  }
+
+  private boolean isCaughtUp() {
+    return floor != null && floor.isReachedBy(disk.lastEntry().getPosition());
+  }
+
+  private void collectStatuses() {
+    if (isCaughtUp()) {
+      return;
+    }
+    Map<String, ReplicaStatus> statuses = new HashMap<>(Map.of(node.getName(), createStatus()));
+    sendToPeers(
+        peer -> {
+          ReplicaStatus status = peer.createStatus();
+          peer.sendTo(this, () -> statuses.put(status.name(), status));
+        });
+    node.schedule(
+        HEARTBEAT_MILLIS / 2,
+        () -> {
+          if (!isCaughtUp()
+              && new RecoveryRule(statuses.values(), List.of(), 0).decideFloor(false)
+                  instanceof RecoveryFloor learned) {
+            floor = floor == null ? learned : floor.lowerTo(learned);
+            observeTerm(floor.term());
+          }
+        });
+  }
+
+  private ReplicaStatus createStatus() {
+    Membership membership =
+        Membership.of(Set.copyOf(cluster.monitors.stream().map(Node::getName).toList()));
+    return new ReplicaStatus(
+        node.getName(),
+        disk.term(),
+        disk.lastEntry().getPosition(),
+        isCaughtUp(),
+        isLeader,
+        membership);
+  }
+
+  private void scheduleElection() {
+    long timeoutMillis = MIN_ELECTION_TIMEOUT_MILLIS + random.nextLong(MIN_ELECTION_TIMEOUT_MILLIS);
+    node.schedule(
+        timeoutMillis,
+        () -> {
+          if (!isLeader
+              && isCaughtUp()
+              && cluster.scheduler.getMillis() - lastContactMillis >= timeoutMillis) {
+            startElection();
+          }
+          scheduleElection();
+        });
+  }
+
+  private void startElection() {
+    disk = disk.withTerm(disk.term() + 1, true);
+    long term = disk.term();
+    RaftEntry lastEntry = disk.lastEntry();
+    sendToPeers(
+        peer -> {
+          if (peer.grantVote(term, lastEntry)) {
+            peer.sendTo(this, () -> acceptVote(term));
+          }
+        });
+  }
+
+  private boolean grantVote(long term, RaftEntry candidateEntry) {
+    if (floor == null || !floor.acceptsCandidate(term, candidateEntry.getPosition())) {
+      return false;
+    }
+    observeTerm(term);
+    if (term < disk.term() || disk.hasVoted() || disk.lastEntry().isAfter(candidateEntry)) {
+      return false;
+    }
+    disk = disk.withTerm(term, true);
+    lastContactMillis = cluster.scheduler.getMillis();
+    return true;
+  }
+
+  private void acceptVote(long term) {
+    if (term == disk.term() && !isLeader) {
+      cluster.scheduler.trace(() -> node.getName() + " leads term=" + term);
+      isLeader = true;
+      appendEntry(null);
+    }
+  }
+
+  private void replicateLog() {
+    if (!isLeader) {
+      return;
+    }
+    RaftEntry lastEntry = disk.lastEntry();
+    RaftEntry committedEntry = appliedEntry;
+    sendToPeers(
+        peer -> {
+          if (peer.floor != null) {
+            long peerTerm = peer.acceptLog(lastEntry, committedEntry);
+            peer.sendTo(this, () -> acceptAcknowledgement(peerTerm, lastEntry));
+          }
+        });
+  }
+
+  /** Returns this monitor's term. A leader's last entry is always of its own term. */
+  private long acceptLog(RaftEntry lastEntry, RaftEntry committedEntry) {
+    observeTerm(lastEntry.term);
+    if (lastEntry.term == disk.term()) {
+      lastContactMillis = cluster.scheduler.getMillis();
+      if (lastEntry.isAfter(disk.lastEntry())) {
+        disk = disk.withLastEntry(lastEntry);
+      }
+      applyThrough(committedEntry);
+    }
+    return disk.term();
+  }
+
+  private void acceptAcknowledgement(long peerTerm, RaftEntry entry) {
+    observeTerm(peerTerm);
+    if (isLeader && entry.term == disk.term() && entry.isAfter(appliedEntry)) {
+      applyThrough(entry);
+      replicateLog();
+    }
+  }
+
+  private void applyThrough(RaftEntry committedEntry) {
+    for (RaftEntry entry : committedEntry.listEntriesAbove(appliedEntry.index)) {
+      cluster.committedLog.recordEntry(entry);
+      appliedEntry = entry;
+      node.applyEntry(entry);
+    }
+  }
+
+  private void observeTerm(long term) {
+    if (term > disk.term()) {
+      disk = disk.withTerm(term, false);
+      isLeader = false;
+    }
+  }
+
+  /** Runs {@code receive} on each other monitor that the message reaches. */
+  private void sendToPeers(Consumer<RaftModel> receive) {
+    for (MonitorNode monitor : cluster.monitors) {
+      if (!monitor.equals(node)) {
+        sendTo(monitor.getRaft(), () -> receive.accept(monitor.getRaft()));
+      }
+    }
+  }
+
+  private void sendTo(RaftModel peer, Runnable receive) {
+    cluster.network.send(node, peer.node, receive);
+  }
+}

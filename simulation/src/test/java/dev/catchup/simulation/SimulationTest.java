@@ -1,0 +1,38 @@
+package dev.catchup.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 1_500;
+
+  @Test
+  void keepsEveryInvariant() {
+    List<String> failures = new ArrayList<>();
+
+    long findingCount = Simulation.runSeeds(0, SEED_COUNT, failures::add);
+
+    assertThat(failures).isEmpty();
+    assertThat(findingCount).as("findings that the faults led to").isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void repeatsTheTraceOfASeed() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(recordTrace(seed))
+          .as("seed=%d", seed)
+          .hasSizeGreaterThan(100)
+          .isEqualTo(recordTrace(seed));
+    }
+    assertThat(recordTrace(0)).isNotEqualTo(recordTrace(1));
+  }
+
+  private static List<String> recordTrace(long seed) {
+    List<String> trace = new ArrayList<>();
+    Simulation.runSeed(seed, trace::add);
+    return trace;
+  }
+}
