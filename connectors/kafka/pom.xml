@@ -37,6 +37,16 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-agent</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-monitor</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
       <scope>test</scope>

@@ -35,7 +35,7 @@ final class CopyParser {
     registerOwnership(copy, view.name(), new Ownership(shards, agentName, node.lineNumber()));
     ConfiguredStore<Copy> configured =
         storeParser.parseCopy(copy, view.projection().getFields(), requiresSecrets);
-    URI healthUrl = copy.findScalar("health_url", Scalars::parseHttpUrl).orElse(null);
+    URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
     if (healthUrl == null && configured.store().needsLivenessSignal()) {
       throw node.createError(
           "connector '%s' requires 'health_url', because its store stays readable when its server is dead"

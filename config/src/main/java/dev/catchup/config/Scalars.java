@@ -104,11 +104,14 @@ final class Scalars {
     return constants[index];
   }
 
-  static URI parseHttpUrl(String text) {
+  static URI parseHealthUrl(String text) {
     URI url = URI.create(text.strip());
-    if (url.getHost() == null
-        || !List.of("http", "https").contains(normalizeText(String.valueOf(url.getScheme())))) {
-      throw createMismatch("a URL such as http://127.0.0.1:8000/health", text);
+    String scheme = normalizeText(String.valueOf(url.getScheme()));
+    boolean isSupported =
+        List.of("http", "https").contains(scheme) || (scheme.equals("tcp") && url.getPort() > 0);
+    if (url.getHost() == null || !isSupported) {
+      throw createMismatch(
+          "a URL such as http://127.0.0.1:8000/health or tcp://127.0.0.1:9092", text);
     }
     return url;
   }

@@ -3,6 +3,9 @@ package dev.catchup.agent.copy;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -43,6 +46,31 @@ final class LivenessProbe implements AutoCloseable {
   }
 
   private Duration probeUrl() throws InterruptedException {
+    if (url.getScheme().equalsIgnoreCase("tcp")) {
+      probeSocket();
+    } else {
+      probeHttp();
+    }
+    return INTERVAL;
+  }
+
+  /**
+   * The kernel accepts connections for a stopped process too. Only the process itself can react to
+   * the end of the stream, by sending a byte or closing its side.
+   */
+  private void probeSocket() {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), (int) TIMEOUT.toMillis());
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.shutdownOutput();
+      socket.getInputStream().read();
+      failure = null;
+    } catch (IOException e) {
+      recordFailure("failed with " + e);
+    }
+  }
+
+  private void probeHttp() throws InterruptedException {
     var response = CLIENT.sendAsync(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding());
     try {
       int statusCode = response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).statusCode();
@@ -58,7 +86,6 @@ final class LivenessProbe implements AutoCloseable {
     } finally {
       response.cancel(true);
     }
-    return INTERVAL;
   }
 
   private void recordFailure(String outcome) {

@@ -91,7 +91,9 @@ final class PartitionFetcher implements AutoCloseable {
         failPartition(partition, "the log was trimmed or truncated at the read offset", sink);
       }
     } catch (KafkaException e) {
-      failPartition(findPartition(e), "fetch failed: " + e.getMessage(), sink);
+      // For a corrupt batch, only the cause states the offset and the checksums.
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), sink);
     }
     return ConsumerRecords.empty();
   }
@@ -99,7 +101,7 @@ final class PartitionFetcher implements AutoCloseable {
   /** The client names the partition of a corrupt batch only in its message. */
   private TopicPartition findPartition(KafkaException failure) {
     Matcher matcher =
-        Pattern.compile("partition " + Pattern.quote(topic) + "-(\\d+)")
+        Pattern.compile("(?:partition|record from) " + Pattern.quote(topic) + "-(\\d+)")
             .matcher(String.valueOf(failure.getMessage()));
     if (!matcher.find()) {
       throw failure;

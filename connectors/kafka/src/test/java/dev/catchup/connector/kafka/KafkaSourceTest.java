@@ -27,7 +27,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,7 +69,7 @@ class KafkaSourceTest extends SourceConnectorContract {
 
   @Override
   protected void commitEntry(int shard, String key, String document) throws Exception {
-    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+    try (KafkaProducer<String, String> producer = cluster.createProducer(Map.of())) {
       producer.send(new ProducerRecord<>(topic, shard, key, document)).get();
     }
   }
@@ -84,7 +83,7 @@ class KafkaSourceTest extends SourceConnectorContract {
   @Test
   void deliversOnlyCommittedTransactionsAndPassesMarkers() throws Exception {
     try (SourceReader reader = openReader(Map.of());
-        var producer = createProducer(Map.of("transactional.id", topic))) {
+        var producer = cluster.createProducer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, 0, "aborted", DOCUMENT)).get();
@@ -175,6 +174,47 @@ class KafkaSourceTest extends SourceConnectorContract {
   }
 
   @Test
+  void stopsOnlyTheShardWhoseLeaderHasFlippedBit() throws Exception {
+    commitEntry(0, "damaged-key", DOCUMENT);
+    commitEntry(0, "b", DOCUMENT);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    LogDirectory.flipBit(segment, "damaged-key");
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      commitEntry(1, "a", DOCUMENT);
+      assertThat(sink.readToHead(reader, 1).entries).containsExactly("a=" + DOCUMENT);
+      assertThat(sink.getShard(0).unavailableDetail).contains("at offset 0", "corrupt");
+      assertThat(sink.getShard(0).entries).isEmpty();
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+
+      LogDirectory.flipBit(segment, "damagdd-key");
+      assertThat(sink.readToHead(reader, 0).entries)
+          .containsExactly("damaged-key=" + DOCUMENT, "b=" + DOCUMENT);
+    }
+  }
+
+  @Test
+  void reportsRejectedPassword() throws Exception {
+    Map<String, String> properties = new HashMap<>(cluster.createSecureProperties());
+    properties.compute("sasl.jaas.config", (_, login) -> login.replace("test-", "wrong-"));
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getSecureServer(),
+            "topic",
+            topic,
+            "properties",
+            properties);
+    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    try (SourceReader reader = source.openReader("reader", Set.of(0), Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+    }
+    assertThat(sink.getLastFailure())
+        .hasMessageContaining("Authentication failed")
+        .hasMessageNotContaining("wrong-");
+  }
+
+  @Test
   void rejectsOverrideOfIsolationLevel() {
     assertThatThrownBy(() -> configureSource(Map.of("isolation.level", "read_uncommitted")))
         .isInstanceOf(InvalidOptionException.class)
@@ -256,12 +296,5 @@ class KafkaSourceTest extends SourceConnectorContract {
         .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(() -> admin.listOffsets(specs).all().get() != null);
-  }
-
-  private static KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
-    Map<String, Object> properties = new HashMap<>(overrides);
-    properties.put("bootstrap.servers", cluster.getBootstrapServers());
-    properties.put("request.timeout.ms", 3000);
-    return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
   }
 }

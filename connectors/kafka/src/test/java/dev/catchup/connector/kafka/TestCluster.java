@@ -8,12 +8,22 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Kafka brokers in child processes on loopback. Broker 0 is also the only controller. */
+/**
+ * Kafka brokers in child processes on loopback. Broker 0 is also the only controller, and has a
+ * second listener for SASL over TLS.
+ */
 public final class TestCluster implements AutoCloseable {
+  private static final String PASSWORD = "test-password";
+
+  private final int securePort = findFreePort();
   private final Path directory;
   private final List<Integer> ports = new ArrayList<>();
   private final Process[] processes;
@@ -21,6 +31,7 @@ public final class TestCluster implements AutoCloseable {
   public TestCluster(Path directory, int brokerCount) throws Exception {
     this.directory = directory;
     processes = new Process[brokerCount];
+    generateKeyStore();
     int controllerPort = findFreePort();
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < brokerCount; id++) {
@@ -35,6 +46,39 @@ public final class TestCluster implements AutoCloseable {
 
   public String getBootstrapServers() {
     return ports.stream().map(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
+  }
+
+  String getSecureServer() {
+    return "127.0.0.1:" + securePort;
+  }
+
+  Map<String, String> createSecureProperties() {
+    return Map.of(
+        "security.protocol",
+        "SASL_SSL",
+        "sasl.mechanism",
+        "PLAIN",
+        "sasl.jaas.config",
+        formatLogin("username=\"auditor\" password"),
+        "ssl.truststore.location",
+        getKeyStore().toString(),
+        "ssl.truststore.password",
+        PASSWORD);
+  }
+
+  Path getLogDirectory(int id) {
+    return directory.resolve("data-" + id);
+  }
+
+  Path getFirstSegment(int id, String topic, int partition) {
+    return new SegmentFiles(getLogDirectory(id).resolve(topic + "-" + partition)).getFile(0);
+  }
+
+  KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
+    Map<String, Object> properties = new HashMap<>(overrides);
+    properties.put("bootstrap.servers", getBootstrapServers());
+    properties.put("request.timeout.ms", 3000);
+    return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
   }
 
   void startBroker(int id) throws IOException {
@@ -57,6 +101,23 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  private Path getKeyStore() {
+    return directory.resolve("broker.p12");
+  }
+
+  private void generateKeyStore() throws Exception {
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    List<String> command = new ArrayList<>(List.of(keytool, "-keystore", getKeyStore().toString()));
+    command.addAll(List.of("-storepass", PASSWORD, "-genkeypair", "-keyalg", "EC"));
+    command.addAll(List.of("-dname", "CN=broker", "-ext", "SAN=ip:127.0.0.1"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).as("exit code of keytool").isZero();
+  }
+
+  private static String formatLogin(String passwordOption) {
+    return "org.apache.kafka.common.security.plain.PlainLoginModule required %s=\"%s\";"
+        .formatted(passwordOption, PASSWORD);
+  }
+
   private Path getConfigFile(int id) {
     return directory.resolve(id + ".properties");
   }
@@ -70,7 +131,13 @@ public final class TestCluster implements AutoCloseable {
         controller.quorum.voters=0@127.0.0.1:%d
         log.dirs=%s
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:SASL_SSL
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.secure.plain.sasl.jaas.config=%s
+        ssl.keystore.location=%s
+        ssl.keystore.password=%s
+        offsets.topic.num.partitions=1
+        offsets.topic.replication.factor=1
         broker.session.timeout.ms=6000
         broker.heartbeat.interval.ms=500
         log.cleaner.backoff.ms=100
@@ -85,9 +152,14 @@ public final class TestCluster implements AutoCloseable {
                 id,
                 id == 0 ? "broker,controller" : "broker",
                 ports.get(id),
-                id == 0 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
+                id == 0
+                    ? ",CONTROLLER://127.0.0.1:" + controllerPort + ",SECURE://" + getSecureServer()
+                    : "",
                 controllerPort,
-                directory.resolve("data-" + id));
+                getLogDirectory(id),
+                formatLogin("user_auditor"),
+                getKeyStore(),
+                PASSWORD);
     return Files.writeString(getConfigFile(id), config).toString();
   }
 
@@ -102,7 +174,7 @@ public final class TestCluster implements AutoCloseable {
         .start();
   }
 
-  private static int findFreePort() throws IOException {
+  static int findFreePort() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getLocalPort();
     }

@@ -1,5 +1,6 @@
 package dev.catchup.testbed.checker;
 
+import dev.catchup.testbed.checker.truth.Projection;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,5 +35,12 @@ public record RunSpec(
   /** View-shards are numbered {@code viewIndex * shardCount + shard}. */
   public int countViewShards() {
     return views.size() * shardCount;
+  }
+
+  /** Leaves out the views of the source's own replicas. */
+  public int countCopyViewShards() {
+    long viewCount =
+        views.stream().filter(view -> Projection.findForView(view.name()).isPresent()).count();
+    return (int) viewCount * shardCount;
   }
 }

@@ -110,7 +110,7 @@ public final class RunCheck {
         examples.isEmpty(),
         examples,
         violations.getCounts(),
-        spec.countViewShards(),
+        spec.countCopyViewShards(),
         sampleCount.sum(),
         freshness.getFreshFraction(),
         DetectionLog.summarizeDetectionTimes(results),

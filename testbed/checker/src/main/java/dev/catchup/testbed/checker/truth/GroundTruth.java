@@ -3,9 +3,11 @@ package dev.catchup.testbed.checker.truth;
 import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.checker.truth.ViewShardTruth.Ownership;
 import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.common.events.RunEvent;
 import dev.catchup.testbed.common.events.RunEvent.DiskReplaced;
 import dev.catchup.testbed.common.events.RunEvent.OwnerAssigned;
 import dev.catchup.testbed.common.events.RunEvent.SourceReplicaDamaged;
+import dev.catchup.testbed.common.events.RunEvent.SourceReplicaRepaired;
 import dev.catchup.testbed.common.events.StoreJournal;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -165,19 +167,11 @@ public final class GroundTruth {
         events.stream()
             .map(
                 event -> {
-                  long replacementTime =
-                      faultLog.getEvents(DiskReplaced.class).stream()
-                          .filter(
-                              disk ->
-                                  disk.node().equals(owner.store()) && disk.time() > event.time())
-                          .mapToLong(DiskReplaced::time)
-                          .findFirst()
-                          .orElse(Limits.NEVER);
                   Moment start =
                       new Moment(
                           event.time() - Limits.POLL_TOLERANCE,
                           event.time() + Limits.POLL_TOLERANCE);
-                  Moment end = new Moment(replacementTime, Limits.NEVER);
+                  Moment end = new Moment(findHealTime(event, owner, log), Limits.NEVER);
                   String key = log.keys().get(log.keyIds().getInt(log.findIndex(event.position())));
                   return new Gap(
                       key,
@@ -197,6 +191,27 @@ public final class GroundTruth {
         events.stream().map(SourceReplicaDamaged::faultId).collect(Collectors.toSet()),
         gaps.stream().mapToLong(gap -> gap.start().earliest()).min().orElse(Limits.NEVER),
         List.of());
+  }
+
+  /** Returns the earliest of the next disk replacement, repair and write of the damaged key. */
+  private long findHealTime(SourceReplicaDamaged damage, OwnerAssigned owner, ShardLog log) {
+    int nextEntry = new KeyChains(log).getNextEntry(log.findIndex(damage.position()));
+    long writeTime =
+        nextEntry == KeyChains.END
+            ? Limits.NEVER
+            : Math.max(damage.time(), log.earliestCommitTimes().getLong(nextEntry));
+    return Stream.<RunEvent>concat(
+            faultLog.getEvents(DiskReplaced.class).stream()
+                .filter(disk -> disk.node().equals(owner.store())),
+            faultLog.getEvents(SourceReplicaRepaired.class).stream()
+                .filter(
+                    repair ->
+                        repair.brokerIndex() == damage.brokerIndex()
+                            && repair.shard() == damage.shard()
+                            && repair.position() == damage.position()))
+        .mapToLong(RunEvent::time)
+        .filter(time -> time > damage.time())
+        .reduce(writeTime, Math::min);
   }
 
   /** A move ends the old host's gaps; their findings may close once the new host is correct. */

@@ -38,4 +38,8 @@ public sealed interface RunEvent {
   /** A bit of the entry at {@code position} was flipped in one broker's log file. */
   record SourceReplicaDamaged(long time, int faultId, int brokerIndex, int shard, long position)
       implements RunEvent {}
+
+  /** The bit of a {@link SourceReplicaDamaged} event is about to be restored. */
+  record SourceReplicaRepaired(long time, int brokerIndex, int shard, long position)
+      implements RunEvent {}
 }

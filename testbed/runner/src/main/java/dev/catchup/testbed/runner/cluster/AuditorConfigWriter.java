@@ -50,6 +50,9 @@ record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement pl
     for (View view : View.values()) {
       views.put(view.getName(), view.createViewDeclaration(scenario.getApplierSettings(view)));
     }
+    for (String view : new SourceReplicas(scenario, layout).listViews()) {
+      views.put(view, Map.of("watermark", "contiguous"));
+    }
     return views;
   }
 
@@ -65,6 +68,8 @@ record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement pl
     putAddresses(agent, "", layout.getServiceEndpoint(node));
     if (node.role() == Role.SOURCE_AGENT) {
       agent.put("source", true);
+      Node broker = new Node(Role.SOURCE, node.index());
+      agent.put("copies", new SourceReplicas(scenario, layout).declareCopies(broker));
     } else {
       agent.put("copies", declareCopies(new Node(Role.COPY_HOST, node.index())));
     }

@@ -66,6 +66,10 @@ public final class Cluster implements AutoCloseable {
     return layout;
   }
 
+  public SourceReplicas getSourceReplicas() {
+    return new SourceReplicas(getScenario(), getLayout());
+  }
+
   public Placement getPlacement() {
     return placement;
   }

@@ -23,12 +23,17 @@ public final class ClusterStartup {
 
   private final Cluster cluster;
   private final int viewShardCount;
+  private final int auditedViewShardCount;
   private final Duration timeout;
   private long lastProgressNanos = System.nanoTime();
 
   public ClusterStartup(Cluster cluster) {
     this.cluster = cluster;
     viewShardCount = cluster.getScenario().topology().shardCount() * View.values().length;
+    auditedViewShardCount =
+        viewShardCount
+            + cluster.getScenario().topology().shardCount()
+                * cluster.getSourceReplicas().listViews().size();
     timeout =
         BASE_TIMEOUT.plusSeconds(
             cluster.getScenario().workload().initialRecordCount() / MIN_RECORDS_PER_SECOND);
@@ -94,7 +99,7 @@ public final class ClusterStartup {
                     monitors.fetchSummary(monitor.index())));
       }
     }
-    LOGGER.info("All {} view-shards are CAUGHT_UP", viewShardCount);
+    LOGGER.info("All {} view-shards are CAUGHT_UP", auditedViewShardCount);
   }
 
   private boolean isCaughtUp(JsonNode response) throws IOException, InterruptedException {
@@ -104,10 +109,10 @@ public final class ClusterStartup {
         "  %d of %d view-shards are CAUGHT_UP; waiting for: %s %s"
             .formatted(
                 caughtUpCount,
-                viewShardCount,
+                auditedViewShardCount,
                 response.at("/verdicts/0/status").asString("a response"),
                 response.at("/verdicts/0/reason").asString("")));
-    return caughtUpCount == viewShardCount;
+    return caughtUpCount == auditedViewShardCount;
   }
 
   private void startNodes(Role... roles) throws IOException, InterruptedException {

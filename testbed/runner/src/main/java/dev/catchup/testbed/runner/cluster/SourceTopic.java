@@ -61,20 +61,22 @@ public final class SourceTopic implements AutoCloseable {
         () ->
             getResult("list the brokers", admin.describeCluster().nodes()).size()
                 == topology.sourceNodeCount());
-    int brokerCount = topology.sourceNodeCount();
-    int replicaCount = Math.min(MAX_REPLICA_COUNT, brokerCount);
-    // Kafka's own assignment is random; this one makes broker (shard mod count) the leader.
+    int replicaCount = listReplicas(topology, 0).size();
     Map<Integer, List<Integer>> assignments = new HashMap<>();
     for (int shard = 0; shard < topology.shardCount(); shard++) {
-      assignments.put(
-          shard,
-          IntStream.range(shard, shard + replicaCount)
-              .mapToObj(index -> index % brokerCount)
-              .toList());
+      assignments.put(shard, listReplicas(topology, shard));
     }
     NewTopic topic = new NewTopic(NAME, assignments).configs(createTopicConfig(replicaCount));
     getResult("create the topic", admin.createTopics(List.of(topic)).all());
     Concurrency.waitUntil("every partition has a leader", TIMEOUT, this::areLeadersServing);
+  }
+
+  /** Kafka's own assignment is random; this one makes broker (shard mod count) the leader. */
+  static List<Integer> listReplicas(Topology topology, int shard) {
+    int brokerCount = topology.sourceNodeCount();
+    return IntStream.range(shard, shard + Math.min(MAX_REPLICA_COUNT, brokerCount))
+        .mapToObj(index -> index % brokerCount)
+        .toList();
   }
 
   private Map<String, String> createTopicConfig(int replicaCount) {

@@ -70,6 +70,7 @@ final class SourceFaults {
     }
     SplittableRandom random = new SplittableRandom(firing.id());
     for (int shard : firing.shards()) {
+      recordRequest(firing, broker, shard);
       List<ReplicaLog.StoredRecord> candidates =
           listCandidates(broker, shard, firing.fault().pick());
       if (candidates.isEmpty()) {
@@ -92,6 +93,18 @@ final class SourceFaults {
                     time, firing.id(), broker.index(), shard, storedRecord.position()));
       }
     }
+  }
+
+  private void recordRequest(Firing firing, Node broker, int shard) {
+    long time = MonotonicClock.getNanos();
+    context
+        .cluster()
+        .getSourceReplicas()
+        .findView(broker, shard)
+        .map(
+            view ->
+                new RunEvent.FaultRequested(time, firing.id(), firing.getKindName(), view, shard))
+        .ifPresent(context.events());
   }
 
   private List<ReplicaLog.StoredRecord> listCandidates(Node broker, int shard, KeyPick pick)
@@ -137,6 +150,14 @@ final class SourceFaults {
               .limit(requireNonNullElse(fault.count(), Integer.MAX_VALUE))
               .toList();
       for (FlippedBit bit : bits) {
+        context
+            .events()
+            .accept(
+                new RunEvent.SourceReplicaRepaired(
+                    MonotonicClock.getNanos(),
+                    bit.broker().index(),
+                    shard,
+                    bit.storedRecord().position()));
         ReplicaLog.restoreBit(bit.storedRecord());
         flippedBits.remove(bit);
       }

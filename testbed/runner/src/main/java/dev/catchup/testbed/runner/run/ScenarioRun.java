@@ -17,7 +17,6 @@ import dev.catchup.testbed.runner.usage.RoleUsage;
 import dev.catchup.testbed.runner.usage.UsageSampler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -53,6 +52,7 @@ final class ScenarioRun {
           checker.recordEvent(cluster.getPlacement().createOwnerEvent(view, shard));
         }
       }
+      cluster.getSourceReplicas().createOwnerEvents().forEach(checker::recordEvent);
       LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
       Map<String, RoleUsage> usageBeforeLoad = usageSampler.sampleUsage();
       loadStartNanos = System.nanoTime();
@@ -76,15 +76,16 @@ final class ScenarioRun {
   private RunSpec createRunSpec() {
     ClusterLayout layout = cluster.getLayout();
     Topology topology = scenario.topology();
-    List<RunSpec.View> views =
+    Stream<RunSpec.View> copyViews =
         Stream.of(View.values())
             .map(
                 view ->
                     new RunSpec.View(
                         view.getName(),
                         scenario.getApplierSettings(view).watermark()
-                            == ApplierSettings.WatermarkMode.CONTIGUOUS))
-            .toList();
+                            == ApplierSettings.WatermarkMode.CONTIGUOUS));
+    Stream<RunSpec.View> replicaViews =
+        cluster.getSourceReplicas().listViews().stream().map(name -> new RunSpec.View(name, true));
     return new RunSpec(
         layout.getWorkDirectory().resolve(CHECKER_DIRECTORY),
         layout.getJournalDirectory(),
@@ -92,7 +93,7 @@ final class ScenarioRun {
         SourceTopic.NAME,
         topology.shardCount(),
         topology.logRetention() != null,
-        views,
+        Stream.concat(copyViews, replicaViews).toList(),
         layout.listHttpUrls(Role.MONITOR),
         layout.listHttpUrls(Role.COPY_HOST),
         topology.sourceNodeCount(),

@@ -1,0 +1,256 @@
+package dev.catchup.connector.kafka;
+
+import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.agent.Agent;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigLoader;
+import dev.catchup.monitor.Monitor;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The verdicts of a real agent and monitor for a Debezium topic, its sink and its broker's log, in
+ * situations that misled other lag monitors. The agent connects with SASL over TLS.
+ */
+class KafkaPipelineTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private static TestCluster cluster;
+  private static Admin admin;
+
+  /** Also the name of the consumer group. */
+  private final String topic = "topic-" + UUID.randomUUID();
+
+  private KafkaProducer<String, String> producer;
+  private int httpPort;
+  private Monitor monitor;
+  private Agent agent;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close(Duration.ZERO);
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startAuditor(@TempDir Path directory) throws Exception {
+    TITLES_BY_KEY.clear();
+    createTopic();
+    producer = cluster.createProducer(Map.of());
+    httpPort = TestCluster.findFreePort();
+    String options =
+        "topic: %s, bootstrap_servers: '%s', properties: %s"
+            .formatted(
+                topic,
+                cluster.getSecureServer(),
+                JsonMapper.shared().writeValueAsString(cluster.createSecureProperties()));
+    String text =
+        """
+      cluster: test
+      audit: {round_interval: 200ms}
+      monitors: [{name: monitor, http_address: "127.0.0.1:%d", raft_address: "127.0.0.1:%d"}]
+      source: {connector: kafka, options: {format: debezium, %3$s}}
+      views:
+        sink: {watermark: contiguous, max_lag: 1s, projection: {fields: {title: string}}}
+        replica: {watermark: contiguous, scrub_period: 5s}
+      agents:
+        - name: agent
+          address: "127.0.0.1:%4$d"
+          source: true
+          copies:
+            - view: sink
+              connector: memory
+              watermark_source: {connector: kafka, options: {group: %5$s, %3$s}}
+            - view: replica
+              connector: kafka-log
+              health_url: "tcp://%6$s"
+              options: {path: "%7$s", format: debezium, %3$s}
+      """
+            .formatted(
+                httpPort,
+                TestCluster.findFreePort(),
+                options,
+                TestCluster.findFreePort(),
+                topic,
+                cluster.getSecureServer(),
+                cluster.getLogDirectory(0));
+    ClusterConfig config = ConfigLoader.load(Files.writeString(directory.resolve("a.yaml"), text));
+    monitor = Monitor.start(config, "monitor");
+    agent = Agent.start(config, "agent");
+  }
+
+  @AfterEach
+  void stopAuditor() throws Exception {
+    agent.close();
+    monitor.close();
+    producer.close(Duration.ZERO);
+  }
+
+  @Test
+  void tellsLagFromOffsetCommittedPastUnappliedRecord() throws Exception {
+    for (String key : List.of("1", "2", "3")) {
+      writeRow(producer, key, "title");
+    }
+    TITLES_BY_KEY.putAll(Map.of("1", "title", "3", "title"));
+    waitForUnknown("no watermark");
+    commitOffset(1);
+    assertThat(waitForVerdict("sink", "LAGGING", 0).get("findings")).isEmpty();
+    commitOffset(3);
+    waitForFinding("sink", "absent", "2");
+  }
+
+  @Test
+  void findsRowWhoseTombstoneWasDropped() throws Exception {
+    writeRow(producer, "1", "title");
+    TITLES_BY_KEY.put("1", "title");
+    producer.send(new ProducerRecord<>(topic, "{\"id\":1}", "{\"op\":\"d\"}")).get();
+    producer.send(new ProducerRecord<>(topic, "{\"id\":1}", null)).get();
+    commitOffset(3);
+    waitForFinding("sink", "unexpected", "1");
+  }
+
+  @Test
+  void countsNeitherMarkersNorOpenTransactionsAsLag() throws Exception {
+    try (var transactions = cluster.createProducer(Map.of("transactional.id", topic))) {
+      transactions.initTransactions();
+      transactions.beginTransaction();
+      writeRow(transactions, "1", "title");
+      transactions.commitTransaction();
+      transactions.beginTransaction();
+      writeRow(transactions, "2", "uncommitted");
+      TITLES_BY_KEY.put("1", "title");
+      commitOffset(1);
+      waitForVerdict("sink", "CAUGHT_UP", 1);
+      waitForVerdict("replica", "CAUGHT_UP", 1);
+      transactions.abortTransaction();
+    }
+    waitForVerdict("sink", "CAUGHT_UP", 3);
+    waitForVerdict("replica", "CAUGHT_UP", 3);
+    writeRow(producer, "3", "title");
+    waitForVerdict("sink", "LAGGING", 3);
+  }
+
+  @Test
+  void answersUnknownForImpossibleOrRemovedOffsetAndAddedPartition() throws Exception {
+    writeRow(producer, "1", "title");
+    TITLES_BY_KEY.put("1", "title");
+    commitOffset(5);
+    waitForUnknown("watermark_ahead_of_source");
+    commitOffset(1);
+    waitForVerdict("sink", "CAUGHT_UP", 0);
+    admin.deleteConsumerGroups(List.of(topic)).all().get();
+    waitForUnknown("no watermark");
+    commitOffset(1);
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    waitForUnknown("has 2 partitions, but source.shards is 1");
+  }
+
+  @Test
+  void findsRowThatSinkKeptFromDeletedTopic() throws Exception {
+    writeRow(producer, "1", "old");
+    TITLES_BY_KEY.put("1", "old");
+    commitOffset(1);
+    JsonNode oldHistoryId = waitForVerdict("sink", "CAUGHT_UP", 0).at("/source/history_id");
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic();
+    try (var newProducer = cluster.createProducer(Map.of())) {
+      writeRow(newProducer, "1", "new");
+      writeRow(newProducer, "1", "newer");
+    }
+    commitOffset(2);
+    // The old title is no version of the new history.
+    waitForFinding("sink", "corrupt", "1");
+    assertThat(waitForVerdict("replica", "CAUGHT_UP", 1).at("/source/history_id"))
+        .isNotEqualTo(oldHistoryId);
+  }
+
+  @Test
+  void blamesReplicaAndNotSinkForFlippedBit() throws Exception {
+    writeRow(producer, "1", "damaged title");
+    TITLES_BY_KEY.put("1", "damaged title");
+    commitOffset(1);
+    waitForVerdict("replica", "CAUGHT_UP", 0);
+    LogDirectory.flipBit(cluster.getFirstSegment(0, topic, 0), "damaged title");
+    waitForFinding("replica", "corrupt", "1");
+    waitForVerdict("sink", "CAUGHT_UP", 0);
+    writeRow(producer, "1", "newer title");
+    waitForVerdict("replica", "CAUGHT_UP", 1);
+  }
+
+  private void createTopic() throws Exception {
+    NewTopic newTopic = new NewTopic(topic, 1, (short) 1);
+    admin.createTopics(List.of(newTopic.configs(Map.of("cleanup.policy", "compact")))).all().get();
+  }
+
+  private void writeRow(KafkaProducer<String, String> writer, String key, String title)
+      throws Exception {
+    String event = "{\"op\":\"c\",\"after\":" + LogDirectory.createDocument(title) + "}";
+    writer.send(new ProducerRecord<>(topic, "{\"id\":" + key + "}", event)).get();
+  }
+
+  private void commitOffset(long offset) throws Exception {
+    var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    admin.alterConsumerGroupOffsets(topic, offsets).all().get();
+  }
+
+  private void waitForUnknown(String reasonText) {
+    waitForStatus("sink", "UNKNOWN", verdict -> verdict.toString().contains(reasonText));
+  }
+
+  private void waitForFinding(String view, String expectedKind, String expectedKey) {
+    JsonNode findings = waitForStatus(view, "MISSING", _ -> true).get("findings");
+    assertThat(findings).hasSize(1);
+    assertThat(findings.at("/0/kind").asString()).isEqualTo(expectedKind);
+    assertThat(findings.at("/0/first_key").asString()).isEqualTo(expectedKey);
+  }
+
+  private JsonNode waitForVerdict(String view, String status, long verifiedPosition) {
+    return waitForStatus(
+        view, status, verdict -> verdict.path("verified_position").asLong(-2) == verifiedPosition);
+  }
+
+  private JsonNode waitForStatus(String view, String status, Predicate<JsonNode> condition) {
+    URI url = URI.create("http://127.0.0.1:" + httpPort + "/api/v1/status/" + view + "/0");
+    return await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              try (InputStream body = url.toURL().openStream()) {
+                return JsonMapper.shared().readTree(body);
+              }
+            },
+            verdict -> verdict.path("status").asString().equals(status) && condition.test(verdict));
+  }
+}

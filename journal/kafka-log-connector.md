@@ -1,0 +1,43 @@
+# Auditing a broker's log files
+
+**Problem.** A consumer reads only the leader, so a follower can rot unseen until it is elected. Reading the files
+shows every replica, but they also hold records that are not committed and may be truncated.
+
+The options below were compared by reasoning; only the chosen ones were built.
+
+## Proving that a record is committed
+
+| Option | Outcome |
+|---|---|
+| Deliver the whole log, with the checkpoint as the watermark | An uncommitted record replaces the right version of its key, and is judged as corrupt. |
+| `replication-offset-checkpoint` alone | Sound, but 5 s old by default, which is the whole of `max_lag`. Kept as the fallback. |
+| The leader's high watermark alone | A deposed leader can hold other records below it. |
+| A `Fetch` from the replica itself | Sound and fresh, but needs Kafka's internal network client. |
+| The leader's high watermark, once `leader-epoch-checkpoint` shows that the replica has entered that epoch | Chosen: a replica truncates before it enters an epoch. |
+
+## The scrub
+
+Checking each batch against its own CRC misses a deleted segment, a flipped base offset and a repair. The reader
+instead keeps one CRC-32C per segment, over the bytes that it decoded, and the scrub compares that. Every difference
+has one remedy, which is to decode the partition again. The price is a decode after each compaction; that has not
+been measured on large partitions.
+
+## Naming the record
+
+Dropping a failed batch would name up to thousands of intact records, and decoding it as it is would trust damaged
+lengths and keys. The CRC syndrome of a single flipped bit determines its position, so the reader corrects a copy,
+decodes that, and marks the one record. A test flips each bit of a batch from its version byte on. Heavier damage can
+imitate one bit with a probability of about the batch's bit count over 2^32.
+
+## Liveness
+
+A TCP connect succeeds against a stopped process, because the kernel completes the handshake. The `tcp://` probe
+therefore closes its sending side, and waits for the server to react.
+
+## What went wrong
+
+- A test that flips a bit in the leader's file showed that the source reader did not recognize the client's message
+  for a corrupt batch, so it did not fail that shard alone. It now does, and states the offset.
+- A scenario flipped a bit in a key that was then overwritten, which leaves no finding. That replica later became the
+  leader, and a wiped follower could not copy the batch: it stayed `LAGGING`. Damage to overwritten records is harmless
+  for the latest state but not for replication, and nothing reports it yet.
