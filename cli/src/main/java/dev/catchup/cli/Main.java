@@ -1,7 +1,10 @@
 package dev.catchup.cli;
 
+import dev.catchup.cli.client.ExplainCommand;
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.StatusCommand;
+import dev.catchup.cli.client.ThrottleCommand;
+import dev.catchup.cli.client.WaitCommand;
 import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
@@ -10,7 +13,9 @@ import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.cli.terminal.TerminalText;
 import dev.catchup.config.ConfigException;
+import dev.catchup.config.Scalars;
 import java.io.PrintWriter;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,11 +30,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
     subcommands = {
       StatusCommand.class,
+      ExplainCommand.class,
+      WaitCommand.class,
       FindingsCommand.class,
+      ThrottleCommand.class,
       CheckConfigCommand.class,
       RunCommand.class,
       MonitorCommand.class,
-      AgentCommand.class
+      AgentCommand.class,
+      CompletionCommand.class
     })
 public final class Main {
   @Option(
@@ -55,9 +64,18 @@ public final class Main {
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Main::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Scalars.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private static int reportUsageError(ParameterException error) {

@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses scalar values. Each method throws {@link IllegalArgumentException} with the cause. */
-final class Scalars {
+public final class Scalars {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.-]{0,127}");
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]+)");
@@ -73,7 +73,7 @@ final class Scalars {
     };
   }
 
-  static Duration parseDuration(String text) {
+  public static Duration parseDuration(String text) {
     return Duration.ofNanos(
         parseQuantity(text, NANOS_BY_UNIT, "a duration with a unit, such as 500ms, 5s, 2m or 1h"));
   }

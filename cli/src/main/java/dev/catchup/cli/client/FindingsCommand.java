@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "findings",
     description = "Works with findings: confirmed wrong or absent records.",
-    subcommands = ListFindingsCommand.class)
+    subcommands = {
+      ListFindingsCommand.class,
+      ShowFindingCommand.class,
+      ExportFindingsCommand.class,
+      RecheckFindingCommand.class,
+      AcknowledgeFindingCommand.class
+    })
 public final class FindingsCommand {}

@@ -32,6 +32,7 @@ final class ListFindingsCommand implements Runnable {
           "POSITIONS",
           "RECORDS",
           "FIRST_SEEN",
+          "CLOSED_AT",
           "FIRST_KEY");
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -49,12 +50,11 @@ final class ListFindingsCommand implements Runnable {
     JsonNode response =
         options
             .createClient()
-            .fetchJson(
-                new MonitorClient.Request("/api/v1/findings", parameters, "findings", _ -> true));
+            .fetchJson(new MonitorClient.Request("/api/v1/findings", parameters, "findings"));
     PrintWriter writer = spec.commandLine().getOut();
     JsonNode findings = response.path("findings");
     if (options.isJson) {
-      QueryOptions.printJson(writer, response);
+      ConnectionOptions.printJson(writer, response);
     } else if (findings.isEmpty()) {
       writer.println(state == StateFilter.ALL ? "No findings." : "No " + stateName + " findings.");
     } else {
@@ -64,16 +64,27 @@ final class ListFindingsCommand implements Runnable {
     }
   }
 
+  /** Returns the resolution of a closed finding, or "open" with its flags. */
+  static String formatState(JsonNode finding) {
+    return finding
+        .path("resolution")
+        .stringValue(
+            "open"
+                + (finding.path("growing").asBoolean(false) ? ",growing" : "")
+                + (finding.hasNonNull("acknowledgement") ? ",acknowledged" : ""));
+  }
+
   private static List<String> formatRow(JsonNode finding) {
     return List.of(
         finding.path("id").asString(),
         finding.path("view").asString(),
         finding.path("shard").asString(),
-        finding.path("state").asString(),
+        formatState(finding),
         finding.path("kind").asString(),
         VerdictText.formatPositions(finding),
         TerminalText.formatNumber(finding.path("record_count").asLong()),
         finding.path("first_seen").asString(),
+        finding.path("closed_at").stringValue("-"),
         finding.path("first_key").stringValue("-"));
   }
 }

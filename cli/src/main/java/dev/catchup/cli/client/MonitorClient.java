@@ -27,31 +27,98 @@ final class MonitorClient {
   /**
    * One query.
    *
-   * @param requiredMember the array that every response of a monitor has
+   * @param requiredMember the member that every response of a monitor has
    * @param isFinal false for a response that is used only if no other monitor has a final one
    */
   record Request(
       String path,
       Map<String, String> parameters,
       String requiredMember,
-      Predicate<JsonNode> isFinal) {}
+      Predicate<JsonNode> isFinal) {
+    Request(String path, Map<String, String> parameters, String requiredMember) {
+      this(path, parameters, requiredMember, _ -> true);
+    }
+  }
+
+  /** No monitor gave an answer; unlike a rejection, this may pass. */
+  static final class UnavailableException extends CommandException {
+    UnavailableException(List<String> failures) {
+      super(
+          "no monitor could answer: "
+              + String.join(", ", failures)
+              + "; set the monitors' addresses with --url or CATCHUP_URL");
+    }
+  }
+
+  /** One attempt. An {@link IOException} moves on to the next monitor. */
+  private interface Exchange<T> {
+    T runExchange(URI baseUrl) throws IOException;
+  }
 
   private final List<URI> baseUrls;
-  private final int timeoutMillis;
+  private final Duration connectTimeout;
+  private final Duration readTimeout;
 
-  MonitorClient(List<URI> baseUrls, Duration timeout) {
+  MonitorClient(List<URI> baseUrls, Duration connectTimeout, Duration readTimeout) {
     this.baseUrls = baseUrls;
-    this.timeoutMillis = Math.toIntExact(timeout.toMillis());
+    this.connectTimeout = connectTimeout;
+    this.readTimeout = readTimeout;
   }
 
   /** Throws {@link CommandException} if a monitor rejects the request, or if none answers. */
   JsonNode fetchJson(Request request) {
+    String target = request.path() + encodeQuery(request.parameters());
+    return tryMonitors(
+        baseUrl -> readJson(openConnection(baseUrl, target), request), request.isFinal());
+  }
+
+  /** Sends the parameters as a JSON body. The request must be safe to repeat. */
+  JsonNode postJson(Request request) {
+    return tryMonitors(
+        baseUrl -> {
+          HttpURLConnection connection = openConnection(baseUrl, request.path());
+          connection.setRequestProperty("Content-Type", "application/json");
+          connection.setDoOutput(true);
+          connection
+              .getOutputStream()
+              .write(JsonMapper.shared().writeValueAsBytes(request.parameters()));
+          return readJson(connection, request);
+        },
+        request.isFinal());
+  }
+
+  /**
+   * Returns the body of the first monitor that starts a download. Reading it throws if it is cut
+   * short.
+   */
+  InputStream openDownload(String path, Map<String, String> parameters) {
+    return tryMonitors(
+        baseUrl -> {
+          HttpURLConnection connection = openConnection(baseUrl, path + encodeQuery(parameters));
+          if (connection.getResponseCode() != HttpURLConnection.HTTP_OK
+              || connection.getHeaderField("Content-Disposition") == null) {
+            throw createFailure(connection.getResponseCode(), readBody(connection));
+          }
+          return connection.getInputStream();
+        },
+        _ -> true);
+  }
+
+  /** Returns the path of the finding {@code id}. */
+  static String createFindingPath(String id) {
+    if (!id.matches("(?i)(f-)?[0-9]+")) {
+      throw new CommandException("expected a finding ID such as f-41, but found '" + id + "'");
+    }
+    return "/api/v1/findings/" + id;
+  }
+
+  private <T> T tryMonitors(Exchange<T> exchange, Predicate<T> isFinal) {
     List<String> failures = new ArrayList<>();
-    JsonNode fallbackResponse = null;
+    T fallbackResponse = null;
     for (URI baseUrl : baseUrls) {
       try {
-        JsonNode response = fetchFromMonitor(baseUrl, request);
-        if (request.isFinal().test(response)) {
+        T response = exchange.runExchange(baseUrl);
+        if (isFinal.test(response)) {
           return response;
         }
         fallbackResponse = response;
@@ -60,37 +127,43 @@ final class MonitorClient {
         failures.add(baseUrl + " (" + cause + ")");
       }
     }
-    if (fallbackResponse != null) {
-      return fallbackResponse;
+    if (fallbackResponse == null) {
+      throw new UnavailableException(failures);
     }
-    throw new CommandException(
-        "no monitor could answer: "
-            + String.join(", ", failures)
-            + "; set the monitors' addresses with --url or CATCHUP_URL");
+    return fallbackResponse;
   }
 
-  private JsonNode fetchFromMonitor(URI baseUrl, Request request) throws IOException {
-    URI url = URI.create(baseUrl + request.path() + encodeQuery(request.parameters()));
-    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
-    connection.setConnectTimeout(timeoutMillis);
-    connection.setReadTimeout(timeoutMillis);
+  private HttpURLConnection openConnection(URI baseUrl, String target) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(baseUrl + target).toURL().openConnection();
+    connection.setConnectTimeout(Math.toIntExact(connectTimeout.toMillis()));
+    connection.setReadTimeout(Math.clamp(readTimeout.toMillis(), 1, Integer.MAX_VALUE));
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Accept", "application/json");
+    return connection;
+  }
+
+  private static JsonNode readJson(HttpURLConnection connection, Request request)
+      throws IOException {
     try {
       int statusCode = connection.getResponseCode();
       JsonNode body = readBody(connection);
-      if (statusCode == HttpURLConnection.HTTP_OK
-          && body.path(request.requiredMember()).isArray()) {
-        return body;
+      if (statusCode != HttpURLConnection.HTTP_OK || !body.hasNonNull(request.requiredMember())) {
+        throw createFailure(statusCode, body);
       }
-      if (statusCode / 100 == 4 && body.path("error").isString()) {
-        throw new CommandException(body.path("error").asString());
-      }
-      throw new IOException(
-          "HTTP " + statusCode + ": " + body.path("error").stringValue("not a monitor's response"));
+      return body;
     } finally {
       connection.disconnect();
     }
+  }
+
+  /** Throws {@link CommandException} for a rejection, which every monitor would repeat. */
+  private static IOException createFailure(int statusCode, JsonNode body) {
+    if (statusCode / 100 == 4 && body.path("error").isString()) {
+      throw new CommandException(body.path("error").asString());
+    }
+    return new IOException(
+        "HTTP " + statusCode + ": " + body.path("error").stringValue("not a monitor's response"));
   }
 
   /** Returns a missing node for a body that is absent, truncated or not JSON. */

@@ -1,7 +1,13 @@
 package dev.catchup.cli.client;
 
 import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
@@ -13,6 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Prints verdicts, and exits with the code of the worst one. */
 @Command(
@@ -24,6 +31,8 @@ import tools.jackson.databind.JsonNode;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int DEFAULT_TEXT_LIMIT = 10;
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(2);
+  private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -38,21 +47,54 @@ public final class StatusCommand implements Callable<Integer> {
       description = "List the N worst view-shards. Default: 10, or all with --json.")
   @Nullable Integer limit;
 
+  @Option(names = "--watch", description = "Repeat every 2 seconds, until interrupted.")
+  boolean isWatching;
+
   @Override
   public Integer call() {
+    return isWatching ? watchStatus() : printStatus(spec.commandLine().getOut());
+  }
+
+  /** A failed query replaces the previous output, which must not keep showing a healthy state. */
+  private int watchStatus() {
+    PrintWriter writer = spec.commandLine().getOut();
+    boolean isTerminal = System.console() != null && System.console().isTerminal();
+    try {
+      while (!writer.checkError()) {
+        StringWriter frame = new StringWriter();
+        try {
+          printStatus(new PrintWriter(frame));
+        } catch (MonitorClient.UnavailableException e) {
+          TerminalText.printLine(
+              new PrintWriter(frame),
+              options.isJson
+                  ? JsonMapper.shared()
+                      .writeValueAsString(Map.of("error", String.valueOf(e.getMessage())))
+                  : "UNKNOWN: " + e.getMessage());
+        }
+        if (!options.isJson) {
+          writer.println(
+              (isTerminal ? CLEAR_SCREEN : "\n") + Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        }
+        writer.print(frame);
+        writer.flush();
+        Thread.sleep(WATCH_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return ExitCodes.ERROR;
+  }
+
+  private int printStatus(PrintWriter writer) {
     JsonNode response =
         options
             .createClient()
             .fetchJson(
                 new MonitorClient.Request(
-                    "/api/v1/status", createParameters(), "verdicts", StatusCommand::hasQuorum));
+                    "/api/v1/status", createParameters(), "verdicts", VerdictText::hasQuorum));
     Status worstStatus = findWorstStatus(response.path("summary"));
-    PrintWriter writer = spec.commandLine().getOut();
-    if (options.isJson) {
-      QueryOptions.printJson(writer, response);
-    } else {
-      StatusPrinter.printStatus(writer, response);
-    }
+    options.printResponse(writer, response, () -> StatusPrinter.printStatus(writer, response));
     return worstStatus.getExitCode();
   }
 
@@ -68,13 +110,6 @@ public final class StatusCommand implements Callable<Integer> {
       parameters.put("limit", Integer.toString(limit != null ? limit : DEFAULT_TEXT_LIMIT));
     }
     return parameters;
-  }
-
-  private static boolean hasQuorum(JsonNode response) {
-    return response
-        .path("verdicts")
-        .valueStream()
-        .noneMatch(verdict -> verdict.path("reason").stringValue("").equals("no_quorum"));
   }
 
   /** An empty selection is an error, so that a misspelled filter never reads as caught up. */

@@ -33,6 +33,10 @@ final class StatusPrinter {
                     response.path("monitor").asString(""))));
     writer.println();
     printSummaryTable(writer, response);
+    response
+        .path("throttles")
+        .forEach(
+            throttle -> TerminalText.printLine(writer, VerdictText.describeThrottle(throttle)));
     printWorstVerdicts(writer, response.path("verdicts"), totalCount - caughtUpCount);
   }
 
@@ -68,7 +72,7 @@ final class StatusPrinter {
     }
   }
 
-  private static void printVerdict(PrintWriter writer, JsonNode verdict) {
+  static void printVerdict(PrintWriter writer, JsonNode verdict) {
     writer.println(escapeControlCharacters(VerdictText.describeStatus(verdict)));
     VerdictText.describeEvidence(verdict)
         .forEach(line -> writer.println("  " + escapeControlCharacters(line)));

@@ -18,6 +18,12 @@ final class VerdictText {
     return Status.valueOf(verdict.path("status").asString());
   }
 
+  /** Returns false if any part of {@code response} gives the reason {@code no_quorum}. */
+  static boolean hasQuorum(JsonNode response) {
+    return response.findValues("reason").stream()
+        .noneMatch(reason -> reason.stringValue("").equals("no_quorum"));
+  }
+
   static String describeStatus(JsonNode verdict) {
     Status status = getStatus(verdict);
     String subject =
@@ -45,7 +51,26 @@ final class VerdictText {
         finding -> "Finding " + finding.path("id").asString());
     addRanges(lines, verdict.path("unconfirmed_gaps"), "unconfirmed gap", _ -> "Unconfirmed gap");
     lines.add(describePositions(verdict));
+    if (verdict.hasNonNull("throttle")) {
+      lines.add(describeThrottle(verdict.path("throttle")));
+    }
     return lines;
+  }
+
+  static String describeThrottle(JsonNode throttle) {
+    return "Auditing of "
+        + (throttle.hasNonNull("view") ? "view " + throttle.path("view").asString() : "all views")
+        + " is "
+        + throttle.path("mode").asString()
+        + formatIfPresent(
+            throttle,
+            "round_interval_seconds",
+            interval -> " to one round in " + formatSeconds(interval))
+        + " since "
+        + throttle.path("set_at").asString()
+        + formatIfPresent(throttle, "expires_at", time -> ", until " + time.asString())
+        + formatIfPresent(throttle, "note", note -> " (" + note.asString() + ")")
+        + ".";
   }
 
   /** Returns the position, or the first and the last one, of a finding or a gap. */
@@ -72,7 +97,7 @@ final class VerdictText {
     }
   }
 
-  private static String describeRange(JsonNode range) {
+  static String describeRange(JsonNode range) {
     long recordCount = range.path("record_count").asLong();
     boolean isSinglePosition = range.path("from_position").equals(range.path("to_position"));
     String keyLabel = recordCount == 1 ? "key" : "first key";
@@ -98,7 +123,7 @@ final class VerdictText {
         + ".";
   }
 
-  private static String formatIfPresent(
+  static String formatIfPresent(
       JsonNode parent, String member, Function<JsonNode, String> formatter) {
     JsonNode value = parent.path(member);
     return value.asString("").isEmpty() ? "" : formatter.apply(value);

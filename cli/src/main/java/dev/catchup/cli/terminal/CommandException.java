@@ -1,7 +1,7 @@
 package dev.catchup.cli.terminal;
 
 /** Ends a command with a one-line message and {@link ExitCodes#ERROR}. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
   public CommandException(String message) {
     super(message);
   }

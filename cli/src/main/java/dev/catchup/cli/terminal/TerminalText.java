@@ -24,6 +24,11 @@ public final class TerminalText {
             match -> Matcher.quoteReplacement("\\u%04x".formatted(match.group().codePointAt(0))));
   }
 
+  /** Prints {@code text} as one escaped line. */
+  public static void printLine(PrintWriter writer, String text) {
+    writer.println(escapeControlCharacters(text));
+  }
+
   /** Returns, for example, "1 record" or "2,000 records". */
   public static String formatCount(long count, String singularNoun) {
     return formatNumber(count) + " " + singularNoun + (count == 1 ? "" : "s");

@@ -11,6 +11,7 @@ import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -75,6 +76,11 @@ record StatusEndpoint(ApiContext api) implements HttpService {
           json.writeObjectPropertyStart("views");
           verdictsByView.forEach((view, verdicts) -> writeCounts(json, view, verdicts));
           json.writeEndObject();
+          Json.writeObjects(
+              json,
+              "throttles",
+              matching.stream().map(Verdict::throttle).filter(Objects::nonNull).distinct().toList(),
+              throttle -> VerdictJson.writeThrottle(json, throttle));
           Json.writeObjects(
               json,
               "verdicts",

@@ -1,0 +1,41 @@
+package dev.catchup.cli.client;
+
+import java.io.PrintWriter;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** Records a note on a finding. */
+@Command(name = "ack", description = "Acknowledges an open finding. The verdict does not change.")
+final class AcknowledgeFindingCommand implements Runnable {
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Mixin ClientOptions options = new ClientOptions();
+
+  @Parameters(paramLabel = "ID", description = "The finding, such as f-41.")
+  String id = "";
+
+  @Option(
+      names = "--note",
+      paramLabel = "TEXT",
+      required = true,
+      description = "Replaces any earlier note.")
+  String note = "";
+
+  @Override
+  public void run() {
+    JsonNode finding =
+        options
+            .createClient()
+            .postJson(
+                new MonitorClient.Request(
+                    MonitorClient.createFindingPath(id) + "/ack", Map.of("note", note), "id"));
+    PrintWriter writer = spec.commandLine().getOut();
+    options.printResponse(writer, finding, () -> ShowFindingCommand.printFinding(writer, finding));
+  }
+}

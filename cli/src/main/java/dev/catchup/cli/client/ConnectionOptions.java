@@ -1,0 +1,88 @@
+package dev.catchup.cli.client;
+
+import dev.catchup.cli.terminal.CommandException;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The options that every client command has. */
+class ConnectionOptions {
+  static final int DEFAULT_TIMEOUT_SECONDS = 5;
+
+  @Option(names = "--json", description = "Print the monitor's response as JSON.")
+  boolean isJson;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:CATCHUP_URL:-http://127.0.0.1:7420}",
+      description = "The monitors, tried in order. Default: CATCHUP_URL, or http://127.0.0.1:7420.")
+  List<String> urls = List.of();
+
+  /** Returns a client; {@code serverDuration} is how long a monitor may work on a request. */
+  MonitorClient createClient(Duration serverDuration) {
+    return new MonitorClient(
+        urls.stream().map(ConnectionOptions::parseBaseUrl).toList(),
+        getTimeout(),
+        getTimeout().plus(serverDuration));
+  }
+
+  MonitorClient createClient() {
+    return createClient(Duration.ZERO);
+  }
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS);
+  }
+
+  /**
+   * Prints {@code response} as JSON if that was requested, and otherwise runs {@code printText}.
+   */
+  void printResponse(PrintWriter writer, JsonNode response, Runnable printText) {
+    if (isJson) {
+      printJson(writer, response);
+    } else {
+      printText.run();
+    }
+  }
+
+  static String formatSeconds(Duration duration) {
+    return BigDecimal.valueOf(duration.toMillis(), 3).toPlainString();
+  }
+
+  /** Prints ASCII only, which is safe for any terminal and any locale. */
+  static void printJson(PrintWriter writer, JsonNode response) {
+    writer.println(
+        JsonMapper.shared()
+            .writerWithDefaultPrettyPrinter()
+            .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .writeValueAsString(response));
+  }
+
+  private static URI parseBaseUrl(String text) {
+    String message =
+        "expected a monitor URL such as http://127.0.0.1:7420, but found '" + text + "'";
+    try {
+      String prefix = text.contains("://") ? "" : "http://";
+      URI url = new URI(prefix + text.strip().replaceAll("/+$", ""));
+      if (!url.getScheme().matches("(?i)https?")
+          || url.getHost() == null
+          || url.getPort() > 65_535
+          || url.getRawQuery() != null
+          || url.getRawFragment() != null) {
+        throw new CommandException(message);
+      }
+      return url;
+    } catch (URISyntaxException e) {
+      throw new CommandException(message, e);
+    }
+  }
+}

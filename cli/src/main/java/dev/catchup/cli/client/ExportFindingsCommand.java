@@ -1,0 +1,116 @@
+package dev.catchup.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.cli.terminal.TerminalText;
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Streams the keys of findings to a file or to standard output, always in UTF-8. */
+@Command(
+    name = "export",
+    description = "Writes every affected key of one finding, or of all selected open ones.",
+    footer = "%nExit code: 0 if the list is complete, and otherwise 3.")
+final class ExportFindingsCommand implements Runnable {
+  enum Format {
+    JSONL,
+    CSV
+  }
+
+  /** A monitor waits this long in all for the agents' part of one page. */
+  private static final Duration SERVER_DURATION = Duration.ofMinutes(1);
+
+  private static final String JSONL_SUMMARY_PREFIX = "{\"summary\":";
+  private static final String CSV_PROBLEM_PREFIX = "# incomplete: ";
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Mixin QueryOptions options = new QueryOptions();
+
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "Only this finding, such as f-41.")
+  @Nullable String id;
+
+  @Option(names = "--format", paramLabel = "FORMAT", description = "jsonl (default) or csv.")
+  Format format = Format.JSONL;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.")
+  @Nullable Path outputFile;
+
+  @Override
+  public void run() {
+    Map<String, String> parameters = options.createParameters();
+    parameters.put("format", format.name());
+    if (id != null) {
+      parameters.put("id", id);
+    }
+    InputStream download =
+        options.createClient(SERVER_DURATION).openDownload("/api/v1/findings/export", parameters);
+    try (BufferedReader input = new BufferedReader(new InputStreamReader(download, UTF_8));
+        Writer output = openOutput()) {
+      copyRows(input, output);
+    } catch (IOException e) {
+      throw new CommandException("the export is incomplete: " + e, e);
+    }
+  }
+
+  /** Copies the rows, but not the monitor's closing lines, so that the output holds only keys. */
+  private void copyRows(BufferedReader input, Writer output) throws IOException {
+    List<String> problems = new ArrayList<>();
+    boolean needsSummary = format == Format.JSONL;
+    long keyCount = format == Format.CSV ? -1 : 0; // The header is no key.
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      if (line.startsWith(JSONL_SUMMARY_PREFIX)) {
+        JsonMapper.shared()
+            .readTree(line)
+            .at("/summary/problems")
+            .forEach(problem -> problems.add(problem.asString()));
+        needsSummary = false;
+      } else if (line.startsWith(CSV_PROBLEM_PREFIX)) {
+        problems.add(line.substring(CSV_PROBLEM_PREFIX.length()));
+      } else {
+        output.append(line).append('\n');
+        keyCount++;
+      }
+    }
+    output.flush();
+    if (needsSummary) {
+      problems.add("the response ended early");
+    }
+    String count = TerminalText.formatCount(keyCount, "key");
+    if (!problems.isEmpty()) {
+      throw new CommandException(
+          "the export is incomplete, with " + count + ": " + String.join("; ", problems));
+    }
+    spec.commandLine().getErr().println("Exported " + count + ".");
+  }
+
+  /** Bypasses {@code System.out}, which hides write errors and uses the locale's encoding. */
+  private Writer openOutput() throws IOException {
+    return outputFile == null
+        ? new BufferedWriter(
+            new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))
+        : Files.newBufferedWriter(outputFile);
+  }
+}
