@@ -182,7 +182,7 @@ public class AgentGroup implements AutoCloseable {
     return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
   }
 
-  private static int findFreePort() {
+  public static int findFreePort() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getLocalPort();
     } catch (IOException e) {

@@ -4,17 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A store that is the list of its own changes. */
 public final class InMemoryCopy implements Copy {
@@ -24,16 +31,29 @@ public final class InMemoryCopy implements Copy {
 
   private record Put(int shard, String key, String document, long position) implements Change {}
 
+  private record Delete(int shard, String key) implements Change {}
+
   private record Watermark(int shard, long position) implements Change {}
 
-  private final List<Change> changes = new CopyOnWriteArrayList<>();
+  private final List<Change> changes = Collections.synchronizedList(new ArrayList<>());
+  private final Queue<Change> unscrubbedChanges = new ConcurrentLinkedQueue<>();
+  public final AtomicLong accessCount = new AtomicLong();
+  public volatile boolean isUnreadable;
+  public volatile boolean isScrubStuck;
   final AtomicInteger deliveredCount = new AtomicInteger();
-  volatile boolean isUnreadable;
   volatile boolean storesWatermarks = true;
-  volatile boolean isScrubStuck;
 
   public void putRecord(int shard, String key, String document, long position) {
     changes.add(new Put(shard, key, document, position));
+  }
+
+  public void deleteRecord(int shard, String key) {
+    changes.add(new Delete(shard, key));
+  }
+
+  /** Loses a record in a way that only a scrub reveals. */
+  public void damageRecord(int shard, String key) {
+    unscrubbedChanges.add(new Delete(shard, key));
   }
 
   public void setWatermark(int shard, long position) {
@@ -76,6 +96,7 @@ public final class InMemoryCopy implements Copy {
 
     @Override
     public void readChanges(CopySink sink) throws IOException {
+      accessCount.incrementAndGet();
       if (isUnreadable) {
         throw new IOException("permission denied");
       }
@@ -91,12 +112,14 @@ public final class InMemoryCopy implements Copy {
 
     @Override
     public ScrubStep scrubStorage(long maxByteCount) {
+      accessCount.incrementAndGet();
+      Stream.generate(unscrubbedChanges::poll).takeWhile(Objects::nonNull).forEach(changes::add);
       return new ScrubStep(1, 1, !isScrubStuck);
     }
 
     @Override
     public void listKeys(int shard, Consumer<byte[]> consumer) {
-      for (Change change : changes) {
+      for (Change change : List.copyOf(changes)) {
         if (change instanceof Put put && put.shard() == shard) {
           consumer.accept(put.key().getBytes(UTF_8));
         }
@@ -118,6 +141,10 @@ public final class InMemoryCopy implements Copy {
       }
       switch (change) {
         case Watermark(int shard, long position) -> sink.setWatermark(shard, position);
+        case Delete(int shard, String name) -> {
+          byte[] key = name.getBytes(UTF_8);
+          sink.deleteRecord(shard, hasher.hashKey(key, 0, key.length));
+        }
         case Put(int shard, String name, String document, long position) -> {
           byte[] key = name.getBytes(UTF_8);
           byte[] json = document.getBytes(UTF_8);

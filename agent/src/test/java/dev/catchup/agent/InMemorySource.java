@@ -8,24 +8,27 @@ import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A log per shard, in which the position of an entry is its index. */
-final class InMemorySource implements Source {
+public final class InMemorySource implements Source {
   private record Entry(String key, String document, long timeMillis) {}
 
   private final Map<Integer, List<Entry>> logs = new ConcurrentHashMap<>();
   final AtomicInteger deliveredCount = new AtomicInteger();
-  volatile boolean isUnreachable;
+  public final AtomicLong readCount = new AtomicLong();
+  public volatile boolean isUnreachable;
 
-  /** Returns the position of the new entry. */
-  long appendEntry(int shard, String key, String document) {
+  /** Returns the position of the new entry; a null {@code document} is a delete. */
+  public long appendEntry(int shard, String key, String document) {
     return appendEntry(shard, key, document, System.currentTimeMillis());
   }
 
@@ -42,6 +45,7 @@ final class InMemorySource implements Source {
     return new SourceReader() {
       @Override
       public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+        readCount.incrementAndGet();
         if (isUnreachable) {
           throw new IOException("connection refused");
         }
@@ -68,7 +72,7 @@ final class InMemorySource implements Source {
           shard,
           position,
           entry.key().getBytes(UTF_8),
-          entry.document().getBytes(UTF_8),
+          entry.document() == null ? null : entry.document().getBytes(UTF_8),
           entry.timeMillis());
     }
     sink.markSynchronized(shard, endPosition - 1L, requestedNanos, "");
@@ -76,6 +80,6 @@ final class InMemorySource implements Source {
   }
 
   private List<Entry> getLog(int shard) {
-    return logs.computeIfAbsent(shard, _ -> new CopyOnWriteArrayList<>());
+    return logs.computeIfAbsent(shard, _ -> Collections.synchronizedList(new ArrayList<>()));
   }
 }

@@ -154,8 +154,8 @@ class ClientCommandsTest {
     assertThat(runCommand("findings", "list", "--state=All", "--url", url).output())
         .isEqualTo(
             """
-            ID   VIEW    SHARD  STATE   KIND   POSITIONS  RECORDS  FIRST_SEEN            FIRST_KEY
-            f-1  search  7      closed  stale  10 to 90   3        2027-01-07T09:14:03Z  -
+            ID   VIEW    SHARD  STATE   KIND   POSITIONS  RECORDS  FIRST_SEEN            CLOSED_AT  FIRST_KEY
+            f-1  search  7      closed  stale  10 to 90   3        2027-01-07T09:14:03Z  -          -
             """);
     assertThat(monitors.getFirst().getRequestTargets())
         .containsExactly("/api/v1/findings?state=all");
@@ -174,6 +174,12 @@ class ClientCommandsTest {
     assertThat(result.errorOutput())
         .hasLineCount(1)
         .contains("HTTP 503: no_quorum", "HTTP 200: not a monitor's response");
+  }
+
+  @Test
+  void printsCompletionScriptWithEveryCommand() {
+    assertThat(runCommand("completion").output())
+        .contains("complete -F", "explain", "recheck", "--position");
   }
 
   private String startMonitor(int statusCode, String body) throws IOException {

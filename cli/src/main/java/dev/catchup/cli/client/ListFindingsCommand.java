@@ -69,7 +69,7 @@ final class ListFindingsCommand implements Runnable {
     return finding
         .path("resolution")
         .stringValue(
-            "open"
+            finding.path("state").asString()
                 + (finding.path("growing").asBoolean(false) ? ",growing" : "")
                 + (finding.hasNonNull("acknowledgement") ? ",acknowledged" : ""));
   }

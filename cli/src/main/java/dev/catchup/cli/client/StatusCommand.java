@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ public final class StatusCommand implements Callable<Integer> {
   /** A failed query replaces the previous output, which must not keep showing a healthy state. */
   private int watchStatus() {
     PrintWriter writer = spec.commandLine().getOut();
-    boolean isTerminal = System.console() != null && System.console().isTerminal();
+    boolean isTerminal = Ansi.AUTO.enabled();
     try {
       while (!writer.checkError()) {
         StringWriter frame = new StringWriter();

@@ -1,0 +1,31 @@
+package dev.catchup.cli;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Gives each test a cluster that has one replicated record in each shard, and is not started. */
+abstract class ClusterTestBase {
+  @TempDir Path directory;
+  InProcessCluster cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new InProcessCluster(directory);
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      cluster.replicateWrite(shard, "first-" + shard, InProcessCluster.DOCUMENT);
+    }
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  static JsonNode parseJson(String text) {
+    return JsonMapper.shared().readTree(text);
+  }
+}

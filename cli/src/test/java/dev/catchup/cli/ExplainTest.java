@@ -1,0 +1,144 @@
+package dev.catchup.cli;
+
+import static dev.catchup.cli.InProcessCluster.ARCHIVED_DOCUMENT;
+import static dev.catchup.cli.InProcessCluster.DOCUMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.config.WatermarkMode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ExplainTest extends ClusterTestBase {
+  @Test
+  void tellsEveryStateOfKeyWithoutShard() throws IOException {
+    cluster.replicateWrite(1, "archived", ARCHIVED_DOCUMENT);
+    cluster.replicateWrite(1, "deleted", DOCUMENT);
+    cluster.replicateWrite(1, "deleted", null);
+    cluster.skipWrite(1, "skipped");
+    cluster.replicateWrite(1, "stale", ARCHIVED_DOCUMENT);
+    cluster.skipWrite(1, "stale");
+    cluster.replica.putRecord(1, "corrupt", "{}", cluster.replicateWrite(1, "corrupt", DOCUMENT));
+    cluster.replica.putRecord(2, "uncommitted", DOCUMENT, 0);
+    cluster.source.appendEntry(0, "late", DOCUMENT);
+    cluster.startNodes();
+    cluster.waitForCommand(result -> result.output().split("f-").length == 5, "findings", "list");
+    cluster.waitForCommand(result -> result.exitCode() != 3, "status", "--view=listing");
+    cluster.waitForCommand(
+        result -> result.exitCode() != 3, "status", "--view=replica", "--shard=0");
+
+    assertStates("--key=first-1", 0, "present", "present");
+    assertStates("--key=archived", 0, "present", "filtered_out");
+    assertStates("--key=deleted", 0, "deleted", "deleted");
+    assertStates("--key=unheard-of", 0, "never_committed", "never_committed");
+    assertStates("--key=late", 1, "behind", "behind");
+    assertStates("--key=skipped", 2, "skipped", "present");
+    assertStates("--key=stale", 2, "stale", "present");
+    assertStates("--key=corrupt", 2, "corrupt", "present");
+    assertStates("--key=uncommitted", 2, "left_over", "never_committed");
+    assertStates("--key-hex=6c617465", 1, "behind", "behind");
+    assertStates("--shard=1 --position=4", 2, "skipped", "present");
+    assertStates("--shard=1 --position=2", 0, "deleted", "deleted");
+    assertStates("--shard=1 --position=99", 0, "never_committed", "never_committed");
+    assertStates("--key=skipped --view=listing", 0, "present");
+    assertThat(cluster.runCommand("explain", "--key=skipped").output())
+        .contains(
+            "Key 'skipped'. Last written at position 4 of shard 1.",
+            "Skipped at position 4",
+            "Confirmed as finding f-")
+        .doesNotContain("confidential");
+  }
+
+  @Test
+  void answersUnknownWhileLinkIsDown() throws IOException {
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+
+    cluster.replica.isUnreadable = true;
+    cluster.waitForOutput("copy_unreadable", "status");
+    assertStates("--key=first-0", 3, "unknown", "present");
+    assertThat(cluster.runCommand("explain", "--key=first-0").output())
+        .containsPattern("Unknown for .* s: .*permission denied");
+    assertThat(
+            cluster
+                .runCommand(
+                    "wait", "--view=replica", "--shard=0", "--position=0", "--timeout=200ms")
+                .exitCode())
+        .isEqualTo(3);
+
+    cluster.stopNodes("source-0");
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0, "explain", "--key=first-0", "--view=listing");
+    assertStates("--key=unheard-of --view=listing", 0, "never_committed");
+
+    cluster.source.isUnreachable = true;
+    cluster.waitForOutput("source_unreachable", "status");
+    assertStates("--key=unheard-of", 3, "unknown", "unknown");
+    assertStates("--key=first-0", 3, "unknown", "unknown");
+  }
+
+  @Test
+  void tellsUnconfirmedGapFromFinding() throws IOException {
+    cluster.watermarkMode = WatermarkMode.MAX_APPLIED;
+    cluster.skipWrite(0, "slow");
+    cluster.startNodes();
+
+    cluster.waitForOutput("Not confirmed yet", "explain", "--key=slow");
+
+    assertStates("--key=slow --view=replica", 3, "skipped");
+    assertStates("--key=first-0 --view=replica", 0, "present");
+  }
+
+  @Test
+  void explainsPositionsThatLeftHistory() throws IOException {
+    cluster.historyRetention = Duration.ofMillis(1);
+    cluster.replicateWrite(0, "first-0", DOCUMENT.replace("confidential", "second"));
+    cluster.replicateWrite(0, "last", DOCUMENT);
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+
+    cluster.waitForOutput("superseded", "explain", "--shard=0", "--position=0", "--json");
+    cluster.replica.deleteRecord(0, "first-0");
+
+    assertThat(cluster.waitForOutput("Confirmed", "explain", "--shard=0", "--position=1").output())
+        .contains("Key 'first-0'", "Skipped at position 1");
+  }
+
+  @Test
+  void waitsUntilPositionIsVerified() throws Exception {
+    long position = cluster.source.appendEntry(0, "late", DOCUMENT);
+    cluster.skipWrite(1, "skipped");
+    cluster.startNodes();
+    cluster.waitForOutput("skipped", "findings", "list");
+    cluster.waitForOutput("Verified to", "status", "--view=replica", "--shard=0");
+
+    assertThat(runWait(0, position, "200ms")).isEqualTo(1);
+    assertThat(runWait(1, 0, "30s")).isZero();
+    assertThat(runWait(1, 1, "200ms")).isEqualTo(2);
+    CompletableFuture<Integer> exitCode =
+        CompletableFuture.supplyAsync(() -> runWait(0, position, "1m"));
+    cluster.replica.putRecord(0, "late", DOCUMENT, position);
+    cluster.replica.setWatermark(0, position);
+    assertThat(exitCode.get()).isZero();
+  }
+
+  private int runWait(int shard, long position, String timeout) {
+    return cluster
+        .runCommand(
+            "wait",
+            "--view=replica",
+            "--shard=" + shard,
+            "--position=" + position,
+            "--timeout=" + timeout)
+        .exitCode();
+  }
+
+  private void assertStates(String options, int expectedExitCode, String... expectedStates) {
+    CommandResult result = cluster.runCommand(("explain --json " + options).split(" "));
+    assertThat(parseJson(result.output()).findValuesAsString("state"))
+        .as("%s: %s", options, result)
+        .containsExactly(expectedStates);
+    assertThat(result.exitCode()).as(options).isEqualTo(expectedExitCode);
+  }
+}

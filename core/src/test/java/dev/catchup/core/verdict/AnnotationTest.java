@@ -1,0 +1,53 @@
+package dev.catchup.core.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AnnotationTest {
+  private static final ViewShard VIEW_SHARD = new ViewShard("search", 0);
+
+  private final ReplicatedState state = new ReplicatedState();
+
+  @Test
+  void keepsNoteGrowthAndThrottleAcrossUpdatesAndSnapshot() {
+    Throttle throttle = new Throttle("search", Throttle.PAUSED, "", 30, Throttle.NO_EXPIRY);
+    applyCommand(10, createPut(2));
+    applyCommand(20, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "resync is running"));
+    applyCommand(30, new Command.SetThrottle(throttle));
+    applyCommand(40, createPut(5));
+    applyCommand(50, createPut(3));
+
+    ReplicatedState restored = new ReplicatedState(state.createSnapshot(), 0);
+
+    assertThat(restored.getFindings().getAnnotation(1))
+        .isEqualTo(new Annotation(40, 20, "resync is running"));
+    assertThat(restored.getThrottles().listThrottles()).containsExactly(throttle);
+  }
+
+  @Test
+  void ignoresAcknowledgementOfFindingThatIsNotOpen() {
+    applyCommand(10, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "too early"));
+    applyCommand(20, createPut(2));
+
+    assertThat(state.getFindings().getAnnotation(1)).isEqualTo(Annotation.EMPTY);
+  }
+
+  private void applyCommand(long timeMillis, Command command) {
+    assertThat(state.applyBatch(new Batch(Batch.ANY_VERSION, timeMillis, List.of(command)), 0))
+        .isTrue();
+  }
+
+  private static Command createPut(long recordCount) {
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 0, Positions.NONE);
+    GapGroup group = new GapGroup(7, GapKind.ABSENT, 0, 9, recordCount, -1, 0, true, key);
+    return new Command.PutFinding(
+        new Finding(1, VIEW_SHARD, "history", new Round(1, 1), group, 10));
+  }
+}
