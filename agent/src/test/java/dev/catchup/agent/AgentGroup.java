@@ -41,6 +41,9 @@ public class AgentGroup implements AutoCloseable {
   public static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
 
   ShardSet ownedShards = ShardSet.ofCount(SHARD_COUNT);
+  public AuditConfig audit =
+      new AuditConfig(
+          Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
   long hashSeed = 1;
   URI healthUrl;
   Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
@@ -141,9 +144,6 @@ public class AgentGroup implements AutoCloseable {
   }
 
   private ClusterConfig createConfig() {
-    AuditConfig audit =
-        new AuditConfig(
-            Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
     ViewConfig view =
         new ViewConfig(
             "replica",

@@ -27,18 +27,18 @@ class IdleAuditTest extends RealStoreTestBase {
       long recordCount = (long) SHARD_COUNT * RECORDS_PER_SHARD;
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> countReads(pipeline).fetchedRecordCount() == 2 * recordCount);
+          .until(() -> countReads().fetchedRecordCount() == 2 * recordCount);
       // Each consumer prefetches once after its last records; that request returns empty.
       waitForRounds(pipeline.agents, IDLE_ROUND_COUNT);
-      ReadCounts initial = countReads(pipeline);
+      ReadCounts initial = countReads();
 
       waitForRounds(pipeline.agents, IDLE_ROUND_COUNT);
 
       assertThat(initial.hasherCallCount()).isGreaterThanOrEqualTo(recordCount);
-      assertThat(countReads(pipeline)).isEqualTo(initial);
+      assertThat(countReads()).isEqualTo(initial);
       pipeline.replicateRecords(1);
       pipeline.waitUntilVerified();
-      ReadCounts afterWrite = countReads(pipeline);
+      ReadCounts afterWrite = countReads();
       assertThat(afterWrite.hasherCallCount() - initial.hasherCallCount()).isBetween(1L, 100L);
       assertThat(afterWrite.fetchCount()).isGreaterThan(initial.fetchCount());
     }
@@ -49,9 +49,9 @@ class IdleAuditTest extends RealStoreTestBase {
     agents.waitForReport(0, report -> report.result().roundNumber() >= firstRound + roundCount);
   }
 
-  private static ReadCounts countReads(Pipeline pipeline) throws JMException {
+  private ReadCounts countReads() throws JMException {
     return new ReadCounts(
-        pipeline.hasherCallCount.get(),
+        hasherCallCount.get(),
         sumFetchMetric("fetch-total"),
         sumFetchMetric("records-consumed-total"));
   }

@@ -1,7 +1,6 @@
 package dev.catchup.integration;
 
 import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
-import static dev.catchup.agent.AgentGroup.isVerifiedTo;
 
 import dev.catchup.agent.AgentGroup;
 import dev.catchup.connector.contract.CopyFixture;
@@ -11,6 +10,7 @@ import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.Copy;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Source;
 import java.lang.management.ManagementFactory;
@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectName;
@@ -37,13 +37,13 @@ final class Pipeline implements AutoCloseable {
 
   final CopyFixture store;
   final AgentGroup agents;
-  final AtomicLong hasherCallCount = new AtomicLong();
 
   private final String topic = UUID.randomUUID().toString();
   private final KafkaProducer<String, String> producer;
   private int recordsPerShard;
 
-  Pipeline(TestCluster kafka, StoreKind kind, Path directory) throws Exception {
+  Pipeline(TestCluster kafka, StoreKind kind, Path directory, UnaryOperator<Copy> decorator)
+      throws Exception {
     Map<String, Object> settings = Map.of("bootstrap.servers", kafka.getBootstrapServers());
     try (Admin admin = Admin.create(settings)) {
       admin.createTopics(List.of(new NewTopic(topic, SHARD_COUNT, (short) 1))).all().get();
@@ -55,8 +55,7 @@ final class Pipeline implements AutoCloseable {
                 new MapOptions(
                     Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic)));
     store = kind.createFixture(directory);
-    CountingCopy copy =
-        new CountingCopy(store.configureCopy(PROJECTION.getFields()), hasherCallCount);
+    Copy copy = decorator.apply(store.configureCopy(PROJECTION.getFields()));
     agents = new AgentGroup(directory, source, copy, PROJECTION);
   }
 
@@ -82,9 +81,7 @@ final class Pipeline implements AutoCloseable {
   }
 
   void waitUntilVerified() {
-    for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      agents.waitForReport(shard, isVerifiedTo(recordsPerShard - 1));
-    }
+    agents.waitUntilVerified(recordsPerShard - 1);
   }
 
   /** Sums a fetch metric of the Kafka client over the open consumers of this process. */

@@ -1,7 +1,10 @@
 package dev.catchup.integration;
 
 import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.spi.Copy;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -9,6 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs one Kafka broker for the tests of a class. */
 abstract class RealStoreTestBase {
   private static TestCluster kafka;
+
+  final AtomicLong hasherCallCount = new AtomicLong();
 
   @TempDir private Path directory;
 
@@ -23,6 +28,10 @@ abstract class RealStoreTestBase {
   }
 
   Pipeline createPipeline(StoreKind kind) throws Exception {
-    return new Pipeline(kafka, kind, directory);
+    return createPipeline(kind, copy -> new CountingCopy(copy, hasherCallCount));
+  }
+
+  Pipeline createPipeline(StoreKind kind, UnaryOperator<Copy> decorator) throws Exception {
+    return new Pipeline(kafka, kind, directory, decorator);
   }
 }

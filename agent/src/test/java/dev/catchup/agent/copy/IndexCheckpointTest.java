@@ -1,0 +1,210 @@
+package dev.catchup.agent.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.agent.InMemoryCopy;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.CheckpointFile;
+import dev.catchup.agent.copy.RowChange.Kind;
+import dev.catchup.agent.support.Environment;
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ShardSet;
+import dev.catchup.core.digest.Digest;
+import dev.catchup.core.report.Reason;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowHasher;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexCheckpointTest {
+  private static final int SHARD_COUNT = 4;
+  private static final RowHasher HASHER = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
+
+  private final CopyConfig config =
+      new CopyConfig("view", ShardSet.ofCount(SHARD_COUNT), "memory", null, new InMemoryCopy(), "");
+  private final Queue<RowChange> addedRows = new ArrayDeque<>();
+  private final Random random = new Random(1);
+
+  @TempDir private Path directory;
+
+  @Test
+  void replaysChangesToShardsThatWereWrittenEarlier() throws IOException {
+    Map<Integer, AuditedShard> original = writeCheckpointDuringChanges(300);
+    Map<Integer, AuditedShard> restored = createShards();
+
+    assertThat(openCheckpoint(restored).resumeReader(config, HASHER)).isNotNull();
+
+    assertThat(listStates(restored)).isEqualTo(listStates(original));
+  }
+
+  @Test
+  void keepsPreviousCheckpointWhenWriteFails() throws IOException {
+    Map<Integer, AuditedShard> original = writeCheckpointDuringChanges(300);
+    CheckpointDirectory checkpoints = new CheckpointDirectory(directory);
+    CheckpointFile file = checkpoints.openFile("copy", "");
+
+    boolean isAppended =
+        file.append(
+            output -> {
+              output.write(new byte[1 << 20]);
+              throw new IOException("No space left on device");
+            });
+
+    assertThat(isAppended).isFalse();
+    assertThat(checkpoints.findProblem().reason()).isEqualTo(Reason.DISK_FULL);
+    assertThat(directory.resolve("checkpoints/copy.tmp")).doesNotExist();
+    Map<Integer, AuditedShard> restored = createShards();
+    assertThat(openCheckpoint(restored).resumeReader(config, HASHER)).isNotNull();
+    assertThat(listStates(restored)).isEqualTo(listStates(original));
+  }
+
+  /** Half of the mutated files get a matching checksum, so that they reach the decoder. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void loadsOrDiscardsMutatedFile() throws IOException {
+    writeCheckpointDuringChanges(3);
+    Path path = directory.resolve("checkpoints/copy");
+    byte[] original = Files.readAllBytes(path);
+    for (int trial = 0; trial < 4000; trial++) {
+      byte[] bytes = original.clone();
+      int bodyLength = bytes.length - Integer.BYTES;
+      bytes[random.nextInt(trial % 4 < 2 ? 64 : bodyLength)] ^= (byte) (1 + random.nextInt(255));
+      boolean hasMatchingChecksum = trial % 2 == 0;
+      if (hasMatchingChecksum) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, bodyLength);
+        ByteBuffer.wrap(bytes).putInt(bodyLength, (int) checksum.getValue());
+      }
+      Files.write(path, bytes);
+      Map<Integer, AuditedShard> shards = createShards();
+
+      if (openCheckpoint(shards).resumeReader(config, HASHER) == null) {
+        assertThat(listStates(shards)).isEqualTo(listStates(createShards()));
+      } else {
+        assertThat(hasMatchingChecksum).as("trial %d", trial).isTrue();
+      }
+    }
+  }
+
+  /** Writes one shard after each batch of changes, and returns the shards in their final state. */
+  private Map<Integer, AuditedShard> writeCheckpointDuringChanges(int batchSize)
+      throws IOException {
+    Map<Integer, AuditedShard> shards = createShards();
+    IndexCheckpoint checkpoint = openCheckpoint(shards);
+    CopyReader reader = new RandomReader(batchSize);
+    for (int step = 0; step < SHARD_COUNT; step++) {
+      checkpoint.readChanges(reader);
+      checkpoint.writeShards(reader, Duration.ZERO);
+      listStates(shards); // Pins snapshots, so that later shards are written with undo logs.
+    }
+    checkpoint.close();
+    return shards;
+  }
+
+  /** Uses one pair of row methods per shard, and removes only added rows, as a reader must. */
+  private RowChange createChange() {
+    int shard = random.nextInt(SHARD_COUNT);
+    boolean isRemoval = random.nextInt(3) == 0;
+    Kind kind =
+        switch (shard) {
+          case 0 -> isRemoval ? Kind.DELETE_ROW : Kind.PUT_ROW;
+          case 1 -> Kind.ADD_ROW;
+          default -> isRemoval ? Kind.DELETE_RECORD : Kind.PUT_RECORD;
+        };
+    if (random.nextInt(30) == 0) {
+      kind = shard == 2 ? Kind.RESET_SHARD : Kind.SET_WATERMARK;
+    }
+    if (kind == Kind.ADD_ROW && isRemoval && !addedRows.isEmpty()) {
+      RowChange added = addedRows.remove();
+      return new RowChange(Kind.REMOVE_ROW, shard, added.rowId(), added.key(), 0, added.rowHash());
+    }
+    RowChange change =
+        new RowChange(
+            kind, shard, createKey(), createKey(), random.nextInt(1000), random.nextLong());
+    if (kind == Kind.ADD_ROW) {
+      addedRows.add(change);
+    }
+    return change;
+  }
+
+  private KeyId createKey() {
+    return new KeyId(random.nextInt(50) * 0x9E3779B97F4A7C15L, 1);
+  }
+
+  private IndexCheckpoint openCheckpoint(Map<Integer, AuditedShard> shards) {
+    return new IndexCheckpoint(new CheckpointDirectory(directory).openFile("copy", ""), shards);
+  }
+
+  private Map<Integer, AuditedShard> createShards() {
+    Address address = new Address("127.0.0.1", 1);
+    AgentConfig source = new AgentConfig("source", address, address, directory, true, 1, List.of());
+    Map<Integer, AuditedShard> shards = new TreeMap<>();
+    for (int number = 0; number < SHARD_COUNT; number++) {
+      ShardOutcome outcome = new ShardOutcome("view", number, Environment.SYSTEM);
+      AuditedShard shard = new AuditedShard(number, outcome, Environment.SYSTEM);
+      shard.setSourceAgents(List.of(source));
+      shards.put(number, shard);
+    }
+    return shards;
+  }
+
+  private static List<Map.Entry<Long, Digest>> listStates(Map<Integer, AuditedShard> shards) {
+    shards.values().forEach(AuditedShard::abandonRound);
+    return shards.values().stream()
+        .map(shard -> shard.openRound().orElseThrow().snapshot())
+        .map(snapshot -> Map.entry(snapshot.watermark(), snapshot.root()))
+        .toList();
+  }
+
+  private final class RandomReader implements CopyReader {
+    private final int batchSize;
+
+    RandomReader(int batchSize) {
+      this.batchSize = batchSize;
+    }
+
+    @Override
+    public void readChanges(CopySink sink) {
+      for (int index = 0; index < batchSize; index++) {
+        createChange().applyTo(sink);
+      }
+    }
+
+    @Override
+    public void writeCheckpoint(DataOutput output) throws IOException {
+      output.writeInt(0);
+    }
+
+    @Override
+    public ScrubStep scrubStorage(long maxByteCount) {
+      return new ScrubStep(0, 0, true);
+    }
+
+    @Override
+    public void listKeys(int shard, Consumer<byte[]> consumer) {}
+
+    @Override
+    public void close() {}
+  }
+}

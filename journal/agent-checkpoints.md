@@ -1,0 +1,45 @@
+# Agent checkpoints
+
+## Problem
+
+A restarted agent read its stores from the start. That time grows with the records on a host, and for
+a source with the length of its log.
+The alternatives below were rejected by calculation or by a counterexample; none of them was built.
+
+## Tables are saved as memory images
+
+`KeyTable` keeps keys in hash order, so inserting a saved table into a growing one piles every key at
+its start and takes quadratic time. An image needs no insertion. It costs the empty slots, up to a
+third of the file, and ties the format version to the slot layout.
+
+## A copy checkpoint without a stall
+
+A connector has one resume point for all shards of a store, so all indexes must be saved as of one read.
+
+- Write everything between two reads: 3 GB at 67M records, which stops rounds for seconds.
+- Copy on write: at 30,000 random writes/s a shard's 21,000 pages are nearly all dirty within two
+  seconds, so this doubles the memory.
+- Chosen: write a few shards after each read, append later changes of the written shards as a redo
+  log, and end with the resume point. Memory stays constant. The log costs 53 bytes per change.
+
+Lucene's own state is still written in one step.
+
+## The scrub's progress is not saved
+
+The plan was to save when the last pass began, so that a restart keeps the deadline. Counterexample:
+checkpoint, bit flip, scrub, finding, crash. The restored index predates the flip, the saved time says
+that storage was checked, and the first round closes the finding. A marker written when the damage is
+found does not survive an old disk. So a restored shard waits for one unpaced pass. This also covers
+an agent that crashes repeatedly. The price is that restart time grows with the store's bytes, at the
+speed of the scrub; a host with more than about 8 GiB misses 10 s at the default `scrub_max_rate`.
+
+## Entries above the resume point are undone
+
+A reader may have delivered entries above its last head. Keeping them and ignoring their redelivery is
+wrong if the source loses them during the downtime, since the resume token vouches for the log only
+through the head. The history has each replaced version, so loading undoes them.
+
+## Not done
+
+After a failed read the index may hold half of that read, and the reader's state is unknown, so the
+store is scanned again. Reloading the checkpoint instead would cost a load per retry.
