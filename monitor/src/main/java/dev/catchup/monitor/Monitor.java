@@ -16,6 +16,7 @@ import dev.catchup.monitor.raft.ReplicaContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.Proposer;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.monitor.summary.LagRecorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class Monitor implements AutoCloseable {
   private final SharedState state;
   private final ReplicatedLog log;
   private final ApiServer apiServer;
+  private final LagRecorder lagRecorder;
   private final Proposer proposer;
   private final Collector collector;
   private final AgentClient agents;
@@ -49,9 +51,11 @@ public final class Monitor implements AutoCloseable {
                 initialConfig, settings.computeInventoryFingerprint(), node, state, state));
     agents = new AgentClient(config::get);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents);
+    lagRecorder = LagRecorder.start(state);
     try {
-      apiServer = ApiServer.start(node, config::get, state, log, operator);
+      apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, operator);
     } catch (IOException | RuntimeException e) {
+      lagRecorder.close();
       log.close();
       throw e;
     }
@@ -93,6 +97,7 @@ public final class Monitor implements AutoCloseable {
   @Override
   public synchronized void close() {
     apiServer.close();
+    lagRecorder.close();
     throttlePublisher.close();
     agents.close();
     collector.close();

@@ -12,6 +12,8 @@ import tools.jackson.databind.JsonNode;
 final class VerdictText {
   private static final int MAX_LISTED_RANGE_COUNT = 5;
 
+  private static final double MIN_GROWING_TREND = 0.05;
+
   private VerdictText() {}
 
   static Status getStatus(JsonNode verdict) {
@@ -34,7 +36,11 @@ final class VerdictText {
     String predicate =
         switch (status) {
           case CAUGHT_UP -> "is caught up";
-          case LAGGING -> "is " + formatSeconds(verdict.path("lag_seconds")) + " behind";
+          case LAGGING ->
+              "is "
+                  + formatSeconds(verdict.path("lag_seconds"))
+                  + " behind"
+                  + describeTrend(verdict);
           case MISSING -> "has wrong or absent records below its watermark";
           case UNKNOWN -> "cannot be verified: " + describeReason(verdict);
         };
@@ -78,6 +84,15 @@ final class VerdictText {
     String first = range.path("from_position").asString();
     String last = range.path("to_position").asString();
     return first.equals(last) ? first : first + " to " + last;
+  }
+
+  private static String describeTrend(JsonNode verdict) {
+    if (verdict.hasNonNull("catch_up_seconds")) {
+      return ", and should catch up in about " + formatSeconds(verdict.path("catch_up_seconds"));
+    }
+    return verdict.path("lag_trend").asDouble(0) > MIN_GROWING_TREND
+        ? ", and falling further behind"
+        : "";
   }
 
   private static String describeReason(JsonNode verdict) {

@@ -2,10 +2,16 @@ package dev.catchup.monitor.http;
 
 import com.linecorp.armeria.common.HttpResponse;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.monitor.summary.LagRecorder;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -20,6 +26,7 @@ record ApiContext(
     Supplier<ClusterConfig> config,
     SharedState state,
     ReplicatedLog log,
+    LagRecorder lagRecorder,
     Executor listExecutor) {
 
   /**
@@ -30,6 +37,19 @@ record ApiContext(
       Executor executor, Function<OptionalLong, HttpResponse> handler) {
     return HttpResponse.of(
         log.awaitReadBarrier().thenApplyAsync(since -> callHandler(handler, since), executor));
+  }
+
+  /** Runs {@code handler} on every verdict. Without a quorum they are all UNKNOWN. */
+  HttpResponse respondWithVerdicts(Function<List<Verdict>, HttpResponse> handler) {
+    return respondAfterBarrier(
+        listExecutor,
+        noQuorumSinceNanos -> handler.apply(listVerdicts((_, _) -> true, noQuorumSinceNanos)));
+  }
+
+  List<Verdict> listVerdicts(
+      BiPredicate<ViewShard, String> filter, OptionalLong noQuorumSinceNanos) {
+    return state.read(
+        locked -> locked.listVerdicts(filter, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
   }
 
   private HttpResponse callHandler(

@@ -11,6 +11,7 @@ import dev.catchup.config.MonitorConfig;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.monitor.summary.LagRecorder;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -39,6 +40,7 @@ public final class ApiServer implements AutoCloseable {
       Supplier<ClusterConfig> config,
       SharedState state,
       ReplicatedLog log,
+      LagRecorder lagRecorder,
       OperatorContext operator)
       throws IOException {
     ExecutorService listExecutor =
@@ -54,7 +56,8 @@ public final class ApiServer implements AutoCloseable {
             .http(node.httpListenAddress().toSocketAddress())
             .disableServerHeader()
             .errorHandler(new JsonErrorHandler());
-    addRoutes(builder, new ApiContext(node.name(), config, state, log, listExecutor));
+    addRoutes(builder, new ApiContext(node.name(), config, state, log, lagRecorder, listExecutor));
+    WebUi.addRoutes(builder);
     OperatorRoutes.addRoutes(builder, operator);
     ApiServer apiServer = new ApiServer(builder.build(), listExecutor);
     try {
@@ -81,6 +84,9 @@ public final class ApiServer implements AutoCloseable {
   private static void addRoutes(ServerBuilder builder, ApiContext api) {
     addGetRoute(builder, "/api/v1/status", new StatusEndpoint(api));
     addGetRoute(builder, "/api/v1/status/{view}/{shard}", new VerdictEndpoint(api));
+    addGetRoute(builder, "/api/v1/status/{view}/{shard}/lag", new LagEndpoint(api));
+    addGetRoute(builder, "/api/v1/heat-map", new HeatMapEndpoint(api));
+    addGetRoute(builder, "/api/v1/incidents", new IncidentsEndpoint(api));
     addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
     addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
     addGetRoute(builder, "/readyz", new ReadinessEndpoint(api));

@@ -22,7 +22,8 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    Query query = new Query(context, "view", "shard", "state");
+    Query query = new Query(context, "view", "shard", "state", "limit");
+    int limit = query.findNumber("limit").orElse(Integer.MAX_VALUE);
     Predicate<ViewShard> filter = query.createViewShardFilter();
     StateFilter stateFilter = query.findEnum("state", StateFilter.class).orElse(StateFilter.OPEN);
     return api.respondAfterBarrier(
@@ -38,9 +39,14 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
           }
           return Json.createResponse(
               HttpStatus.OK,
-              json ->
-                  Json.writeObjects(
-                      json, "findings", rows, row -> FindingJson.writeEntry(json, row)));
+              json -> {
+                json.writeNumberProperty("total_count", rows.size());
+                Json.writeObjects(
+                    json,
+                    "findings",
+                    rows.subList(0, Math.min(limit, rows.size())),
+                    row -> FindingJson.writeEntry(json, row));
+              });
         });
   }
 

@@ -82,6 +82,12 @@ final class Json {
     json.writeEndArray();
   }
 
+  static void writeStrings(JsonGenerator json, String name, Iterable<String> values) {
+    json.writeArrayPropertyStart(name);
+    values.forEach(json::writeString);
+    json.writeEndArray();
+  }
+
   /** Writes null for {@link Positions#NONE}. */
   static void writePosition(JsonGenerator json, String name, long position) {
     writeNumberOrNull(json, name, position, position != Positions.NONE);

@@ -5,7 +5,6 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
@@ -35,12 +34,7 @@ record StatusEndpoint(ApiContext api) implements HttpService {
         api.listExecutor(),
         noQuorumSinceNanos -> {
           long timeMillis = System.currentTimeMillis();
-          List<Verdict> verdicts =
-              api.state()
-                  .read(
-                      state ->
-                          state.listVerdicts(
-                              filter, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+          List<Verdict> verdicts = api.listVerdicts(filter, noQuorumSinceNanos);
           if (verdicts.isEmpty()) {
             throw query.createNoMatchError();
           }
@@ -85,7 +79,10 @@ record StatusEndpoint(ApiContext api) implements HttpService {
               json,
               "verdicts",
               listed,
-              verdict -> VerdictJson.writeVerdict(json, verdict, timeMillis));
+              verdict -> {
+                VerdictJson.writeVerdict(json, verdict, timeMillis);
+                LagEndpoint.writeTrend(json, verdict, api.lagRecorder());
+              });
         });
   }
 

@@ -15,28 +15,36 @@ import java.util.OptionalLong;
 record VerdictEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    ViewShard viewShard =
-        new ViewShard(
-            Objects.requireNonNull(context.pathParam("view")),
-            Query.parseNumber("shard", Objects.requireNonNull(context.pathParam("shard"))));
+    ViewShard viewShard = parseViewShard(context);
     return api.respondAfterBarrier(
         context.eventLoop(), noQuorumSinceNanos -> respond(viewShard, noQuorumSinceNanos));
   }
 
+  static ViewShard parseViewShard(ServiceRequestContext context) {
+    return new ViewShard(
+        Objects.requireNonNull(context.pathParam("view")),
+        Query.parseNumber("shard", Objects.requireNonNull(context.pathParam("shard"))));
+  }
+
+  static Verdict getVerdict(ApiContext api, ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
+    return api.state()
+        .read(
+            state ->
+                state.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    HttpStatus.NOT_FOUND, "view-shard " + viewShard + " is not in the inventory"));
+  }
+
   private HttpResponse respond(ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
     long timeMillis = System.currentTimeMillis();
-    Verdict verdict =
-        api.state()
-            .read(
-                state ->
-                    state.getVerdict(
-                        viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
-            .orElseThrow(
-                () ->
-                    new ApiException(
-                        HttpStatus.NOT_FOUND,
-                        "view-shard " + viewShard + " is not in the inventory"));
+    Verdict verdict = getVerdict(api, viewShard, noQuorumSinceNanos);
     return Json.createResponse(
-        HttpStatus.OK, json -> VerdictJson.writeVerdict(json, verdict, timeMillis));
+        HttpStatus.OK,
+        json -> {
+          VerdictJson.writeVerdict(json, verdict, timeMillis);
+          LagEndpoint.writeTrend(json, verdict, api.lagRecorder());
+        });
   }
 }

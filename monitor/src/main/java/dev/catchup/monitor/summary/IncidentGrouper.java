@@ -1,0 +1,95 @@
+package dev.catchup.monitor.summary;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Status;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.summary.Incident.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Groups verdicts by view, host and onset, so that one bad deploy or dead host is one incident. */
+public final class IncidentGrouper {
+  /** Members whose onsets follow each other at most this far apart belong together. */
+  private static final long MAX_ONSET_GAP_MILLIS = Duration.ofMinutes(2).toMillis();
+
+  private IncidentGrouper() {}
+
+  /** Returns the most severe incident first, and within a status the newest. */
+  public static List<Incident> groupVerdicts(List<Verdict> verdicts, long timeMillis) {
+    List<Member> findings = new ArrayList<>();
+    List<Member> lagging = new ArrayList<>();
+    Map<Reason, List<Member>> outages = new EnumMap<>(Reason.class);
+    for (Verdict verdict : verdicts) {
+      verdict
+          .findings()
+          .forEach(
+              finding -> findings.add(new Member(verdict, finding, finding.firstSeenMillis())));
+      Problem problem = verdict.problem();
+      Measurement measurement = verdict.measurement();
+      if (problem != null) {
+        outages
+            .computeIfAbsent(problem.reason(), _ -> new ArrayList<>())
+            .add(new Member(verdict, null, timeMillis - verdict.problemAgeMillis()));
+      } else if (verdict.status() == Status.LAGGING && measurement != null) {
+        lagging.add(new Member(verdict, null, timeMillis - measurement.lagMillis()));
+      }
+    }
+    List<Incident> incidents = new ArrayList<>(groupByViewOrHost(Status.MISSING, findings));
+    incidents.addAll(groupByViewOrHost(Status.LAGGING, lagging));
+    // The reason already names the failed link, which is rarely particular to a view.
+    outages.forEach(
+        (reason, members) -> incidents.addAll(splitByOnset(Status.UNKNOWN, reason, members)));
+    incidents.sort(
+        Comparator.comparing(Incident::status)
+            .thenComparingLong(incident -> -incident.getOnsetMillis()));
+    return incidents;
+  }
+
+  /** Trouble of a view that is confined to one host is the host's, and joins its other views. */
+  private static List<Incident> groupByViewOrHost(Status status, List<Member> members) {
+    List<Incident> incidents = new ArrayList<>();
+    List<Member> confined = new ArrayList<>();
+    for (List<Member> viewMembers :
+        members.stream().collect(groupingBy(Member::getView)).values()) {
+      for (Incident incident : splitByOnset(status, null, viewMembers)) {
+        if (incident.listHosts().size() == 1) {
+          confined.addAll(incident.members());
+        } else {
+          incidents.add(incident);
+        }
+      }
+    }
+    confined.stream()
+        .collect(groupingBy(Member::getHost))
+        .values()
+        .forEach(hostMembers -> incidents.addAll(splitByOnset(status, null, hostMembers)));
+    return incidents;
+  }
+
+  private static List<Incident> splitByOnset(
+      Status status, @Nullable Reason reason, Collection<Member> members) {
+    List<Member> sorted =
+        members.stream().sorted(Comparator.comparingLong(Member::onsetMillis)).toList();
+    List<Incident> incidents = new ArrayList<>();
+    int first = 0;
+    for (int end = 1; end <= sorted.size(); end++) {
+      if (end == sorted.size()
+          || sorted.get(end).onsetMillis() - sorted.get(end - 1).onsetMillis()
+              > MAX_ONSET_GAP_MILLIS) {
+        incidents.add(new Incident(status, reason, sorted.subList(first, end)));
+        first = end;
+      }
+    }
+    return incidents;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.catchup.monitor.summary;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The recent lag of one view-shard, at a fixed interval. Thread-safe. */
+public final class LagHistory {
+  public static final int SAMPLE_INTERVAL_SECONDS = 5;
+
+  /**
+   * How the lag changes.
+   *
+   * @param secondsPerSecond negative while the copy catches up; 1 for one that has stopped
+   * @param catchUpSeconds the time until the lag reaches 0 at this rate; -1 unless it is shrinking
+   */
+  public record Trend(double secondsPerSecond, double catchUpSeconds) {}
+
+  private static final int SAMPLE_COUNT = 60;
+  private static final int TREND_SAMPLE_COUNT = 6;
+  private static final int MIN_TREND_SAMPLE_COUNT = 3;
+
+  /** A flatter slope is within the noise of the rounds' timing. */
+  private static final double MIN_SLOPE = 0.05;
+
+  private final float[] lagSeconds = new float[SAMPLE_COUNT];
+  private long sampleCount;
+
+  /** Adds a sample; NaN if the lag is unknown. */
+  synchronized void addSample(float seconds) {
+    lagSeconds[(int) (sampleCount++ % SAMPLE_COUNT)] = seconds;
+  }
+
+  /** Returns the samples from the oldest to the newest; NaN where the lag was unknown. */
+  public synchronized List<Float> listSamples() {
+    List<Float> samples = new ArrayList<>();
+    for (long index = Math.max(0, sampleCount - SAMPLE_COUNT); index < sampleCount; index++) {
+      samples.add(lagSeconds[(int) (index % SAMPLE_COUNT)]);
+    }
+    return samples;
+  }
+
+  /** Fits a line to the newest samples; empty if too few of them are known. */
+  public Optional<Trend> computeTrend() {
+    List<Float> newestFirst =
+        listSamples().reversed().stream()
+            .takeWhile(sample -> !sample.isNaN())
+            .limit(TREND_SAMPLE_COUNT)
+            .toList();
+    if (newestFirst.size() < MIN_TREND_SAMPLE_COUNT) {
+      return Optional.empty();
+    }
+    double covariance = 0;
+    double variance = 0;
+    for (int index = 0; index < newestFirst.size(); index++) {
+      double time = ((newestFirst.size() - 1) / 2.0 - index) * SAMPLE_INTERVAL_SECONDS;
+      covariance += time * newestFirst.get(index);
+      variance += time * time;
+    }
+    double slope = covariance / variance;
+    return Optional.of(new Trend(slope, slope < -MIN_SLOPE ? newestFirst.getFirst() / -slope : -1));
+  }
+}
