@@ -11,7 +11,6 @@ import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.SourceStore;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -123,19 +122,21 @@ final class Simulation {
 
   private void advanceDetectionClocks() {
     CopyStore store = cluster.getApplier().getStore();
-    long watermark = store.takeLowestWatermark();
-    boolean isInHistory =
-        cluster.sourceAgents.stream().allMatch(agent -> agent.getHistoryFloor() <= watermark);
-    // A key with a later write may lack a version that compaction has removed, which is lag.
-    IntPredicate isExcused =
-        key ->
-            cluster.parameters.compactionAge() != null
-                && cluster.source.getLog().listEntries(key).stream()
-                    .anyMatch(entry -> entry.position() > watermark);
     store
         .getOracle()
         .advanceDetectionClocks(
             nodeFaults.isAuditResumed() ? CLIENT_INTERVAL_MILLIS : 0,
-            key -> isInHistory && !isExcused.test(key));
+            key -> isDetectable(key, store.getLowestWatermark()));
+    store.resetLowestWatermark();
+  }
+
+  private boolean isDetectable(int key, long watermark) {
+    // A key with a later write may lack a version that compaction has removed, which is lag.
+    boolean isExcused =
+        cluster.parameters.compactionAge() != null
+            && cluster.source.getLog().listEntries(key).stream()
+                .anyMatch(entry -> entry.position() > watermark);
+    return !isExcused
+        && cluster.sourceAgents.stream().allMatch(agent -> agent.getHistoryFloor() <= watermark);
   }
 }

@@ -113,7 +113,7 @@ public final class AuditSession {
     isModelJudged = false;
     SessionStart newStart = snapshot.start();
     if (newStart != null && isNewer(newStart, snapshot.sequence())) {
-      startSession(newStart, snapshot.watermark(), context.head(), nowNanos);
+      startSession(newStart, snapshot, context.head(), nowNanos);
     } else if (snapshot.sequence() != sequence + 1 || round != null) {
       return new Restart();
     }
@@ -167,9 +167,16 @@ public final class AuditSession {
     return start == null || start.instanceId() != newStart.instanceId() || newSequence > sequence;
   }
 
-  private void startSession(SessionStart newStart, long watermark, long head, long nowNanos) {
-    if (start != null && start.instanceId() != newStart.instanceId()) {
-      // The snapshots of two instances have no known order, so one tracker must not judge both.
+  private void startSession(SessionStart newStart, Snapshot snapshot, long head, long nowNanos) {
+    long watermark = snapshot.watermark();
+    // The snapshots of two instances have no known order, so one tracker must not judge both.
+    boolean isNewInstance = start != null && start.instanceId() != newStart.instanceId();
+    // After a failover and back, the positions that this tracker froze contradict newer findings.
+    boolean isOutdated =
+        snapshot.knownGaps() != null
+            && isThisHistory(snapshot.knownGaps().historyId())
+            && tracker.isOutdatedBy(snapshot.knownGaps().gaps());
+    if (isNewInstance || isOutdated) {
       GapTracker previous = tracker;
       tracker = createTracker();
       tracker.acceptKnownGaps(previous.listGroups(nowNanos, this::findKeyName), nowNanos);

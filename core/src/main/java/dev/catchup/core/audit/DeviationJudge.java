@@ -106,7 +106,15 @@ final class DeviationJudge {
         deviation.isStated,
         isOlderVersion,
         hasLaterWrite,
-        latest.isWritten() ? source.getCommitNanos(latest.entryIndex()) : null);
+        findLastWriteNanos(latest));
+  }
+
+  /**
+   * A key that seems unwritten may have been deleted by the last entry that the history dropped.
+   */
+  private @Nullable Long findLastWriteNanos(SourceVersion latest) {
+    boolean mayBeWritten = latest.isWritten() || source.getHistory().getFirstIndex() > 0;
+    return mayBeWritten ? source.getCommitNanos(latest.entryIndex()) : null;
   }
 
   /** Returns whether the held content may be that of a version which the history has dropped. */

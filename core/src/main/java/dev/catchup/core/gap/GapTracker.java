@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -75,6 +77,17 @@ public final class GapTracker {
   /** Returns whether gaps exceed the key limit, or did so and are not all accounted for yet. */
   public boolean hasUntrackedRange() {
     return untrackedRange != null;
+  }
+
+  /** Returns whether {@code groups} has a finding that is newer than this tracker's gaps. */
+  public boolean isOutdatedBy(List<GapGroup> groups) {
+    Set<Long> groupIds = new HashSet<>();
+    gaps.values().stream().filter(gap -> gap.isConfirmed).forEach(gap -> groupIds.add(gap.groupId));
+    if (untrackedRange != null) {
+      groupIds.add(untrackedRange.groupId());
+    }
+    return !groupIds.isEmpty()
+        && groups.stream().anyMatch(group -> group.isConfirmed() && !groupIds.contains(group.id()));
   }
 
   public boolean isTracked(KeyId key) {

@@ -30,10 +30,7 @@ final class InheritedGaps {
   /** Gives an unconfirmed gap the age, and the confirmation, of the group that it continues. */
   void applyTo(Gap gap, boolean canConfirm) {
     GapGroup single = groupsByKey.get(gap.evidence.key());
-    // A key that has moved forward since then is a new gap.
-    if (single != null
-        && gap.validUntil
-            <= (single.isConfirmed() ? single.toPosition() - 1 : single.validUntil())) {
+    if (single != null && !hasMovedForward(gap, single)) {
       inheritGroup(gap, single, canConfirm);
     }
     for (GapGroup range : rangeGroups) {
@@ -47,6 +44,17 @@ final class InheritedGaps {
   boolean mayBeConfirmed(KeyId key, long validUntil) {
     return Stream.concat(Stream.ofNullable(groupsByKey.get(key)), rangeGroups.stream())
         .anyMatch(group -> group.isConfirmed() && validUntil < group.toPosition());
+  }
+
+  /** A key that has moved forward since {@code single} is a new gap. */
+  private static boolean hasMovedForward(Gap gap, GapGroup single) {
+    // A tracker with a shorter history may not have known up to where the same record is correct.
+    boolean isSameRecord =
+        single.validUntil() == Positions.NONE
+            && single.firstKey().foundPosition() == gap.evidence.foundPosition();
+    return single.isConfirmed() || isSameRecord
+        ? gap.validUntil >= single.toPosition()
+        : gap.validUntil > single.validUntil();
   }
 
   /** The position of an unconfirmed gap rises with each write that the copy drops. */

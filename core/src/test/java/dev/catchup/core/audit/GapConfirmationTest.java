@@ -202,6 +202,72 @@ class GapConfirmationTest {
   }
 
   @Test
+  void waitsForDeleteInFlightThatTheHistoryHasDropped() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, null);
+    fixture.source.markCompacted(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
+  }
+
+  @Test
+  void reportsUnknownLagOfEntryThatTheHistoryHasDropped() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 1);
+    fixture.skipWrite(501, 1);
+    fixture.runRound();
+    fixture.source.markCompacted(101);
+    fixture.putRecord(500, 100, 1);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.verifiedPosition()).isEqualTo(100);
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void confirmsNoGapWhoseRepairTheHistoryCannotName() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.deleteRecord(10);
+    fixture.runRound();
+    fixture.source.markCompacted(50);
+    fixture.putRecord(10, 10, 10);
+    fixture.maxQueryCountPerRound = 1;
+
+    assertThat(fixture.runRound().gaps()).isEmpty();
+  }
+
+  @Test
+  void adoptsNewerFindingAfterFailoverAndBack() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.deleteRecord(10);
+    fixture.runRounds(2);
+    AuditSession firstSession = fixture.session;
+    fixture.replaceSession(null);
+    fixture.skipWrite(10, 1_000);
+    AuditResult newer = fixture.runRounds(2);
+    fixture.replaceSession(newer);
+    fixture.session = firstSession;
+
+    assertThat(fixture.runRound().gaps()).extracting(GapGroup::fromPosition).containsExactly(100L);
+  }
+
+  @Test
+  void keepsAgeAcrossFailoverToLongerHistory() {
+    AuditFixture shortHistory = createVerifiedCopy(false);
+    shortHistory.skipWrite(500, 1);
+    shortHistory.source.markCompacted(100);
+    shortHistory.replaceSession(null);
+    AuditFixture longHistory = createVerifiedCopy(false);
+    longHistory.skipWrite(500, 1);
+
+    longHistory.replaceSession(shortHistory.runRounds(40));
+
+    assertThat(longHistory.runRounds(8).gaps()).singleElement().matches(GapGroup::isConfirmed);
+  }
+
+  @Test
   void rejectsDelayedSnapshot() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.copy.endSession();

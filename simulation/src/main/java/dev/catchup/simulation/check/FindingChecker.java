@@ -130,7 +130,8 @@ final class FindingChecker {
                         && listed.firstSeenMillis() == finding.firstSeenMillis())
                     || listed.group().firstKey().id().equals(key.id())
                     || (listed.group().recordCount() > 1
-                        && listed.group().toPosition() >= key.expectedPosition()));
+                        && (listed.group().toPosition() >= key.expectedPosition()
+                            || !listed.historyId().equals(finding.historyId()))));
   }
 
   private boolean isRepaired(Finding finding) {
@@ -144,7 +145,17 @@ final class FindingChecker {
                 read.findValidUntil(key, Positions.MAX)
                     >= (read.log().equals(origin.log())
                         ? gapKey.expectedPosition()
-                        : read.getJudgedThrough()));
+                        : findPositionInNewHistory(finding, read)));
+  }
+
+  /** A finding that continues in a new history names a position of that history. */
+  private long findPositionInNewHistory(Finding finding, JudgedRead read) {
+    return checkedFindings.stream()
+        .filter(
+            later ->
+                later.id() == finding.id() && later.historyId().equals(read.result().historyId()))
+        .mapToLong(later -> later.group().firstKey().expectedPosition())
+        .reduce(read.getJudgedThrough(), Math::min);
   }
 
   /**

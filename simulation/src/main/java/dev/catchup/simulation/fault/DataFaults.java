@@ -153,7 +153,7 @@ public final class DataFaults {
   private void rewriteRecord(int key) {
     CopyStore store = getStore();
     Row row = store.getRow(key);
-    if (key < keyCount / 2
+    if (key <= keyCount / 2
         || rewrittenKeys.get(key)
         || row.isAbsent()
         || store.getOracle().getValidUntil(key) != Positions.MAX) {

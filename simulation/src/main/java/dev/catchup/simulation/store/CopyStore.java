@@ -35,11 +35,13 @@ public final class CopyStore {
     return watermark;
   }
 
-  /** Returns the lowest watermark since the previous call. */
-  public long takeLowestWatermark() {
-    long position = lowestWatermark;
+  /** Returns the lowest watermark since {@link #resetLowestWatermark}. */
+  public long getLowestWatermark() {
+    return lowestWatermark;
+  }
+
+  public void resetLowestWatermark() {
     lowestWatermark = watermark;
-    return position;
   }
 
   public void putRow(int key, Row row) {

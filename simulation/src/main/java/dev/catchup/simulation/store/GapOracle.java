@@ -38,6 +38,7 @@ public final class GapOracle {
   private final SourceStore source;
   private final CopyStore store;
   private final KeyState[] states;
+  private IntPredicate isDetectable = _ -> false;
 
   GapOracle(Scheduler scheduler, SourceStore source, CopyStore store, int keyCount) {
     this.scheduler = scheduler;
@@ -96,8 +97,9 @@ public final class GapOracle {
     resetDetectionClocks();
   }
 
-  /** Advances the clock of each gap that is {@code isDetectable}, and resets the others. */
-  public void advanceDetectionClocks(long millis, IntPredicate isDetectable) {
+  /** Advances the clock of each gap that passes {@code newIsDetectable}, and resets the others. */
+  public void advanceDetectionClocks(long millis, IntPredicate newIsDetectable) {
+    isDetectable = newIsDetectable;
     for (int key = 0; key < states.length; key++) {
       KeyState state = states[key];
       boolean isAdvancing =
@@ -115,7 +117,7 @@ public final class GapOracle {
   Map<Integer, Long> listLastingGaps() {
     Map<Integer, Long> gaps = new TreeMap<>();
     for (int key = 0; key < states.length; key++) {
-      if (states[key].detectionMillis > LASTING_GAP_MILLIS) {
+      if (states[key].detectionMillis > LASTING_GAP_MILLIS && isDetectable.test(key)) {
         gaps.put(key, states[key].validUntil);
       }
     }
