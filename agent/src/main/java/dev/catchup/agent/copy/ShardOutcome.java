@@ -6,6 +6,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import java.util.HashMap;
@@ -109,7 +110,7 @@ public final class ShardOutcome {
   /** Creates a report; {@code storeFailure} takes precedence over a failure of this shard alone. */
   public synchronized ViewShardReport createReport(
       @Nullable Failure storeFailure, ScrubSchedule schedule) {
-    Failure shown = storeFailure != null ? storeFailure : failure;
+    Failure shown = storeFailure != null ? storeFailure : findFailure();
     Problem problem = shown == null ? null : shown.problem();
     long failureAgeMillis = shown == null ? 0 : computeAgeMillis(shown.sinceNanos());
     if (judged == null) {
@@ -132,6 +133,19 @@ public final class ShardOutcome {
             ? computeAgeMillis(readTime.storageCheckedNanos().getAsLong())
             : -1,
         schedule.findProblem(readTime));
+  }
+
+  /** Until the monitors' gaps have been judged, an old gap would pass for an entry in flight. */
+  private @Nullable Failure findFailure() {
+    if (failure != null
+        || monitorGaps == null
+        || judged == null
+        || judged.result().gaps().stream().allMatch(GapGroup::isConfirmed)) {
+      return failure;
+    }
+    return new Failure(
+        new Problem(Reason.REBUILDING, "the copy agent is recovering the ages of gaps"),
+        firstResultNanos);
   }
 
   private GapGroup addKeyName(GapGroup gap) {

@@ -52,7 +52,7 @@ final class InheritedGaps {
     boolean isSameRecord =
         single.validUntil() == Positions.NONE
             && single.firstKey().foundPosition() == gap.evidence.foundPosition();
-    return single.isConfirmed() || isSameRecord
+    return (single.isConfirmed() || isSameRecord)
         ? gap.validUntil >= single.toPosition()
         : gap.validUntil > single.validUntil();
   }

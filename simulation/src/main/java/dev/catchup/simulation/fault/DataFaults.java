@@ -182,7 +182,10 @@ public final class DataFaults {
           }
           applier.restartAt(position);
           for (int key = 0; key < keyCount; key++) {
-            getStore().getOracle().markDamaged(key, position);
+            // Without a contiguous watermark, a record that vanishes is not known to be on its way.
+            boolean isLost =
+                !cluster.parameters.isWatermarkContiguous() && backup.rows().get(key).isAbsent();
+            getStore().getOracle().markDamaged(key, isLost ? getHead() : position);
             getStore().putRow(key, backup.rows().get(key));
           }
         });

@@ -30,6 +30,10 @@ final class RaftModel {
   private RaftDisk disk = RaftDisk.EMPTY;
   private RaftEntry appliedEntry = RaftEntry.EMPTY_LOG;
   private boolean isLeader;
+
+  /** A vote for an earlier process may arrive after a restart. */
+  private long candidateTerm;
+
   private long lastContactMillis;
 
   RaftModel(MonitorNode node, Cluster cluster, RandomGenerator random) {
@@ -63,6 +67,7 @@ final class RaftModel {
     isLeader = false;
     appliedEntry = disk.snapshotEntry();
     floor = null;
+    candidateTerm = 0;
     node.scheduleRepeatedly(
         HEARTBEAT_MILLIS,
         () -> {
@@ -115,6 +120,7 @@ final class RaftModel {
               && new RecoveryRule(statuses.values(), List.of(), 0).decideFloor(false)
                   instanceof RecoveryFloor learned) {
             floor = floor == null ? learned : floor.lowerTo(learned);
+            cluster.scheduler.trace(() -> node.getName() + " recovers " + floor);
             observeTerm(floor.term());
           }
         });
@@ -149,6 +155,7 @@ final class RaftModel {
   private void startElection() {
     disk = disk.withTerm(disk.term() + 1, true);
     long term = disk.term();
+    candidateTerm = term;
     RaftEntry lastEntry = disk.lastEntry();
     sendToPeers(
         peer -> {
@@ -172,7 +179,7 @@ final class RaftModel {
   }
 
   private void acceptVote(long term) {
-    if (term == disk.term() && !isLeader) {
+    if (term == candidateTerm && term == disk.term() && !isLeader) {
       cluster.scheduler.trace(() -> node.getName() + " leads term=" + term);
       isLeader = true;
       appendEntry(null);

@@ -62,7 +62,13 @@ public final class GapOracle {
    * Returns the highest position that a record of {@code key} has claimed during its present gap.
    */
   public long getMaxClaimedPosition(int key) {
-    return states[key].maxClaimedPosition;
+    // The copy agent may have adopted the position of an equal version in an earlier history.
+    return source.listLogs().stream()
+        .filter(log -> !log.equals(source.getLog()))
+        .flatMap(log -> log.listEntries(key).stream())
+        .filter(entry -> entry.row().hasContentOf(store.getRow(key)))
+        .mapToLong(LogEntry::position)
+        .reduce(states[key].maxClaimedPosition, Math::max);
   }
 
   public long getDetectionMillis(int key) {
