@@ -30,7 +30,8 @@ bounds, and should be repeated on an idle machine.
 
 | Operation | Result |
 |---|---|
-| 1,000 sequential `explain` requests by random key, without warm-up; 10,000 shards, 2 views | p50 57 ms, p99 360 ms; the target of p99 under 50 ms was missed |
+| 1,000 sequential `explain` requests by random key, without warm-up; 10,000 shards, 2 views | p50 57 ms, p99 360 ms |
+| The next 1,000 | p50 27 ms, p99 77 ms; the target of p99 under 50 ms was missed |
 | 12 such requests with the shard given | 31 to 82 ms |
 | 8 requests for one verdict, for comparison | 6 to 103 ms |
 | Export of 1,000,000 keys of one view-shard | 47 s; all keys distinct |
