@@ -14,6 +14,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class AgentPoller implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentPoller.class);
 
+  /** Every so often a call asks for all reports, in case the inventory made it ignore one. */
+  private static final int FULL_CALL_INTERVAL = 20;
+
   private final String agentName;
   private final Address address;
   private final SharedState state;
@@ -29,6 +33,10 @@ final class AgentPoller implements AutoCloseable {
   private final ManagedChannel channel;
   private final AtomicBoolean isCallPending = new AtomicBoolean();
   private final AtomicBoolean isFailing = new AtomicBoolean();
+
+  // Only the call in flight uses these.
+  private OptionalLong cursor = OptionalLong.empty();
+  private int callCount;
 
   AgentPoller(String agentName, Address address, SharedState state, Runnable onPendingChanges) {
     this.agentName = agentName;
@@ -64,6 +72,9 @@ final class AgentPoller implements AutoCloseable {
 
   private CollectRequest createRequest() {
     CollectRequest.Builder request = CollectRequest.newBuilder().setAgentName(agentName);
+    if (++callCount % FULL_CALL_INTERVAL != 0) {
+      cursor.ifPresent(request::setSinceCursor);
+    }
     state
         .read(locked -> locked.listKnownGaps(agentName, System.nanoTime()))
         .forEach(
@@ -90,6 +101,7 @@ final class AgentPoller implements AutoCloseable {
       List<ViewShardReport> reports =
           response.getReportsList().stream().map(ReportCodec::decodeViewShardReport).toList();
       state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
+      cursor = OptionalLong.of(response.getCursor());
       if (state.read(MonitorState::hasPendingChanges)) {
         onPendingChanges.run();
       }
@@ -100,6 +112,7 @@ final class AgentPoller implements AutoCloseable {
 
     @Override
     public void onError(Throwable error) {
+      cursor = OptionalLong.empty();
       if (!channel.isShutdown()) {
         String detail =
             "the call to copy agent "

@@ -10,6 +10,7 @@ import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Keeps one auditor per store of an agent, in line with the configuration. */
 public final class CopyRole {
@@ -65,8 +66,10 @@ public final class CopyRole {
     client.closeChannels();
   }
 
-  List<ViewShardReport> createReports() {
-    return auditors.stream().flatMap(auditor -> auditor.createReports().stream()).toList();
+  List<ViewShardReport> createReports(OptionalLong sinceNanos) {
+    return auditors.stream()
+        .flatMap(auditor -> auditor.createReports(sinceNanos).stream())
+        .toList();
   }
 
   Optional<ShardOutcome> findOutcome(String view, int shard) {

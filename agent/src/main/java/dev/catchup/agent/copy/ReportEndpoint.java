@@ -7,6 +7,7 @@ import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardGaps;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.OptionalLong;
 
 /** Serves the reports that monitors collect. */
 public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBase {
@@ -30,8 +31,11 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
           .ifPresent(
               outcome -> outcome.acceptKnownGaps(ReportCodec.decodeKnownGaps(gaps.getKnownGaps())));
     }
-    CollectResponse.Builder response = CollectResponse.newBuilder();
-    role.createReports()
+    CollectResponse.Builder response = CollectResponse.newBuilder().setCursor(System.nanoTime());
+    role.createReports(
+            request.hasSinceCursor()
+                ? OptionalLong.of(request.getSinceCursor())
+                : OptionalLong.empty())
         .forEach(report -> response.addReports(ReportCodec.encodeViewShardReport(report)));
     observer.onNext(response.build());
     observer.onCompleted();

@@ -40,6 +40,7 @@ public final class ShardOutcome {
   private @Nullable DatedGaps monitorGaps;
 
   private long firstResultNanos;
+  private long lastResultNanos;
   private @Nullable Failure failure;
 
   public ShardOutcome(String view, int shard, Environment environment) {
@@ -49,7 +50,8 @@ public final class ShardOutcome {
   }
 
   synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
-    firstResultNanos = judged == null ? environment.readNanos() : firstResultNanos;
+    lastResultNanos = environment.readNanos();
+    firstResultNanos = judged == null ? lastResultNanos : firstResultNanos;
     judged = new Judged(result, readTime, sourceAgent);
     if (monitorGaps != null && readTime.startNanos() - monitorGaps.nanos() > 0) {
       knownGaps = monitorGaps;
@@ -105,6 +107,10 @@ public final class ShardOutcome {
 
   synchronized void recordKeyName(KeyId key, @Nullable String name) {
     keyNames.put(key, Optional.ofNullable(name));
+  }
+
+  synchronized boolean hasNewsSince(long nanos) {
+    return judged == null || failure != null || lastResultNanos - nanos >= 0;
   }
 
   /** Creates a report; {@code storeFailure} takes precedence over a failure of this shard alone. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -154,11 +155,18 @@ final class StoreAuditor implements AutoCloseable {
     return audited == null ? null : audited.getOutcome();
   }
 
-  List<ViewShardReport> createReports() {
-    return shards.values().stream()
-        .map(
-            shard -> shard.getOutcome().createReport(findFailure(shard.getNumber()), scrubSchedule))
-        .toList();
+  /** Omits the view-shards that have neither a failure nor a result since {@code sinceNanos}. */
+  List<ViewShardReport> createReports(OptionalLong sinceNanos) {
+    List<ViewShardReport> reports = new ArrayList<>();
+    for (AuditedShard shard : shards.values()) {
+      Failure failure = findFailure(shard.getNumber());
+      if (failure != null
+          || sinceNanos.isEmpty()
+          || shard.getOutcome().hasNewsSince(sinceNanos.getAsLong())) {
+        reports.add(shard.getOutcome().createReport(failure, scrubSchedule));
+      }
+    }
+    return reports;
   }
 
   /** Closes the auditor after its present read, and writes a final checkpoint. */
