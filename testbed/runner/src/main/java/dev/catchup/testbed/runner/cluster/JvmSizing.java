@@ -27,11 +27,21 @@ record JvmSizing(Scenario scenario, Machine machine) {
     if (machine.isSmall()) {
       // Optimizing compilation in a dozen JVMs would occupy the cores for minutes.
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+      // Below this size, loading classes triggers full collections.
+      options.add("-XX:MetaspaceSize=256m");
     } else {
       options.add(role == Role.COPY_HOST ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
       options.addAll(List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
     }
     return options;
+  }
+
+  /**
+   * Appliers may lag, but a starved broker fails the load, so copy hosts yield on a saturated
+   * machine. On a small one they would then barely run.
+   */
+  int chooseNiceness(Role role) {
+    return role == Role.COPY_HOST && !machine.isSmall() ? 5 : 0;
   }
 
   private long estimateHeapBytes(Role role) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManagedNode {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration THREAD_DUMP_DELAY = Duration.ofSeconds(3);
   private static final int LOG_EXCERPT_LINE_COUNT = 8;
 
   private final Node node;
@@ -92,6 +93,11 @@ public final class ManagedNode {
         return;
       }
     } while (isSuspended() || previousInterruptionCount != interruptionCount);
+    NodeProcess currentProcess = process;
+    if (currentProcess != null) {
+      currentProcess.requestThreadDump();
+      Thread.sleep(THREAD_DUMP_DELAY);
+    }
     throw new TestbedException(
         "%s is not ready after %d s; see %s"
             .formatted(Names.formatNode(node), START_TIMEOUT.toSeconds(), logFile));

@@ -144,7 +144,9 @@ final class NodePrograms {
     arguments.addAll(options.javaOptions().getOrDefault(node.role(), List.of()));
     arguments.addAll(List.of("-cp", libraryDirectory + "/*"));
     arguments.addAll(List.of(trailingArguments));
-    return launcher.launchProcess(new LaunchSpec(node, arguments, layout.getLogFile(node)));
+    return launcher.launchProcess(
+        new LaunchSpec(
+            node, arguments, layout.getLogFile(node), sizing.chooseNiceness(node.role())));
   }
 
   private boolean canClockBeSkewed(Role role) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the writes of one {@link ProducerGroup}. Its thread is the only user of its shards. */
 final class LoadWorker implements AutoCloseable {
-  private static final long IDLE_NANOS = 2_000_000;
+  private static final long IDLE_NANOS = 5_000_000;
   private static final int MAX_WRITES_PER_ITERATION = 10_000;
   private static final int INITIAL_RECORDS_PER_BATCH = 40;
 

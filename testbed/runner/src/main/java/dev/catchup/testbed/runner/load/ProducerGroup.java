@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.load;
 
 import dev.catchup.testbed.runner.cluster.Machine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,16 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
   private static final long MAX_BUFFER_BYTES = 256L << 20;
 
   static List<ProducerGroup> groupShards(double[] peakBytesPerSecond) {
+    // Each further producer multiplies the requests, so few shards all get the largest batch size.
+    int maxBatchBytes = chooseBatchBytes(Arrays.stream(peakBytesPerSecond).max().orElseThrow());
+    boolean isUniform = (long) maxBatchBytes * peakBytesPerSecond.length <= MIN_BUFFER_BYTES;
     Map<Integer, List<Integer>> shardsByBatchBytes =
         IntStream.range(0, peakBytesPerSecond.length)
             .boxed()
             .collect(
                 Collectors.groupingBy(
-                    shard -> chooseBatchBytes(peakBytesPerSecond[shard]),
+                    shard ->
+                        isUniform ? maxBatchBytes : chooseBatchBytes(peakBytesPerSecond[shard]),
                     TreeMap::new,
                     Collectors.toList()));
     List<ProducerGroup> groups = new ArrayList<>();
@@ -79,7 +84,7 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
     config.put("max.request.size", 16 << 20);
     config.put("send.buffer.bytes", -1);
     // Broker CPU time follows the request rate, not the record rate.
-    config.put("linger.ms", Machine.detectMachine().isSmall() ? 100 : 20);
+    config.put("linger.ms", Machine.detectMachine().isSmall() ? 250 : 20);
     config.put("max.in.flight.requests.per.connection", 1);
     // No write is given up during an outage, and a silent broker is abandoned quickly.
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);

@@ -10,4 +10,4 @@ import java.util.List;
  * @param javaArguments the arguments of the java command, including the main class
  * @param logFile receives standard output and standard error, appended
  */
-public record LaunchSpec(Node node, List<String> javaArguments, Path logFile) {}
+public record LaunchSpec(Node node, List<String> javaArguments, Path logFile, int niceness) {}

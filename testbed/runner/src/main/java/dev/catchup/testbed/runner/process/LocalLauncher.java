@@ -2,7 +2,6 @@ package dev.catchup.testbed.runner.process;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.runner.support.Commands;
 import dev.catchup.testbed.runner.support.TestbedException;
@@ -19,12 +18,6 @@ import java.util.stream.Stream;
 public final class LocalLauncher implements NodeLauncher {
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
-
-  /**
-   * Appliers may lag, but a starved broker fails the load and a starved agent fails the check, so
-   * copy hosts yield when the machine is saturated.
-   */
-  private static final int COPY_HOST_NICENESS = 5;
 
   /** Linux sends the parent-death signal when the forking thread exits, so one thread forks all. */
   private final ExecutorService forkThread =
@@ -52,9 +45,15 @@ public final class LocalLauncher implements NodeLauncher {
    * and gives a broker no more CPU time than any other node.
    */
   private static List<String> createCommand(LaunchSpec spec) {
-    int niceness = spec.node().role() == Role.COPY_HOST ? COPY_HOST_NICENESS : 0;
     Stream<String> prefix =
-        Stream.of("setpriv", "--pdeathsig", "KILL", "nice", "-n", Integer.toString(niceness), JAVA);
+        Stream.of(
+            "setpriv",
+            "--pdeathsig",
+            "KILL",
+            "nice",
+            "-n",
+            Integer.toString(spec.niceness()),
+            JAVA);
     return Stream.concat(prefix, spec.javaArguments().stream()).toList();
   }
 
@@ -95,7 +94,16 @@ public final class LocalLauncher implements NodeLauncher {
 
     @Override
     public void setPaused(boolean isPaused) throws IOException, InterruptedException {
-      Commands.runCommand("sh", "-c", "kill -s " + (isPaused ? "STOP " : "CONT ") + process.pid());
+      sendSignal(isPaused ? "STOP" : "CONT");
+    }
+
+    @Override
+    public void requestThreadDump() throws IOException, InterruptedException {
+      sendSignal("QUIT");
+    }
+
+    private void sendSignal(String name) throws IOException, InterruptedException {
+      Commands.runCommand("sh", "-c", "kill -s " + name + " " + process.pid());
     }
   }
 }

@@ -16,4 +16,7 @@ public interface NodeProcess {
 
   /** Sends SIGSTOP or SIGCONT. */
   void setPaused(boolean isPaused) throws IOException, InterruptedException;
+
+  /** Makes the JVM write the stacks of its threads to its log. */
+  void requestThreadDump() throws IOException, InterruptedException;
 }

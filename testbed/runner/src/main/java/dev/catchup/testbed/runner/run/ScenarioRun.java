@@ -27,6 +27,7 @@ final class ScenarioRun {
   static final String CHECKER_DIRECTORY = "checker";
   private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioRun.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CLIENT_WARM_UP_PERIOD = Duration.ofSeconds(10);
   private static final long PROGRESS_INTERVAL_SECONDS = 10;
 
   private final Testbed testbed;
@@ -53,6 +54,8 @@ final class ScenarioRun {
         }
       }
       cluster.getSourceReplicas().createOwnerEvents().forEach(checker::recordEvent);
+      // The first listings load and compile classes in every monitor, which is part of start-up.
+      Thread.sleep(CLIENT_WARM_UP_PERIOD);
       LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
       Map<String, RoleUsage> usageBeforeLoad = usageSampler.sampleUsage();
       loadStartNanos = System.nanoTime();

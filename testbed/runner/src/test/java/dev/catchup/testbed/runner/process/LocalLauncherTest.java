@@ -35,7 +35,8 @@ class LocalLauncherTest {
                   new LaunchSpec(
                       new Node(Role.MONITOR, 0),
                       TestJvms.createArguments(Child.class, markerFile.toString()),
-                      Path.of(arguments[0], "child.log")));
+                      Path.of(arguments[0], "child.log"),
+                      0));
       Concurrency.waitUntil(
           "the child runs", Duration.ofMinutes(1), () -> Files.exists(markerFile));
       child.setPaused(true);
