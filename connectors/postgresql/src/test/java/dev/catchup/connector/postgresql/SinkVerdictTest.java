@@ -1,0 +1,101 @@
+package dev.catchup.connector.postgresql;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Audits a table that a faulty sink writes. The table has neither positions nor a watermark. */
+class SinkVerdictTest extends PipelineTestBase {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          one row of a transaction applied | INSERT INTO t VALUES (11), (12), (13) | INSERT INTO t VALUES (11) | absent*2
+          placeholder for a TOAST value | UPDATE t SET a = 'x' WHERE id = 9 | UPDATE t SET a = 'x', b = 'unavailable' WHERE id = 9 | corrupt:9
+          delete dropped | DELETE FROM t WHERE id = 1 | SELECT | unexpected:1
+          truncate applied last | TRUNCATE t; INSERT INTO t VALUES (11) | INSERT INTO t VALUES (11); TRUNCATE t | absent:11
+          writes reordered | UPDATE t SET a = '1' WHERE id = 1; COMMIT; UPDATE t SET a = '2' WHERE id = 1 | UPDATE t SET a = '1' WHERE id = 1 | stale:1
+          old key kept | UPDATE t SET id = 11 WHERE id = 1 | INSERT INTO t VALUES (11, 'ab', 'c') | unexpected:1
+          key never committed | SELECT | INSERT INTO t VALUES (11) | unexpected:11
+          same edit in four rows | SELECT | UPDATE t SET a = 'x' WHERE id <= 4 | corrupt*4
+          null replaced by text | INSERT INTO t VALUES (11, NULL) | INSERT INTO t VALUES (11, 'NULL') | corrupt:11
+          characters moved between columns | SELECT | UPDATE t SET a = 'a', b = 'bc' WHERE id = 1 | corrupt:1
+          """)
+  void namesDamage(String name, String sourceCommand, String sinkCommand, String expectedFinding)
+      throws Exception {
+    startVerifiedCluster();
+
+    primary.executeSql(sourceCommand);
+    copy.executeSql(sinkCommand);
+    replicateCommand("INSERT INTO t VALUES (100)");
+
+    cluster.waitForFindings(VIEW, expectedFinding);
+  }
+
+  @Test
+  void acceptsKeptToastValueAndFindsResurrectedRow() throws Exception {
+    startVerifiedCluster();
+    replicateCommand("UPDATE t SET a = 'x' WHERE id = 9; DELETE FROM t WHERE id = 1");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
+
+    copy.executeSql("INSERT INTO t VALUES (1, 'ab', 'c')");
+
+    cluster.waitForFindings(VIEW, "unexpected:1");
+  }
+
+  @Test
+  void judgesRowByCommitOrder() throws Exception {
+    startVerifiedCluster();
+    try (Connection slowWriter = primary.openConnection()) {
+      Database.executeStatement(slowWriter, "BEGIN; INSERT INTO t VALUES (100)");
+      replicateCommand("INSERT INTO t VALUES (101)");
+      cluster.waitUntilVerified(VIEW, primary);
+      Database.executeStatement(slowWriter, "COMMIT");
+    }
+    cluster.waitForVerdict(VIEW, verdict -> verdict.path("lag_seconds").asDouble(0) > 3);
+    cluster.waitForStatus(VIEW, "LAGGING");
+    cluster.assertNeverMissing(VIEW);
+
+    replicateCommand("INSERT INTO t VALUES (102)");
+
+    cluster.waitForFindings(VIEW, "absent:100");
+  }
+
+  @Test
+  void comparesDeclaredPrecisionOnly() throws Exception {
+    primary.createTable("id int PRIMARY KEY, time timestamptz, ratio float8");
+    copy.createTable("id bigint PRIMARY KEY, time timestamp(3), ratio text");
+    String settings =
+        "projection: {fields: {ratio: double, time: {type: timestamp, precision: %s}}}";
+    cluster =
+        new TestCluster(
+            directory,
+            primary.getUrl(),
+            new TestCluster.View("millis", copy, "inferred", settings.formatted("millis")),
+            new TestCluster.View("micros", copy, "inferred", settings.formatted("micros")));
+    cluster.waitUntilVerified("micros", primary);
+
+    primary.executeSql("INSERT INTO t VALUES (1, '2027-01-07 10:00:00.123456+01', 0.1)");
+    copy.executeSql("INSERT INTO t VALUES (1, '2027-01-07 09:00:00.123', '1.0000000000000001E-1')");
+
+    cluster.waitForFindings("micros", "corrupt:1");
+    cluster.waitUntilVerified("millis", primary);
+  }
+
+  private void startVerifiedCluster() throws Exception {
+    copy.executeSql(INSERT_ROWS);
+    replicateCommand("UPDATE t SET b = repeat('x', 5000) WHERE id = 9");
+    startCluster("inferred", "");
+    cluster.waitUntilVerified(VIEW, primary);
+  }
+
+  private static void replicateCommand(String command) throws SQLException {
+    primary.executeSql(command);
+    copy.executeSql(command);
+  }
+}

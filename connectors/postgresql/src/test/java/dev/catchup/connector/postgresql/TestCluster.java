@@ -1,0 +1,144 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.agent.Agent;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigLoader;
+import dev.catchup.monitor.Monitor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.awaitility.core.ConditionFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A monitor and an agent in this process, which audit the table {@code t} of some servers. */
+final class TestCluster implements AutoCloseable {
+  /** One view; {@code settings} is its YAML mapping without the braces. */
+  record View(String name, TestServer server, String watermarkSource, String settings) {}
+
+  private final int httpPort = TestServer.findFreePort();
+  private final ClusterConfig config;
+  private Agent agent;
+  private Monitor monitor;
+
+  TestCluster(Path directory, String sourceUrl, View... views) throws IOException {
+    StringBuilder viewLines = new StringBuilder();
+    StringBuilder copyLines = new StringBuilder();
+    for (View view : views) {
+      viewLines.append(
+          "  %s: {max_lag: 1s, gap_timeout: 2s, scrub_period: 8s, %s}\n"
+              .formatted(view.name(), view.settings()));
+      copyLines.append(
+          "  - {view: %s, connector: postgresql, options: {url: '%s', table: t, watermark_source: %s}}\n"
+              .formatted(view.name(), view.server().getUrl(), view.watermarkSource()));
+    }
+    String text =
+        """
+        cluster: test
+        audit: {round_interval: 200ms, history_max_size: 256MiB}
+        monitors: [{name: monitor, http_address: '127.0.0.1:%d', raft_address: '127.0.0.1:%d'}]
+        source: {connector: postgresql, options: {url: '%s', table: t, scrub_period: 1s}}
+        views:
+        %s
+        agents:
+        - name: agent
+          address: 127.0.0.1:%d
+          source: true
+          copies:
+        %s
+        """
+            .formatted(
+                httpPort,
+                TestServer.findFreePort(),
+                sourceUrl,
+                viewLines,
+                TestServer.findFreePort(),
+                copyLines);
+    config = ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
+    startNodes();
+  }
+
+  static ConditionFactory awaitMinute() {
+    return await().atMost(Duration.ofMinutes(1));
+  }
+
+  void startNodes() throws IOException {
+    agent = Agent.start(config, "agent");
+    monitor = Monitor.start(config, "monitor");
+  }
+
+  JsonNode waitForStatus(String view, String expectedStatus) {
+    return waitForVerdict(
+        view, verdict -> verdict.path("status").asString().equals(expectedStatus));
+  }
+
+  JsonNode waitForVerdict(String view, Predicate<JsonNode> condition) {
+    return awaitMinute()
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> fetchVerdict(view), condition);
+  }
+
+  /** Waits until the view is verified through all that {@code source} has committed. */
+  JsonNode waitUntilVerified(String view, TestServer source) throws SQLException {
+    long head = source.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    return waitForVerdict(
+        view,
+        verdict ->
+            verdict.path("status").asString().equals("CAUGHT_UP")
+                && verdict.path("verified_position").asLong() >= head);
+  }
+
+  void waitForUnknown(String view, String expectedDetail) {
+    waitForVerdict(
+        view, verdict -> verdict.path("reason_detail").asString("").contains(expectedDetail));
+  }
+
+  /** Waits for exactly these findings, each as {@code kind:firstKey} or {@code kind*count}. */
+  void waitForFindings(String view, String... expectedFindings) {
+    awaitMinute()
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () -> {
+              JsonNode verdict = fetchVerdict(view);
+              assertThat(verdict.path("findings").values().stream().map(TestCluster::formatFinding))
+                  .as("%s", verdict)
+                  .containsExactlyInAnyOrder(expectedFindings);
+              assertThat(verdict.path("status").asString()).as("%s", verdict).isEqualTo("MISSING");
+            });
+  }
+
+  void assertNeverMissing(String view) throws IOException {
+    assertThat(fetchJson("findings?state=all&view=" + view).path("findings")).isEmpty();
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+    agent.close();
+  }
+
+  private static String formatFinding(JsonNode finding) {
+    long recordCount = finding.path("record_count").asLong();
+    return finding.path("kind").asString()
+        + (recordCount == 1 ? ":" + finding.path("first_key").asString("") : "*" + recordCount);
+  }
+
+  private JsonNode fetchVerdict(String view) throws IOException {
+    return fetchJson("status/" + view + "/0");
+  }
+
+  private JsonNode fetchJson(String path) throws IOException {
+    try (InputStream input =
+        URI.create("http://127.0.0.1:" + httpPort + "/api/v1/" + path).toURL().openStream()) {
+      return JsonMapper.shared().readTree(input);
+    }
+  }
+}
