@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs the linters and every test. Further arguments go to Maven, such as: -pl core -am
+# Runs the linters, every test and the examples. Arguments go to Maven and skip the examples, such
+# as: -pl core -am
 # The Maven wrapper downloads Maven, the libraries and the Kafka broker; micromamba the other servers.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -13,4 +14,10 @@ scripts/install-browser.sh
 
 # The tests of one module can start several servers, so each build thread gets four cores.
 thread_count=$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))
-exec ./mvnw --batch-mode --no-transfer-progress --threads "$thread_count" -Plint verify "$@"
+./mvnw --batch-mode --no-transfer-progress --threads "$thread_count" -Plint verify "$@"
+
+if (($# == 0)); then
+  for example in examples/*/run.sh; do
+    "$example" --check
+  done
+fi

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares catchup with pg_comparator and a count/sum query, and prints the results as JSON.
+"""Compares catchup with pg_comparator and a count/sum query, and prints a JSON line for each.
 
 The workload is 2M rows, 5,000 updates/s, and a logical subscriber that is 3 s behind. One run takes
 about four minutes. Needs Linux, and Debian's postgresql-comparator and libdbd-pg-perl.
@@ -35,9 +35,10 @@ SETTINGS = (
     " -c max_wal_size=16GB -c checkpoint_timeout=1h -c autovacuum=off"
 )
 
-# Debian builds pg_comparator's extension for another server version. Its checksum function is
-# replaced by the server's own 64-bit hash, which the planner inlines.
+# Debian builds pg_comparator's extension for another server version. Its checksum functions are
+# replaced by the server's own hashes, which the planner inlines.
 SCHEMA = f"""
+CREATE FUNCTION cksum4(text) RETURNS int IMMUTABLE PARALLEL SAFE RETURN hashtext($1);
 CREATE FUNCTION cksum8(text) RETURNS bigint IMMUTABLE PARALLEL SAFE RETURN hashtextextended($1, 0);
 CREATE TABLE t (id bigint NOT NULL, ver bigint NOT NULL, body text NOT NULL) WITH (fillfactor = 90);
 INSERT INTO t SELECT i, 0, left(repeat(md5(i::text), 8), 240) FROM generate_series(1, {ROW_COUNT}) i;
@@ -78,7 +79,7 @@ class Server:
     def __init__(self, stack, name):
         self.name = name
         self.port = find_free_port()
-        self.connection_options = ["-h", "127.0.0.1", "-p", str(self.port), "-U", "postgres"]
+        self.connection_options = ["-h", "127.0.0.1", "-p", str(self.port), "-U", "postgres", "-d", "postgres"]
         self.run_program("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N")
         self.run_program("pg_ctl", "start", "-l", f"{name}.log", "-o", f"-p {self.port} {SETTINGS}")
         stack.callback(self.run_program, "pg_ctl", "stop", "-m", "immediate")
@@ -125,7 +126,7 @@ def start_workload(stack, primary, subscriber):
         f"CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port={proxy_port} user=postgres sslmode=disable"
         " gssencmode=disable' PUBLICATION p WITH (copy_data = false, create_slot = false)"
     )
-    wait_until(lambda: primary.execute_sql("SELECT FROM pg_stat_replication WHERE state = 'streaming'"))
+    wait_until(lambda: primary.execute_sql("SELECT pid FROM pg_stat_replication WHERE state = 'streaming'"))
     Path("load.sql").write_text(
         f"\\set id random({max(DELETED_IDS) + 1}, {ROW_COUNT})\nUPDATE t SET ver = ver + 1 WHERE id = :id\n"
     )
@@ -232,6 +233,10 @@ def run_count_and_sum(servers):
     return len(set(execute_concurrently(servers, query))) - 1
 
 
+def print_result(checker, result):
+    print(json.dumps({"checker": checker, **result, "load_average": round(os.getloadavg()[0])}), flush=True)
+
+
 def run_benchmark():
     subprocess.run([PROJECT_DIRECTORY / "scripts/install-servers.sh", "postgresql"], check=True)
     subprocess.run([PROJECT_DIRECTORY / "catchup", "--help"], check=True, stdout=subprocess.DEVNULL)
@@ -242,11 +247,9 @@ def run_benchmark():
         servers = [Server(stack, "primary"), Server(stack, "subscriber")]
         start_workload(stack, *servers)
         with contextlib.ExitStack() as catchup_stack:
-            results = {"catchup": measure_catchup(catchup_stack, *servers)}
-        results["pg_comparator"] = measure_peer(servers, run_pg_comparator)
-        results["count_and_sum"] = measure_peer(servers, run_count_and_sum)
-        results["load_average"] = round(os.getloadavg()[1])
-        print(json.dumps(results))
+            print_result("catchup", measure_catchup(catchup_stack, *servers))
+        print_result("pg_comparator", measure_peer(servers, run_pg_comparator))
+        print_result("count_and_sum", measure_peer(servers, run_count_and_sum))
 
 
 if __name__ == "__main__":

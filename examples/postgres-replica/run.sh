@@ -46,7 +46,7 @@ stop_everything() {
   for name in subscriber standby primary; do
     [[ ! -e $name/postmaster.pid ]] || run_server_program pg_ctl stop -D "$name" -m immediate
   done
-  ((exit_code == 0 || exit_code == 130)) || tail -n 20 ./*.log >&2
+  ((exit_code == 0 || exit_code == 130)) || tail -n 10 ./*.log >&2
   rm -rf "$work_directory"
 }
 
@@ -66,7 +66,7 @@ wait_until() {
 
 # Arguments: the view, the status.
 has_status() {
-  [[ $(query_monitor status --json --view "$1" 2>/dev/null) =~ \"status\":\ ?\"$2\" ]]
+  [[ $(query_monitor status --json --view "$1" 2>/dev/null | tr -d ' ') == *"\"status\":\"$2\""* ]]
 }
 
 # Arguments: pairs of a finding's kind and key, as KIND:KEY.
@@ -98,7 +98,7 @@ start_databases() {
   start_server subscriber "$subscriber_port"
   execute_sql "$primary_port" "$table
     INSERT INTO orders SELECT i, i / 100.0, now() FROM generate_series(1, $ROW_COUNT) i"
-  execute_sql "$subscriber_port" "$table CREATE SUBSCRIPTION orders
+  execute_sql "$subscriber_port" "$table SET client_min_messages = warning; CREATE SUBSCRIPTION orders
     CONNECTION 'host=127.0.0.1 port=$primary_port user=postgres' PUBLICATION orders"
   run_server_program pg_basebackup -D standby -h 127.0.0.1 -p "$primary_port" -U postgres -R -N -c fast
   start_server standby "$standby_port"
@@ -109,7 +109,7 @@ start_load() {
   printf '%s\n' "\set id random(11, $ROW_COUNT)" \
     'UPDATE orders SET amount = amount + 1, updated_at = now() WHERE id = :id' >load.sql
   "$program_directory/pgbench" -n -f load.sql -R 500 -T 86400 -h 127.0.0.1 -p "$primary_port" \
-    -U postgres >load.log 2>&1 &
+    -U postgres postgres >load.log 2>&1 &
   process_ids+=($!)
 }
 
@@ -182,10 +182,7 @@ trap 'exit 130' INT TERM
 start_databases
 start_load
 start_catchup
-# A slot on a standby waits for this record, which the primary otherwise writes every 15 s.
-wait_until "the subscriber is CAUGHT_UP" has_status subscriber CAUGHT_UP
-execute_sql "$primary_port" 'SELECT pg_log_standby_snapshot()'
-wait_until "the standby is CAUGHT_UP" has_status standby CAUGHT_UP
+wait_for_both_copies CAUGHT_UP
 delay_copies
 damage_subscriber
 if [[ $mode != --check ]]; then

@@ -63,8 +63,7 @@ final class DeviationJudge {
   @Nullable GapEvidence findGap(Deviation deviation) {
     boolean isMatched = deviation.validUntil != Positions.NONE;
     SourceVersion latest = source.getLatestVersion(deviation.key, projection);
-    // Wrong content is blamed on the entry that the record claims, even above the watermark.
-    long position = isMatched ? watermark : Math.max(watermark, deviation.heldPosition);
+    long position = isMatched ? watermark : findBlamedPosition(deviation, latest);
     SourceVersion expected =
         source.findVersionAsOf(
             position > watermark ? latest : deviation.cursorVersion, projection, position);
@@ -115,6 +114,26 @@ final class DeviationJudge {
   private @Nullable Long findLastWriteNanos(SourceVersion latest) {
     boolean mayBeWritten = latest.isWritten() || source.getHistory().getFirstIndex() > 0;
     return mayBeWritten ? source.getCommitNanos(latest.entryIndex()) : null;
+  }
+
+  /**
+   * Wrong content is blamed on the entry that the record claims, even above the watermark. A record
+   * that claims none may stem from a later version that cannot be compared, or from a later insert.
+   */
+  private long findBlamedPosition(Deviation deviation, SourceVersion latest) {
+    if (deviation.heldPosition >= 0 || deviation.heldFingerprint == ABSENT) {
+      return Math.max(watermark, deviation.heldPosition);
+    }
+    long nextPosition = watermark;
+    SourceVersion version = latest;
+    while (version.position() > watermark && source.hasPreviousVersion(version)) {
+      if (version.fingerprint() == Fingerprints.UNDECODABLE) {
+        return version.position();
+      }
+      nextPosition = version.position();
+      version = source.getReplacedVersion(version.entryIndex(), projection);
+    }
+    return version.isWritten() || nextPosition > head ? watermark : nextPosition;
   }
 
   /** Returns whether the held content may be that of a version which the history has dropped. */

@@ -2,8 +2,12 @@ package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +57,29 @@ class PositionlessCopyTest {
     fixture.maxQueryCountPerRound = 8;
 
     assertThat(fixture.runRounds(4).verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  @Test
+  void blamesWrongContentOnInsertAboveWatermark() {
+    fixture.runRound();
+    fixture.commitEntry(fixture.head + 10, RECORD_COUNT, 1);
+    fixture.putRecord(RECORD_COUNT, Positions.NONE, 2);
+
+    assertThat(fixture.runRound().gaps())
+        .extracting(gap -> List.of(gap.kind(), gap.fromPosition()))
+        .containsExactly(List.of(GapKind.CORRUPT, fixture.head));
+  }
+
+  @Test
+  void doesNotJudgeContentThatMayBeAnUndecodableVersion() {
+    fixture.runRound();
+    fixture.commitFingerprint(fixture.head + 10, 1, Fingerprints.UNDECODABLE);
+    fixture.putRecord(1, Positions.NONE, 2);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
   }
 
   @Test

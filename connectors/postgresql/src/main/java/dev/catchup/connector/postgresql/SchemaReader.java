@@ -44,14 +44,21 @@ final class SchemaReader {
       ORDER BY a.attnum
       """;
 
-  /** Prefers the publication in use, then one with few tables, whose feed is the cheapest. */
+  /**
+   * Prefers the publication in use, then one with few tables, whose feed is the cheapest. The view
+   * pg_publication_tables would lock every published table.
+   */
   private static final String PUBLICATION_QUERY =
       """
-      SELECT p.pubname FROM pg_publication p, pg_get_publication_tables(p.pubname::text) t
-      WHERE t.relid = ?::oid AND t.qual IS NULL
-        AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
-        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.relid AND attnum > 0
-          AND NOT attisdropped AND attgenerated = '' AND attnum <> ALL (t.attrs::int2[]))
+      SELECT p.pubname FROM pg_class c CROSS JOIN pg_publication p
+        LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
+      WHERE c.oid = ?::oid AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
+        AND CASE WHEN p.pubviaroot THEN NOT c.relispartition ELSE c.relkind = 'r' END
+        AND (p.puballtables OR r.oid IS NOT NULL OR EXISTS (
+          SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = c.relnamespace))
+        AND r.prqual IS NULL
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+          AND NOT attisdropped AND attgenerated = '' AND attnum <> ALL (r.prattrs::int2[]))
       ORDER BY p.pubname <> ?, p.puballtables,
         (SELECT count(*) FROM pg_publication_rel WHERE prpubid = p.oid), p.pubname
       LIMIT 1
@@ -122,7 +129,8 @@ final class SchemaReader {
       if (!result.next()) {
         throw new IOException(
             ("no publication has every row, column and operation of %s. Run: CREATE PUBLICATION"
-                    + " catchup FOR TABLE %s WITH (publish_via_partition_root)")
+                    + " catchup FOR TABLE %s (for a partitioned table, WITH"
+                    + " (publish_via_partition_root))")
                 .formatted(name, name));
       }
       return result.getString(1);

@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class TableFollower implements AutoCloseable {
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Compares the files that the snapshot sees with the current ones. */
+  private static final String REWRITTEN_FILE_QUERY =
+      "SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid) AND "
+          + TableSchema.LEAF_CONDITION;
 
   private final Database database;
   private final Connection connection;
@@ -123,6 +129,7 @@ final class TableFollower implements AutoCloseable {
     connection.setAutoCommit(false);
     Database.executeStatement(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     Database.executeStatement(connection, "SET TRANSACTION SNAPSHOT '" + snapshot.name() + "'");
+    checkTableFiles();
     listener.beginSnapshot(slot.identifySystem() + "-" + schema.oid());
     Change.Commit commit = new Change.Commit(System.currentTimeMillis());
     commit.position = snapshot.position();
@@ -142,6 +149,18 @@ final class TableFollower implements AutoCloseable {
     }
     listener.finishSnapshot(snapshot.position());
     return snapshot.position();
+  }
+
+  /** A table that was truncated or rewritten after the snapshot would look empty in it. */
+  private void checkTableFiles() throws SQLException, SnapshotRequiredException {
+    Database.executeStatement(connection, schema.formatSelect() + " LIMIT 0"); // Locks the table.
+    try (PreparedStatement statement = connection.prepareStatement(REWRITTEN_FILE_QUERY)) {
+      statement.setLong(1, schema.oid());
+      statement.setLong(2, schema.oid());
+      if (statement.executeQuery().next()) {
+        throw new SnapshotRequiredException("it was rewritten while its snapshot began");
+      }
+    }
   }
 
   private void sendHeartbeat() throws SQLException {

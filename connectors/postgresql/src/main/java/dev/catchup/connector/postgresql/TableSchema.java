@@ -25,6 +25,10 @@ record TableSchema(
     String publication,
     @Nullable String partitionFiles) {
 
+  /** Selects in pg_class a table or its partitions; both parameters are the table's OID. */
+  static final String LEAF_CONDITION =
+      "relkind = 'r' AND oid = ANY (?::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(?::oid)))";
+
   /** Selects every column of the table. The feed of a table excludes those that inherit from it. */
   String formatSelect() {
     return formatSelect(partitionFiles == null ? "ONLY " + name : name);

@@ -24,9 +24,9 @@ final class TableScrubber {
       """
       SELECT oid::regclass::text, pg_relation_size(oid) / current_setting('block_size')::int,
         pg_table_size(oid)
-      FROM pg_class WHERE relkind = 'r'
-        AND oid = ANY (?::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(?::oid)))
-      """;
+      FROM pg_class WHERE
+      """
+          + TableSchema.LEAF_CONDITION;
 
   /** The unread blocks of a table or partition; {@code blockByteCount} includes TOAST data. */
   private record BlockRange(String relation, long start, long end, long blockByteCount) {}

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A primary and a second server, each with the table {@code t}. Classes run one after another. */
+/** A primary and a second server, each with the table {@code t}. */
 abstract class PipelineTestBase {
   static final String VIEW = "copy";
   static final String INSERT_ROWS =

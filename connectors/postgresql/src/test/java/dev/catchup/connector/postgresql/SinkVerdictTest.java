@@ -14,18 +14,18 @@ class SinkVerdictTest extends PipelineTestBase {
       quoteCharacter = '`',
       textBlock =
           """
-          one row of a transaction applied | INSERT INTO t VALUES (11), (12), (13) | INSERT INTO t VALUES (11) | absent*2
+          one row of a transaction applied | INSERT INTO t VALUES (11), (12), (13) | INSERT INTO t VALUES (11) | absent:12 absent:13
           placeholder for a TOAST value | UPDATE t SET a = 'x' WHERE id = 9 | UPDATE t SET a = 'x', b = 'unavailable' WHERE id = 9 | corrupt:9
           delete dropped | DELETE FROM t WHERE id = 1 | SELECT | unexpected:1
           truncate applied last | TRUNCATE t; INSERT INTO t VALUES (11) | INSERT INTO t VALUES (11); TRUNCATE t | absent:11
           writes reordered | UPDATE t SET a = '1' WHERE id = 1; COMMIT; UPDATE t SET a = '2' WHERE id = 1 | UPDATE t SET a = '1' WHERE id = 1 | stale:1
           old key kept | UPDATE t SET id = 11 WHERE id = 1 | INSERT INTO t VALUES (11, 'ab', 'c') | unexpected:1
           key never committed | SELECT | INSERT INTO t VALUES (11) | unexpected:11
-          same edit in four rows | SELECT | UPDATE t SET a = 'x' WHERE id <= 4 | corrupt*4
+          same edit in four rows | SELECT | UPDATE t SET a = 'x' WHERE id <= 4 | corrupt:1 corrupt:2 corrupt:3 corrupt:4
           null replaced by text | INSERT INTO t VALUES (11, NULL) | INSERT INTO t VALUES (11, 'NULL') | corrupt:11
           characters moved between columns | SELECT | UPDATE t SET a = 'a', b = 'bc' WHERE id = 1 | corrupt:1
           """)
-  void namesDamage(String name, String sourceCommand, String sinkCommand, String expectedFinding)
+  void namesDamage(String name, String sourceCommand, String sinkCommand, String expectedFindings)
       throws Exception {
     startVerifiedCluster();
 
@@ -33,7 +33,7 @@ class SinkVerdictTest extends PipelineTestBase {
     copy.executeSql(sinkCommand);
     replicateCommand("INSERT INTO t VALUES (100)");
 
-    cluster.waitForFindings(VIEW, expectedFinding);
+    cluster.waitForFindings(VIEW, expectedFindings.split(" "));
   }
 
   @Test

@@ -66,6 +66,10 @@ class StandbyVerdictTest {
   void reportsFlippedBitOfOneStandbyOnly() throws Exception {
     Path file =
         first.getDataDirectory().resolve(first.queryText("SELECT pg_relation_filepath('t')"));
+    // Without a checkpoint, the replay after the restart would restore the page from the WAL.
+    primary.executeSql("CHECKPOINT");
+    cluster.waitUntilVerified("first", primary);
+    first.executeSql("CHECKPOINT");
     first.stopServer("fast");
     byte[] page = Files.readAllBytes(file);
     page[new String(page, ISO_8859_1).indexOf("marker")] ^= 1;

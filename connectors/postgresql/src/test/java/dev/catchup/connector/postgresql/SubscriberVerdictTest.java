@@ -55,7 +55,7 @@ class SubscriberVerdictTest extends PipelineTestBase {
             .formatted(primary.queryText("SELECT pg_current_wal_lsn()")),
         "ALTER SUBSCRIPTION s ENABLE");
 
-    cluster.waitForFindings(VIEW, "absent*2");
+    cluster.waitForFindings(VIEW, "absent:11", "absent:12");
   }
 
   @Test

@@ -101,7 +101,7 @@ final class TestCluster implements AutoCloseable {
         view, verdict -> verdict.path("reason_detail").asString("").contains(expectedDetail));
   }
 
-  /** Waits for exactly these findings, each as {@code kind:firstKey} or {@code kind*count}. */
+  /** Waits for exactly these findings, each as {@code kind:firstKey}. */
   void waitForFindings(String view, String... expectedFindings) {
     awaitMinute()
         .ignoreExceptionsInstanceOf(IOException.class)
@@ -126,9 +126,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   private static String formatFinding(JsonNode finding) {
-    long recordCount = finding.path("record_count").asLong();
-    return finding.path("kind").asString()
-        + (recordCount == 1 ? ":" + finding.path("first_key").asString("") : "*" + recordCount);
+    return finding.path("kind").asString() + ":" + finding.path("first_key").asString("");
   }
 
   private JsonNode fetchVerdict(String view) throws IOException {
