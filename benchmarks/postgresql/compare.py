@@ -53,6 +53,11 @@ def find_free_port():
         return listener.getsockname()[1]
 
 
+def is_listening(port):
+    with socket.socket() as client:
+        return client.connect_ex(("127.0.0.1", port)) == 0
+
+
 def read_cpu_seconds(process_id, of_exited_children=False):
     fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     ticks = fields[13:15] if of_exited_children else fields[11:13]
@@ -120,6 +125,7 @@ def start_workload(stack, primary, subscriber):
     proxy_port = find_free_port()
     proxy = Path(__file__).with_name("delay_proxy.py")
     start_process(stack, [sys.executable, proxy, str(proxy_port), str(primary.port), str(DELAY_SECONDS)])
+    wait_until(lambda: is_listening(proxy_port))
     execute_concurrently([primary, subscriber], SCHEMA)
     primary.execute_sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
     subscriber.execute_sql(
