@@ -1,0 +1,67 @@
+# Reading PostgreSQL
+
+## Problem
+
+The source and its copies must be followed continuously without endangering the database. Three
+things make that hard: a replication slot retains WAL, the feed omits unchanged TOAST values, and
+some changes never reach the feed. The options marked "not built" were rejected by reasoning alone.
+
+## Slots
+
+| Option | Assessment |
+|---|---|
+| Poll `pg_logical_slot_get_binary_changes` | Each call decodes again from `restart_lsn`. Not built |
+| A permanent slot | Survives a reconnection, but a dead agent fills the primary's disk unless the operator has set `max_slot_wal_keep_size`. Not built |
+| A temporary slot, with session timeouts and a size limit | Chosen |
+
+The price is a snapshot after each lost connection. That snapshot became the remedy for everything
+else too: schema changes, failovers, partitions and the findings of the re-read.
+
+## Changes that bypass the feed
+
+The first plan was to extend the connector interface so that a re-read could correct single rows.
+A correction has no position, though, and the feed and the table are never at the same one. Instead
+the connector keeps a hash per key. A pass checks off the rows that it finds equal, the feed checks
+off those that it writes, and anything left requires a new snapshot. A false alarm then costs a
+snapshot and never a wrong verdict, and the interface is unchanged.
+
+This depends on one invariant: the feed delivers a transaction only once queries see it. Otherwise
+a commit that waits for a synchronous standby would look like a lost change. The opposite case, an
+asynchronous commit that is visible but not yet flushed, is covered by waiting for the feed to pass
+the insert position.
+
+## Unchanged TOAST values
+
+| Option | Assessment |
+|---|---|
+| Require `REPLICA IDENTITY FULL` | Changes the user's table and logs every old row. Used if present |
+| Keep the values on the agent | A second copy of the largest data. Not built |
+| Read the value from the table | May return a later value, and so invent a version that never existed |
+| Read it, and compare it with the hash of the value that the feed last delivered | Chosen. On a mismatch the version is marked as not comparable |
+
+## Watermarks
+
+Detecting a subscriber or a standby is easy, but a server cannot tell whether its upstream is the
+audited source or another copy, whose LSNs would give false findings. So the watermark is declared.
+`received_lsn` is set before a message is applied and is not used; the origin messages of the
+subscriber's own feed and `latest_end_lsn` are.
+
+## Copies without positions
+
+The audit round hashed (key, position, content). A copy without positions therefore mismatched in
+every record at first, and adopted positions only after narrowing had listed the whole shard. We did
+not run that at 2M rows. A session whose records claim no position now leaves positions out of its
+digests on both sides, so an equal copy is proven in one round trip.
+
+Reading the inference for this case showed a false finding. A snapshot dates all of its rows at one
+position, so a copy that was far behind, and applied the last write of any one key, was taken to have
+reached the snapshot. Matches at or below the history floor no longer count for such records.
+
+## What went wrong
+
+- An end-to-end test showed that wrong content in a newly inserted row was reported as `unexpected`
+  at position 0, because an inferred watermark never reaches an insert that does not match.
+- The first check of publications used `pg_get_publication_tables`, which locks the tables of every
+  publication. It now reads the catalogs directly.
+- A bit that a test flipped in a stopped standby's table was gone after the restart. The test passed
+  once it checkpointed first, so replay had evidently restored the page.
