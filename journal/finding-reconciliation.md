@@ -22,6 +22,9 @@ below come from reasoning about those cases; no alternative was built or measure
   per flooded view-shard.
 - **A monitor waits a minute before it reverts an inventory that used to match its own file.** Otherwise an
   election during a configuration rollout would undo the rollout and archive the findings of a new view. A
-  monitor that restarts with an old file has no such memory, and proposes that file if it becomes the leader.
+  monitor that restarts with an old file has no such memory, and at first did propose that file. A leader now
+  changes the inventory only if a majority of the monitors reports the same fingerprint of it.
+- **Commands that exceed a batch are kept for the next ones** (`CommandBacklog`). At first a flood of 100,000
+  findings was compared in full for each of its 100 batches, under the lock that reads wait for.
 
 `FindingDurabilityPropertyTest` checks durability with delayed results, tracker restarts and late batches.

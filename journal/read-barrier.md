@@ -31,7 +31,7 @@ No leader takes part. With no entry in flight, reads continue during an election
 time, shared by all requests that arrived before it began; a request never joins a read that has begun.
 
 The argument assumes that a monitor's log contains what that monitor acknowledged. A monitor with an old or
-empty disk must not answer `GetLogPosition` until it has caught up.
+empty disk does not count until it has caught up (monitor-recovery.md).
 
 ## Measurement
 

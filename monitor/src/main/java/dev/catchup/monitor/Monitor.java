@@ -14,6 +14,8 @@ import dev.catchup.monitor.operator.ThrottlePublisher;
 import dev.catchup.monitor.raft.RatisLog;
 import dev.catchup.monitor.raft.ReplicaContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.monitor.raft.SpaceProbe;
+import dev.catchup.monitor.state.EvidenceCheckpointer;
 import dev.catchup.monitor.state.Proposer;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
@@ -36,19 +38,23 @@ public final class Monitor implements AutoCloseable {
   private final ReplicatedLog log;
   private final ApiServer apiServer;
   private final LagRecorder lagRecorder;
+  private final EvidenceCheckpointer checkpointer;
   private final Proposer proposer;
   private final Collector collector;
   private final AgentClient agents;
   private final ThrottlePublisher throttlePublisher;
 
-  private Monitor(ClusterConfig initialConfig, MonitorConfig node) throws IOException {
+  private Monitor(ClusterConfig initialConfig, MonitorConfig node, SpaceProbe spaceProbe)
+      throws IOException {
     config = new AtomicReference<>(initialConfig);
     Settings settings = createSettings(initialConfig);
     state = new SharedState(settings);
+    checkpointer = new EvidenceCheckpointer(state, node.dataDirectory());
     log =
         RatisLog.start(
             new ReplicaContext(
-                initialConfig, settings.computeInventoryFingerprint(), node, state, state));
+                initialConfig, settings.computeInventoryFingerprint(), node, state, state),
+            spaceProbe);
     agents = new AgentClient(config::get);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents);
     lagRecorder = LagRecorder.start(state);
@@ -62,6 +68,7 @@ public final class Monitor implements AutoCloseable {
     proposer = Proposer.start(state, log);
     collector = new Collector(state, proposer::signalChange);
     collector.applyConfig(initialConfig);
+    checkpointer.start();
     throttlePublisher = ThrottlePublisher.start(operator);
   }
 
@@ -71,12 +78,17 @@ public final class Monitor implements AutoCloseable {
    * @throws IOException if an address cannot be bound, or the data directory cannot be used
    */
   public static Monitor start(ClusterConfig config, String nodeName) throws IOException {
+    return start(config, nodeName, SpaceProbe.FILE_SYSTEM);
+  }
+
+  static Monitor start(ClusterConfig config, String nodeName, SpaceProbe spaceProbe)
+      throws IOException {
     MonitorConfig node =
         config
             .findMonitor(nodeName)
             .orElseThrow(
                 () -> new IllegalArgumentException("no monitor is named '" + nodeName + "'"));
-    Monitor monitor = new Monitor(config, node);
+    Monitor monitor = new Monitor(config, node, spaceProbe);
     LOG.info("Monitor {} serves http://{}", nodeName, node.httpListenAddress());
     return monitor;
   }
@@ -101,6 +113,7 @@ public final class Monitor implements AutoCloseable {
     throttlePublisher.close();
     agents.close();
     collector.close();
+    checkpointer.close();
     proposer.close();
     log.close();
   }

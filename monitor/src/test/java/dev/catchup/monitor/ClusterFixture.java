@@ -95,8 +95,8 @@ abstract class ClusterFixture {
 
   static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+      for (Path path : paths.filter(file -> !file.toString().endsWith(".tmp")).toList()) {
+        Files.copy(path, target.resolve(source.relativize(path).toString()));
       }
     }
   }

@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -49,6 +51,7 @@ final class TestCluster implements AutoCloseable {
   private final List<MonitorConfig> nodes = new ArrayList<>();
   private final Map<Integer, Monitor> monitors = new TreeMap<>();
   private final FakeCopyAgent agent;
+  private final Set<Integer> fullDisks = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private List<MonitorConfig> configuredNodes = List.of();
   private int shardCount;
@@ -112,7 +115,12 @@ final class TestCluster implements AutoCloseable {
 
   void startMonitors(int... indexes) throws IOException {
     for (int index : indexes) {
-      monitors.put(index, Monitor.start(createConfig(), nodes.get(index).name()));
+      monitors.put(
+          index,
+          Monitor.start(
+              createConfig(),
+              nodes.get(index).name(),
+              _ -> fullDisks.contains(index) ? 0 : Long.MAX_VALUE));
     }
   }
 
@@ -120,6 +128,14 @@ final class TestCluster implements AutoCloseable {
   void stopMonitors(int... indexes) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Arrays.stream(indexes).forEach(index -> executor.execute(monitors.remove(index)::close));
+    }
+  }
+
+  void setDiskFull(int index, boolean isFull) {
+    if (isFull) {
+      fullDisks.add(index);
+    } else {
+      fullDisks.remove(index);
     }
   }
 

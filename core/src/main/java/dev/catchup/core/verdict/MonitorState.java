@@ -6,6 +6,7 @@ import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class MonitorState {
   private final EvidenceTable evidenceTable = new EvidenceTable();
   private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
   private final RecoveryState recovery = new RecoveryState();
+  private final CommandBacklog backlog = new CommandBacklog();
 
   /** The view-shards whose findings may differ from their evidence, in round-robin order. */
   private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
@@ -139,8 +142,11 @@ public final class MonitorState {
                 command ->
                     command instanceof Command.AssignOwner
                         || command instanceof Command.RemoveViewShard);
-    if (replicated.applyBatch(batch, nowNanos) && changesInventory) {
-      recordInventoryChange(nowNanos);
+    if (replicated.applyBatch(batch, nowNanos)) {
+      backlog.recordBatch(batch);
+      if (changesInventory) {
+        recordInventoryChange(nowNanos);
+      }
     }
   }
 
@@ -155,8 +161,29 @@ public final class MonitorState {
 
   /** Discards the replicated state, and the evidence that was recorded under its epochs. */
   public void resetReplicatedState(long nowNanos) {
+    restoreSourceReads(listSourceReads());
     replicated = new ReplicatedState();
     recordInventoryChange(nowNanos);
+  }
+
+  /** Returns what {@link #restoreSourceReads} takes after a restart. */
+  public Map<ViewShard, SourceRead> listSourceReads() {
+    Map<ViewShard, SourceRead> reads = new HashMap<>();
+    for (ViewShard viewShard : listExpectedViewShards().keySet()) {
+      Observation observation = evidenceTable.getObservation(viewShard);
+      Evidence evidence = observation == null ? null : observation.evidence();
+      SourceRead read =
+          evidence == null ? recovery.findSourceRead(viewShard) : SourceRead.of(evidence);
+      if (read != null) {
+        reads.put(viewShard, read);
+      }
+    }
+    return reads;
+  }
+
+  /** Supplies the source position and age of view-shards that have no evidence yet. */
+  public void restoreSourceReads(Map<ViewShard, SourceRead> reads) {
+    recovery.setSourceReads(reads);
   }
 
   /** Sets the problem that verdicts state while the read barrier fails. */
@@ -173,6 +200,7 @@ public final class MonitorState {
   /** Keeps new findings from having an ID up to {@code lastFindingId}. */
   public void reserveFindingIds(long lastFindingId) {
     reservedFindingId = Math.max(reservedFindingId, lastFindingId);
+    backlog.clear();
   }
 
   /** Makes every view-shard UNKNOWN until its findings agree with a report from its owner. */
@@ -251,30 +279,42 @@ public final class MonitorState {
   }
 
   private List<Command> planFindingCommands(long timeMillis) {
-    FindingTable findings = replicated.getFindings();
-    PrimitiveIterator.OfLong findingIds =
-        LongStream.iterate(
-                Math.max(findings.getLastFindingId(), reservedFindingId) + 1, id -> id + 1)
-            .iterator();
+    // The IDs of a lost batch are issued again, unless the backlog still holds some.
+    long lastId =
+        backlog.isEmpty()
+            ? Math.max(replicated.getFindings().getLastFindingId(), reservedFindingId)
+            : getLastFindingId();
+    PrimitiveIterator.OfLong findingIds = LongStream.iterate(lastId + 1, id -> id + 1).iterator();
     List<Command> commands = new ArrayList<>();
+    backlog.beginBatch();
     for (int remaining = unreconciled.size();
         remaining > 0 && commands.size() < Batch.MAX_COMMAND_COUNT;
         remaining--) {
       ViewShard viewShard = unreconciled.removeFirst();
-      Evidence evidence = findDecisiveEvidence(viewShard);
-      if (evidence != null
-          && commands.addAll(
-              FindingReconciler.reconcile(
-                  viewShard,
-                  evidence.result(),
-                  findings.getOpenFindings(viewShard),
-                  findingIds::nextLong,
-                  timeMillis))) {
+      if (commands.addAll(
+          backlog.planCommands(
+              viewShard,
+              Batch.MAX_COMMAND_COUNT - commands.size(),
+              () -> reconcileFindings(viewShard, findingIds::nextLong, timeMillis)))) {
         unreconciled.addLast(viewShard);
       }
     }
+    backlog.endBatch(commands);
     plannedFindingId = Math.max(plannedFindingId, findingIds.nextLong() - 1);
     return commands;
+  }
+
+  private List<Command> reconcileFindings(
+      ViewShard viewShard, LongSupplier findingIds, long timeMillis) {
+    Evidence evidence = findDecisiveEvidence(viewShard);
+    return evidence == null
+        ? List.of()
+        : FindingReconciler.reconcile(
+            viewShard,
+            evidence.result(),
+            replicated.getFindings().getOpenFindings(viewShard),
+            findingIds,
+            timeMillis);
   }
 
   /** Returns the owner's evidence, unless the findings already reflect a newer result. */
@@ -289,24 +329,14 @@ public final class MonitorState {
   }
 
   private boolean isRebuilt(ViewShard viewShard) {
-    if (settings
-        .owners()
-        .getOrDefault(viewShard, Assignment.NO_OWNER)
-        .equals(Assignment.NO_OWNER)) {
-      return true;
-    }
-    Evidence evidence = findDecisiveEvidence(viewShard);
-    return evidence != null
-        && FindingReconciler.reconcile(
-                viewShard,
-                evidence.result(),
-                replicated.getFindings().getOpenFindings(viewShard),
-                () -> 0,
-                0)
-            .isEmpty();
+    String owner = settings.owners().getOrDefault(viewShard, Assignment.NO_OWNER);
+    return owner.equals(Assignment.NO_OWNER)
+        || (findDecisiveEvidence(viewShard) != null
+            && reconcileFindings(viewShard, () -> 0, 0).isEmpty());
   }
 
   private void recordInventoryChange(long nowNanos) {
+    backlog.clear();
     inventoryChangedNanos = nowNanos;
     inventoryReconciler.recordInventoryChange(replicated.getInventory(), nowNanos);
     Set<ViewShard> viewShards = replicated.getInventory().getAssignments().keySet();

@@ -3,15 +3,25 @@ package dev.catchup.core.verdict;
 import dev.catchup.core.report.Problem;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Why one monitor cannot show that its findings are current, as a whole or for a view-shard. */
+/** What a monitor states while it cannot show that its findings or its evidence are current. */
 final class RecoveryState {
   private final Set<ViewShard> lostViewShards = new HashSet<>();
   private long lossNanos;
   private Problem outageCause = ReadTime.NO_QUORUM;
+  private Map<ViewShard, SourceRead> sourceReads = Map.of();
+
+  void setSourceReads(Map<ViewShard, SourceRead> reads) {
+    sourceReads = reads;
+  }
+
+  @Nullable SourceRead findSourceRead(ViewShard viewShard) {
+    return sourceReads.get(viewShard);
+  }
 
   void setOutageCause(Problem cause) {
     outageCause = cause;

@@ -76,7 +76,9 @@ final class VerdictEvaluator {
         status,
         failure == null ? null : failure.problem(),
         failure == null ? 0 : computeAgeMillis(failure.sinceNanos()),
-        evidence == null ? null : createMeasurement(evidence, isFromOwner, findings),
+        evidence == null
+            ? findRestoredMeasurement(viewShard)
+            : createMeasurement(evidence, isFromOwner, findings),
         findings,
         gaps,
         scrubFailure == null ? null : scrubFailure.problem(),
@@ -171,6 +173,11 @@ final class VerdictEvaluator {
         .filter(gap -> gap.isConfirmed() || gap.ageMillis() > Verdict.GAP_GRACE_MILLIS)
         .filter(gap -> !committedGroupIds.contains(gap.id()))
         .toList();
+  }
+
+  private @Nullable Measurement findRestoredMeasurement(ViewShard viewShard) {
+    SourceRead read = recovery.findSourceRead(viewShard);
+    return read == null ? null : read.createMeasurement(computeAgeMillis(read.earliestNanos()));
   }
 
   private Measurement createMeasurement(

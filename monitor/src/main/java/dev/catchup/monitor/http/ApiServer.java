@@ -89,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
     addGetRoute(builder, "/api/v1/incidents", new IncidentsEndpoint(api));
     addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
     addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
+    addGetRoute(builder, "/api/v1/backup", new BackupEndpoint(api));
     addGetRoute(builder, "/readyz", new ReadinessEndpoint(api));
     addGetRoute(
         builder,

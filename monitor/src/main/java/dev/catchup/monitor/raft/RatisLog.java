@@ -7,7 +7,6 @@ import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -29,18 +28,14 @@ public final class RatisLog implements ReplicatedLog {
   private final ReadBarrier readBarrier;
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
 
-  private RatisLog(ReplicaContext context, ReplicaSupervisor.SpaceProbe spaceProbe) {
+  private RatisLog(ReplicaContext context, SpaceProbe spaceProbe) {
     this.context = context;
     supervisor = new ReplicaSupervisor(context, spaceProbe);
     readBarrier = new ReadBarrier(new QuorumRead(context, supervisor::findReplica));
   }
 
   /** Opens the log in the node's data directory, and begins to recover. Owns {@code context}. */
-  public static ReplicatedLog start(ReplicaContext context) throws IOException {
-    return start(context, directory -> Files.getFileStore(directory).getUsableSpace());
-  }
-
-  static ReplicatedLog start(ReplicaContext context, ReplicaSupervisor.SpaceProbe spaceProbe)
+  public static ReplicatedLog start(ReplicaContext context, SpaceProbe spaceProbe)
       throws IOException {
     // Otherwise Ratis ends the process when it cannot bind its port.
     ExitUtils.disableSystemExit();

@@ -18,16 +18,11 @@ import org.slf4j.LoggerFactory;
 /** Keeps a replica running: recovers it, stops it on a full disk, and restarts it on a failure. */
 final class ReplicaSupervisor implements AutoCloseable {
   /** Holds several log segments and a snapshot of a full finding history. */
-  static final long MIN_FREE_BYTES = 64L << 20;
+  private static final long MIN_FREE_BYTES = 64L << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Measures the free space of a directory's file system. */
-  interface SpaceProbe {
-    long getUsableBytes(Path directory) throws IOException;
-  }
 
   private record Run(RatisReplica replica, Recovery recovery, LeaderTasks leaderTasks) {}
 
@@ -52,7 +47,9 @@ final class ReplicaSupervisor implements AutoCloseable {
   /** Throws if the first replica cannot start for another cause than a full disk. */
   void start() throws IOException {
     Files.createDirectories(context.node.dataDirectory());
-    if (findDiskProblem().isEmpty()) {
+    Optional<Problem> diskProblem = findDiskProblem();
+    diskProblem.ifPresent(this::setOutageCause);
+    if (diskProblem.isEmpty()) {
       startReplica();
     }
     thread.start();
@@ -139,6 +136,8 @@ final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private Run startReplica() throws IOException {
+    // Without a snapshot, Ratis applies the log again from its first entry.
+    context.applier.resetState();
     RatisReplica replica = RatisReplica.start(context);
     Run started =
         new Run(replica, new Recovery(context, replica), new LeaderTasks(context, replica));
@@ -157,7 +156,6 @@ final class ReplicaSupervisor implements AutoCloseable {
     Path archive = storageDirectory.resolveSibling("raft.diverged");
     FileUtils.deleteFully(archive);
     Files.move(storageDirectory, archive);
-    context.applier.resetState();
   }
 
   private void setOutageCause(Problem cause) {

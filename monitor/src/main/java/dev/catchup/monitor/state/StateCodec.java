@@ -32,7 +32,7 @@ import java.util.TreeMap;
 
 /** Converts the entries and snapshots of the replicated log to and from their stored form. */
 final class StateCodec {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
 
   private StateCodec() {}
 
@@ -113,7 +113,7 @@ final class StateCodec {
         proto.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList());
   }
 
-  private static void checkFormatVersion(int formatVersion) throws IOException {
+  static void checkFormatVersion(int formatVersion) throws IOException {
     if (formatVersion != FORMAT_VERSION) {
       throw new IOException(
           "unsupported format_version " + formatVersion + "; expected " + FORMAT_VERSION);
@@ -222,14 +222,14 @@ final class StateCodec {
     return AssignmentProto.newBuilder().setViewShard(encodeViewShard(viewShard)).setOwner(owner);
   }
 
-  private static ViewShardProto encodeViewShard(ViewShard viewShard) {
+  static ViewShardProto encodeViewShard(ViewShard viewShard) {
     return ViewShardProto.newBuilder()
         .setView(viewShard.view())
         .setShard(viewShard.shard())
         .build();
   }
 
-  private static ViewShard decodeViewShard(ViewShardProto proto) {
+  static ViewShard decodeViewShard(ViewShardProto proto) {
     return new ViewShard(proto.getView(), proto.getShard());
   }
 

@@ -1,0 +1,37 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.spi.Positions;
+
+/**
+ * The part of a view-shard's evidence that survives a restart. It never makes a status healthy.
+ *
+ * @param earliestNanos as in {@link Evidence}
+ */
+public record SourceRead(
+    String sourceAgent, String historyId, long head, long headTimeMillis, long earliestNanos) {
+  static SourceRead of(Evidence evidence) {
+    AuditResult result = evidence.result();
+    return new SourceRead(
+        evidence.sourceAgent(),
+        result.historyId(),
+        result.head(),
+        result.headTimeMillis(),
+        evidence.earliestNanos());
+  }
+
+  Measurement createMeasurement(long ageMillis) {
+    return new Measurement(
+        ageMillis,
+        sourceAgent,
+        historyId,
+        head,
+        headTimeMillis,
+        Positions.NONE,
+        Positions.NONE,
+        -1,
+        -1,
+        -1,
+        -1);
+  }
+}

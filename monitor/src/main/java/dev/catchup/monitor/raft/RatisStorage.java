@@ -1,0 +1,52 @@
+package dev.catchup.monitor.raft;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.SizeInBytes;
+
+/** Prepares the storage of a monitor that is not running. */
+public final class RatisStorage {
+  private RatisStorage() {}
+
+  /**
+   * Creates a log that consists of {@code snapshot}. Its term is 0, so it outranks an empty log,
+   * but never replaces the log of a cluster that has elected a leader.
+   */
+  public static void createFromSnapshot(ClusterConfig config, MonitorConfig node, byte[] snapshot)
+      throws IOException {
+    Path storage = RatisSettings.getStorageDirectory(node);
+    if (Files.exists(storage)) {
+      throw new IOException(
+          "monitor %s already has a log in %s; a backup is restored into a new cluster only"
+              .formatted(node.name(), storage));
+    }
+    Path file =
+        formatStorage(storage.resolve(RatisSettings.createGroupId(config).getUuid().toString()))
+            .resolve(SimpleStateMachineStorage.getSnapshotFileName(0, 1));
+    try (OutputStream output = new AtomicFileOutputStream(file.toFile())) {
+      output.write(snapshot);
+    }
+    MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+  }
+
+  /** Returns the snapshot directory. Ratis deletes the snapshots of unformatted storage. */
+  private static Path formatStorage(Path directory) throws IOException {
+    try (RaftStorage storage =
+        RaftStorage.newBuilder()
+            .setDirectory(directory.toFile())
+            .setOption(RaftStorage.StartupOption.FORMAT)
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+            .build()) {
+      storage.initialize();
+      return storage.getStorageDir().getStateMachineDir().toPath();
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.catchup.monitor.state;
+
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.monitor.raft.RatisStorage;
+import dev.catchup.protocol.v1.MonitorSnapshotProto;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * A copy of the replicated state, as a JSON object. Its {@code state} is a snapshot, compressed
+ * with gzip, whose checksum detects damage, and split into Base64 strings that any parser accepts.
+ */
+public final class Backup {
+  private static final int FORMAT_VERSION = 1;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private Backup() {}
+
+  /** Writes the properties of a backup. The caller must have passed the read barrier. */
+  public static void writeBackup(JsonGenerator json, String clusterName, SharedState state) {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(buffer)) {
+      state.writeSnapshot(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    byte[] compressed = buffer.toByteArray();
+    json.writeNumberProperty("backup_version", FORMAT_VERSION);
+    json.writeStringProperty("cluster", clusterName);
+    json.writeArrayPropertyStart("state");
+    for (int offset = 0; offset < compressed.length; offset += CHUNK_BYTES) {
+      json.writeBinary(compressed, offset, Math.min(CHUNK_BYTES, compressed.length - offset));
+    }
+    json.writeEndArray();
+  }
+
+  /**
+   * Initializes the data directory of a monitor that has no log from {@code file}.
+   *
+   * @return the number of open findings
+   */
+  public static int restoreBackup(Path file, ClusterConfig config, MonitorConfig node)
+      throws IOException {
+    byte[] snapshot;
+    int findingCount;
+    try (InputStream input = Files.newInputStream(file)) {
+      snapshot = readSnapshot(input);
+      findingCount =
+          StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(snapshot)).openFindings().size();
+    } catch (IOException | JacksonException e) {
+      throw new IOException("cannot read the backup " + file + ": " + e, e);
+    }
+    RatisStorage.createFromSnapshot(config, node, snapshot);
+    return findingCount;
+  }
+
+  private static byte[] readSnapshot(InputStream input) throws IOException {
+    int version = 0;
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (JsonParser json = new JsonFactory().createParser(ObjectReadContext.empty(), input)) {
+      json.nextToken();
+      for (String name = json.nextName(); name != null; name = json.nextName()) {
+        json.nextToken();
+        switch (name) {
+          case "backup_version" -> version = json.getIntValue();
+          case "state" -> {
+            while (json.nextToken() == JsonToken.VALUE_STRING) {
+              compressed.write(json.getBinaryValue());
+            }
+          }
+          default -> json.skipChildren();
+        }
+      }
+    }
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "unsupported backup_version " + version + "; expected " + FORMAT_VERSION);
+    }
+    try (InputStream state =
+        new GZIPInputStream(new ByteArrayInputStream(compressed.toByteArray()))) {
+      return state.readAllBytes();
+    }
+  }
+}

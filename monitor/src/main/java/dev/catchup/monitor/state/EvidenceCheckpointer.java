@@ -1,0 +1,116 @@
+package dev.catchup.monitor.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.SourceRead;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.protocol.v1.EvidenceCheckpointProto;
+import dev.catchup.protocol.v1.SourceReadProto;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves each view-shard's last source position and age, so that a restarted monitor can state them
+ * while the copy agent is down. The file is expendable: a failure to read or write it is logged.
+ */
+public final class EvidenceCheckpointer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EvidenceCheckpointer.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private final SharedState state;
+  private final Path file;
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("evidence-checkpointer").daemon().factory());
+  private boolean isFailing;
+
+  /** Restores the checkpoint in {@code dataDirectory}, if there is one, into {@code state}. */
+  public EvidenceCheckpointer(SharedState state, Path dataDirectory) {
+    this.state = state;
+    file = dataDirectory.resolve("evidence");
+    try {
+      if (Files.exists(file)) {
+        restoreCheckpoint();
+      }
+    } catch (IOException e) {
+      LOG.warn("Ignoring the checkpoint {}: {}", file, e.toString());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the scheduler.
+  public void start() {
+    scheduler.scheduleWithFixedDelay(
+        this::writeCheckpoint, INTERVAL.toMillis(), INTERVAL.toMillis(), MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+    writeCheckpoint();
+  }
+
+  /** No monotonic clock spans a restart, so the downtime is taken from this host's wall clock. */
+  private void restoreCheckpoint() throws IOException {
+    EvidenceCheckpointProto proto = EvidenceCheckpointProto.parseFrom(Files.readAllBytes(file));
+    StateCodec.checkFormatVersion(proto.getFormatVersion());
+    long downtimeMillis = Math.max(0, System.currentTimeMillis() - proto.getTimeMillis());
+    long nowNanos = System.nanoTime();
+    Map<ViewShard, SourceRead> reads = new HashMap<>();
+    for (SourceReadProto read : proto.getSourceReadsList()) {
+      reads.put(
+          StateCodec.decodeViewShard(read.getViewShard()),
+          new SourceRead(
+              read.getSourceAgent(),
+              read.getHistoryId(),
+              read.getHead(),
+              read.getHeadTimeMillis(),
+              nowNanos - MILLISECONDS.toNanos(read.getAgeMillis() + downtimeMillis)));
+    }
+    state.update(locked -> locked.restoreSourceReads(reads));
+  }
+
+  private void writeCheckpoint() {
+    Path temporary = file.resolveSibling("evidence.tmp");
+    try {
+      Files.write(temporary, createCheckpoint().toByteArray());
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      isFailing = false;
+    } catch (IOException e) {
+      if (!isFailing) {
+        LOG.warn("Cannot write the checkpoint {}: {}", file, e.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  private EvidenceCheckpointProto createCheckpoint() {
+    Map<ViewShard, SourceRead> reads = state.read(MonitorState::listSourceReads);
+    EvidenceCheckpointProto.Builder proto =
+        EvidenceCheckpointProto.newBuilder()
+            .setFormatVersion(StateCodec.FORMAT_VERSION)
+            .setTimeMillis(System.currentTimeMillis());
+    long nowNanos = System.nanoTime();
+    reads.forEach(
+        (viewShard, read) ->
+            proto.addSourceReads(
+                SourceReadProto.newBuilder()
+                    .setViewShard(StateCodec.encodeViewShard(viewShard))
+                    .setSourceAgent(read.sourceAgent())
+                    .setHistoryId(read.historyId())
+                    .setHead(read.head())
+                    .setHeadTimeMillis(read.headTimeMillis())
+                    .setAgeMillis(NANOSECONDS.toMillis(nowNanos - read.earliestNanos()) + 1)));
+    return proto.build();
+  }
+}

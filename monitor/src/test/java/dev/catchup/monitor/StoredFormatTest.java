@@ -1,0 +1,114 @@
+package dev.catchup.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.monitor.state.Backup;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Opens what every format version wrote. docs/monitors.md says how to add a version. */
+class StoredFormatTest extends ClusterFixture {
+  private static final Path FIXTURES = Path.of("src/test/resources/formats");
+  private static final Path CURRENT_FIXTURE = Path.of("target/format-fixture");
+  private static final String NOTE = "reindex scheduled";
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> fixtures = Files.list(FIXTURES)) {
+      return fixtures.toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void opensTheDataDirectory(Path fixture) throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    try (FileSystem archive = FileSystems.newFileSystem(fixture.resolve("data.zip"))) {
+      copyDirectory(archive.getPath("/data"), cluster.getNode(0).dataDirectory());
+    }
+
+    startAndAssertFindings();
+    assertThat(cluster.getVerdict(0, 1).get("source").get("position").asLong())
+        .isEqualTo(FakeCopyAgent.HEAD);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void restoresTheBackup(Path fixture) throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    Backup.restoreBackup(
+        fixture.resolve("backup.json"), cluster.createConfig(), cluster.getNode(0));
+
+    startAndAssertFindings();
+  }
+
+  /** The snapshot holds f-1; only the log holds its acknowledgement, f-2 and the closed f-3. */
+  @Test
+  void writesAFixtureOfTheCurrentVersion() throws Exception {
+    startCluster(1);
+    openFinding(0, 1);
+    cluster.stopMonitors(0);
+    cluster.startMonitors(0);
+    openFinding(0, 2);
+    openFinding(0, 3);
+    cluster.getAgent().setGaps(3);
+    waitForStatus(0, 3, "CAUGHT_UP");
+    acknowledgeFinding("f-1");
+
+    FileUtils.deleteFully(CURRENT_FIXTURE);
+    Files.createDirectories(CURRENT_FIXTURE);
+    Files.writeString(
+        CURRENT_FIXTURE.resolve("backup.json"), cluster.get(0, "/api/v1/backup").body() + "\n");
+    try (FileSystem archive =
+        FileSystems.newFileSystem(CURRENT_FIXTURE.resolve("data.zip"), Map.of("create", "true"))) {
+      copyDirectory(cluster.getNode(0).dataDirectory(), archive.getPath("/data"));
+    }
+
+    assertFindings();
+  }
+
+  private void acknowledgeFinding(String id) throws IOException, InterruptedException {
+    URI uri =
+        URI.create(
+            "http://" + cluster.getNode(0).httpAddress() + "/api/v1/findings/" + id + "/ack");
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"note\": \"" + NOTE + "\"}"))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    }
+  }
+
+  private void startAndAssertFindings() throws Exception {
+    cluster.getAgent().setReporting(false);
+    cluster.startMonitors(0);
+    waitForAnswer(0, 0);
+    assertFindings();
+  }
+
+  private void assertFindings() throws Exception {
+    JsonNode open = cluster.get(0, "/api/v1/findings?state=open").body().get("findings");
+    JsonNode closed = cluster.get(0, "/api/v1/findings?state=closed").body().get("findings");
+    assertThat(open.findValuesAsString("id")).containsExactlyInAnyOrder("f-1", "f-2");
+    assertThat(open.findValuesAsString("first_key")).containsExactly("key-41", "key-41");
+    assertThat(open.findValuesAsString("note")).containsExactly(NOTE);
+    assertThat(closed.findValuesAsString("resolution")).containsExactly("repaired");
+  }
+}
