@@ -43,9 +43,10 @@ gaps, so the monitors continue, skip the witnessed finding IDs and withhold each
 
 ## Mistakes
 
-- `setConfigurationAsync` blocks, and never returned when the leader removed itself; a test hung. Changes now
-  run on their own thread, and a leader hands over before it is removed.
+- `setConfigurationAsync` blocks, and never returned when the leader removed itself; a test hung. Appends block
+  in the same way. Both now run on their own thread, and a leader hands over before it is removed.
 - The gate first refused every leader below the floor's term. The simulation showed that such a leader then
   never learns the higher term, while the monitor, being behind, never starts an election.
+- The first restore wrote a snapshot into an unformatted directory, which Ratis formatted and so emptied.
 - Restarting Ratis inside the process first kept the applied state, which a log without a snapshot would have
   been applied to a second time. Found by reading the code.

@@ -1,6 +1,7 @@
 package dev.catchup.cli;
 
 import dev.catchup.cli.client.ExplainCommand;
+import dev.catchup.cli.client.BackupCommand;
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.client.ThrottleCommand;
@@ -8,6 +9,7 @@ import dev.catchup.cli.client.WaitCommand;
 import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
+import dev.catchup.cli.server.RestoreCommand;
 import dev.catchup.cli.server.RunCommand;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
@@ -34,6 +36,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WaitCommand.class,
       FindingsCommand.class,
       ThrottleCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CheckConfigCommand.class,
       RunCommand.class,
       MonitorCommand.class,

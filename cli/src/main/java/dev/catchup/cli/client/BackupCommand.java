@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand implements Runnable {
   @Spec CommandSpec spec = CommandSpec.create();
 
-  @Mixin ClientOptions options = new ClientOptions();
+  @Mixin QueryOptions options = new QueryOptions();
 
   @Option(
       names = "--output",

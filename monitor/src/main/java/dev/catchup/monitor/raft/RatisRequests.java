@@ -27,7 +27,7 @@ import org.apache.ratis.util.JavaUtils;
 /** Submits requests to the Ratis server of this process. */
 final class RatisRequests {
   private static final long TRANSFER_TIMEOUT_MILLIS = 3_000;
-  private static final long CHANGE_TIMEOUT_SECONDS = 30;
+  private static final long CALL_TIMEOUT_SECONDS = 30;
 
   private final RaftServer.Division division;
   private final RaftServer server;
@@ -41,7 +41,7 @@ final class RatisRequests {
     groupId = division.getMemberId().getGroupId();
   }
 
-  CompletableFuture<Void> appendEntry(byte[] entry) throws IOException {
+  CompletableFuture<Void> appendEntry(byte[] entry) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -51,7 +51,7 @@ final class RatisRequests {
             .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    return requireSuccess(server.submitClientRequestAsync(request));
+    return callInBackground(() -> server.submitClientRequest(request));
   }
 
   CompletableFuture<Void> setMembers(List<RaftPeer> members) {
@@ -117,18 +117,14 @@ final class RatisRequests {
 
   /** The asynchronous forms of these calls block too, and forever if the server stops meanwhile. */
   private static CompletableFuture<Void> callInBackground(Callable<RaftClientReply> call) {
-    return requireSuccess(
-            CompletableFuture.supplyAsync(
-                () -> JavaUtils.callAsUnchecked(call), Thread::startVirtualThread))
-        .orTimeout(CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private static CompletableFuture<Void> requireSuccess(CompletableFuture<RaftClientReply> result) {
-    return result.thenAccept(
-        reply -> {
-          if (!reply.isSuccess()) {
-            throw new CompletionException(reply.getException());
-          }
-        });
+    return CompletableFuture.supplyAsync(
+            () -> JavaUtils.callAsUnchecked(call), Thread::startVirtualThread)
+        .thenAccept(
+            reply -> {
+              if (!reply.isSuccess()) {
+                throw new CompletionException(reply.getException());
+              }
+            })
+        .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }
