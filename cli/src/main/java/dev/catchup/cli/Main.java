@@ -1,7 +1,7 @@
 package dev.catchup.cli;
 
-import dev.catchup.cli.client.ExplainCommand;
 import dev.catchup.cli.client.BackupCommand;
+import dev.catchup.cli.client.ExplainCommand;
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.client.ThrottleCommand;

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand implements Runnable {
   @Spec CommandSpec spec = CommandSpec.create();
 
-  @Mixin QueryOptions options = new QueryOptions();
+  @Mixin ClientOptions options = new ClientOptions();
 
   @Option(
       names = "--output",
@@ -33,7 +33,7 @@ public final class BackupCommand implements Runnable {
     JsonNode backup =
         options
             .createClient()
-            .fetchJson(new MonitorClient.Request("/api/v1/backup", Map.of(), "state", _ -> true));
+            .fetchJson(new MonitorClient.Request("/api/v1/backup", Map.of(), "state"));
     try {
       replaceOutputFile(backup + "\n");
     } catch (IOException e) {
