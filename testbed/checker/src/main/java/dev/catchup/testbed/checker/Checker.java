@@ -22,16 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker implements AutoCloseable {
   private final RunSpec spec;
+  private final WallClockOrigin origin = WallClockOrigin.readClocks();
 
   private final GroundTruthCollector collector;
   private final RecordingClients clients;
   private final Queue<RunEvent> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
+  private volatile long recordingEndTime;
+
   private Checker(RunSpec spec) throws IOException {
     this.spec = spec;
-    WallClockOrigin origin = WallClockOrigin.readClocks();
-
     collector = new GroundTruthCollector(spec, origin);
     clients = RecordingClients.start(spec, origin);
   }
@@ -47,6 +48,13 @@ public final class Checker implements AutoCloseable {
     return RunCheck.checkRun(RunManifest.readFile(directory));
   }
 
+  /** Like {@link #recheck(Path)}, with the outages of the {@link ExternalFaultLog} {@code file}. */
+  public static CheckResult recheck(Path directory, Path file) throws IOException {
+    RunManifest manifest = RunManifest.readFile(directory);
+    return RunCheck.checkRun(
+        manifest.addEvents(ExternalFaultLog.readFile(file, manifest.origin())));
+  }
+
   /** Call for every write that the source acknowledges; {@code json} is null for a delete. */
   public void recordEntry(
       int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
@@ -60,20 +68,24 @@ public final class Checker implements AutoCloseable {
 
   /** Stops recording and checks the run. The source and the copy hosts must be up and at rest. */
   public CheckResult finish() throws IOException {
-    long recordingEndTime = MonotonicClock.getNanos();
     close();
     RunManifest manifest =
         new RunManifest(
-            spec, List.copyOf(events), recordingEndTime, clients.getFirstError().orElse(null));
+            spec,
+            origin,
+            List.copyOf(events),
+            recordingEndTime,
+            clients.getFirstError().orElse(null));
     manifest.writeFile();
     collector.collectShards(new FaultLog(spec, manifest.events()));
     return RunCheck.checkRun(manifest);
   }
 
-  /** Stops recording without a check. Does nothing after {@link #finish}. */
+  /** Stops recording. {@link #finish} may precede or follow it. */
   @Override
   public void close() throws IOException {
     if (!isClosed.getAndSet(true)) {
+      recordingEndTime = MonotonicClock.getNanos();
       clients.close();
       collector.close();
     }

@@ -5,6 +5,7 @@ import static dev.catchup.testbed.checker.truth.Limits.SECOND;
 import dev.catchup.testbed.checker.SimulatedAuditor.Defect;
 import dev.catchup.testbed.checker.recording.Exchange;
 import dev.catchup.testbed.checker.recording.RecordingWriter;
+import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.checker.truth.Projection;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.common.events.Damage;
@@ -140,7 +141,7 @@ final class SimulatedRun {
     builder
         .build(position -> copy.log.get((int) position).createTime())
         .writeFile(spec.directory(), 0);
-    new RunManifest(spec, events, time, null).writeFile();
+    new RunManifest(spec, new WallClockOrigin(0, 0), events, time, null).writeFile();
     return Checker.recheck(spec.directory());
   }
 

@@ -16,6 +16,7 @@ import dev.catchup.testbed.copyhost.store.ViewStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,7 +55,8 @@ public final class CopyHost implements Closeable {
     SourceFeed feed = new SourceFeed(source, List.copyOf(host.appliers.values()));
     feed.start();
     host.resources.push(feed::close);
-    HttpApi api = new HttpApi(host, settings.httpPort());
+    HttpApi api =
+        new HttpApi(host, new InetSocketAddress(settings.httpHost(), settings.httpPort()));
     host.resources.push(api);
     host.httpPort = api.getPort();
     return host;

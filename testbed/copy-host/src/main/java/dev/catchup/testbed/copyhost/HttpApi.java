@@ -16,7 +16,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Arrays;
@@ -31,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
-/** Serves the API of {@link CopyHostClient} on loopback. Bodies are JSON values, one per line. */
+/** Serves the API of {@link CopyHostClient}. Bodies are JSON values, one per line. */
 final class HttpApi implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
 
@@ -72,9 +71,9 @@ final class HttpApi implements Closeable {
     }
   }
 
-  HttpApi(CopyHost host, int port) throws IOException {
+  HttpApi(CopyHost host, InetSocketAddress address) throws IOException {
     this.host = host;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    server = HttpServer.create(address, 0);
     server.setExecutor(executor);
     addRoute("/health", (_, output) -> output.accept(Map.of("status", "ok")));
     addRoute("/progress", (_, output) -> host.getProgress().forEach(output));

@@ -55,7 +55,14 @@ final class HostFixture implements Closeable {
             .toList();
     Path file = directory.resolve("settings.json");
     new CopyHostSettings(
-            0, "", "", directory.resolve("data"), directory.resolve("journal"), 0, viewSettings)
+            0,
+            "",
+            "",
+            directory.resolve("data"),
+            directory.resolve("journal"),
+            "127.0.0.1",
+            0,
+            viewSettings)
         .writeFile(file);
     settings = CopyHostSettings.readFile(file);
     host = CopyHost.start(settings, log);
@@ -66,7 +73,7 @@ final class HostFixture implements Closeable {
   }
 
   CopyHostClient getClient() {
-    return new CopyHostClient(host.getHttpPort());
+    return new CopyHostClient("127.0.0.1", host.getHttpPort());
   }
 
   void restartHost(boolean wipeDisk) throws IOException {

@@ -26,8 +26,11 @@ public final class TestbedOptions {
           "Additional JVM options for source, copy_host, source_agent, copy_agent or monitor, separated by spaces.")
   private Map<Role, String> javaOptions = new EnumMap<>(Role.class);
 
-  public WorkDirectory createWorkDirectory() throws IOException {
-    return new WorkDirectory(workDirectory);
+  /**
+   * Returns the work directory, which may hold the files of a former process if {@code isReused}.
+   */
+  public WorkDirectory createWorkDirectory(boolean isReused) throws IOException {
+    return new WorkDirectory(workDirectory, isReused);
   }
 
   /** Returns the options of a cluster whose monitor 0 listens on {@code apiPort}, if not null. */
@@ -36,6 +39,6 @@ public final class TestbedOptions {
     javaOptions.forEach(
         (role, text) -> optionsByRole.put(role, List.of(text.strip().split("\\s+", -1))));
     Path projectDirectory = Path.of(System.getProperty("catchup.home", "")).toAbsolutePath();
-    return new ClusterOptions(projectDirectory, directory.getPath(), apiPort, optionsByRole);
+    return new ClusterOptions(projectDirectory, directory.getPath(), apiPort, optionsByRole, null);
   }
 }

@@ -16,14 +16,14 @@ public final class WorkDirectory implements AutoCloseable {
   private final Path path;
   private boolean isKept;
 
-  /** Uses {@code chosenPath}, which must be empty or absent, or a temporary directory if null. */
-  WorkDirectory(@Nullable Path chosenPath) throws IOException {
+  /** Uses {@code chosenPath}, which must be empty unless {@code isReused}, or a temporary one. */
+  WorkDirectory(@Nullable Path chosenPath, boolean isReused) throws IOException {
     isKept = chosenPath != null;
     path =
         chosenPath == null
             ? Files.createTempDirectory("catchup-testbed-")
             : Files.createDirectories(chosenPath).toAbsolutePath();
-    if (!FileUtils.isEmptyDirectory(path.toFile())) {
+    if (!isReused && !FileUtils.isEmptyDirectory(path.toFile())) {
       throw new TestbedException("The work directory " + path + " is not empty");
     }
     LOGGER.info("Work directory: {}", path);

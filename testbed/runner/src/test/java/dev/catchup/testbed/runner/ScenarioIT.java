@@ -2,9 +2,11 @@ package dev.catchup.testbed.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.testbed.runner.network.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -43,27 +45,81 @@ class ScenarioIT {
     assertThat(readOutput()).contains("invalid.yaml:2: scenario: unknown field 'shards'");
   }
 
-  private int runScenario(Path scenarioFile) throws IOException, InterruptedException {
-    Process runner =
-        TestJvms.createBuilder(
-                List.of(
-                    "@" + PROJECT_DIRECTORY.resolve("cli/jvm.options"),
-                    "-Dcatchup.home=" + PROJECT_DIRECTORY,
-                    "-cp",
-                    "target/lib/*",
-                    Main.class.getName(),
-                    "testbed",
-                    "run",
-                    scenarioFile.toString(),
-                    "--report",
-                    directory.resolve("report.json").toString()))
-            .redirectOutput(directory.resolve("output.log").toFile())
-            .start();
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void passesOnSeveralMachines() throws IOException, InterruptedException {
+    Path scenarioFile =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            duration: 10s
+            topology: {shards: 4, source_nodes: 1, copy_hosts: 1, monitors: 1}
+            workload: {initial_records: 400, writes_per_second: 100}
+            faults:
+              - {at: 1s, kind: skip_entry, view: search, shard: 1, pick: cold}
+              - {at: 8s, kind: kill, target: "copy_host:0"}
+            """);
+    List<Process> machines = new ArrayList<>();
+    try (PortAllocator ports = new PortAllocator()) {
+      String firstPort = "--first-port=" + allocateRange(ports, 16);
+      String hosts = "--hosts=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1";
+      for (int index = 1; index < 4; index++) {
+        machines.add(startRunner(scenarioFile, hosts, firstPort, "--host-index=" + index));
+      }
+
+      int exitCode = runScenario(scenarioFile, hosts, firstPort, "--host-index=0");
+
+      assertThat(exitCode).as(readOutput()).isZero();
+      for (Process machine : machines) {
+        assertThat(machine.waitFor()).isZero();
+      }
+    } finally {
+      machines.forEach(Process::destroy);
+    }
+    JsonNode report = JsonMapper.shared().readTree(directory.resolve("report.json"));
+    assertThat(report.at("/detection_seconds/skip_contiguous/count").asInt()).isEqualTo(1);
+    assertThat(report.at("/usage_total/monitor/cpu_seconds").asDouble()).isPositive();
+  }
+
+  /** Returns the first of {@code portCount} consecutive ports. */
+  private static int allocateRange(PortAllocator ports, int portCount) throws IOException {
+    int firstPort = ports.allocatePort();
+    for (int lastPort = firstPort; lastPort - firstPort + 1 < portCount; ) {
+      int port = ports.allocatePort();
+      firstPort = port == lastPort + 1 ? firstPort : port;
+      lastPort = port;
+    }
+    return firstPort;
+  }
+
+  private int runScenario(Path scenarioFile, String... options)
+      throws IOException, InterruptedException {
+    Process runner = startRunner(scenarioFile, options);
     try {
       return runner.waitFor();
     } finally {
       runner.destroy();
     }
+  }
+
+  private Process startRunner(Path scenarioFile, String... options) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "@" + PROJECT_DIRECTORY.resolve("cli/jvm.options"),
+                "-Dcatchup.home=" + PROJECT_DIRECTORY,
+                "-cp",
+                "target/lib/*",
+                Main.class.getName(),
+                "testbed",
+                "run",
+                scenarioFile.toString(),
+                "--report",
+                directory.resolve("report.json").toString()));
+    arguments.addAll(List.of(options));
+    return TestJvms.createBuilder(arguments)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("output.log").toFile()))
+        .start();
   }
 
   private String readOutput() throws IOException {

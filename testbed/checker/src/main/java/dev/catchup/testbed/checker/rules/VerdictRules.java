@@ -227,7 +227,8 @@ final class VerdictRules {
     Exchange exchange = sample.exchange();
     long startTime = exchange.sendTime() - Limits.MAX_VERDICT_AGE - Limits.POLL_TOLERANCE;
     long endTime = exchange.replyTime() + Limits.READINESS_TOLERANCE;
-    Intervals monitorOutages = faultLog.getAvailability().getMonitorOutages(exchange.monitor());
+    Intervals monitorOutages =
+        faultLog.getAvailability().getCertainMonitorOutages(exchange.monitor());
     if (ownership.outages().certain().measureOutside(startTime, endTime) == 0
         || monitorOutages.measureOutside(startTime, endTime) == 0) {
       reporter.report(

@@ -8,6 +8,7 @@ import dev.catchup.testbed.common.events.Outage.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +21,8 @@ public final class Availability {
   private static final int SOURCE_AGENTS_PER_SHARD = 2;
 
   private final List<Outage> outages;
+  private final List<Outage> certainOutages;
+  private final List<Intervals> certainMonitorOutages;
   private final List<Intervals> monitorOutages;
   private final Intervals sharedCertainOutages;
   private final Intervals sharedPossibleOutages;
@@ -29,26 +32,36 @@ public final class Availability {
   /** When a copy's verdict certainly could not be renewed, and when it possibly could not. */
   public record CopyOutages(Intervals certain, Intervals possible) {}
 
-  Availability(RunSpec spec, List<Outage> outages, List<Long> leaderChangeTimes) {
+  /**
+   * {@code certainOutages} is {@code outages} without the times at which a node may have been up.
+   */
+  Availability(
+      RunSpec spec,
+      List<Outage> outages,
+      List<Outage> certainOutages,
+      List<Long> leaderChangeTimes) {
     this.outages = outages;
+    this.certainOutages = certainOutages;
     int monitorCount = spec.monitorUrls().size();
-    monitorOutages = findOutagesByNode(Role.MONITOR, monitorCount, Kind.CUT_OFF_FROM_SOURCES);
-    List<Intervals> agents =
-        findOutagesByNode(Role.SOURCE_AGENT, spec.sourceAgentCount(), Kind.CUT_OFF_FROM_MONITORS);
+    monitorOutages =
+        findOutagesByNode(outages, Role.MONITOR, monitorCount, Kind.CUT_OFF_FROM_SOURCES);
+    certainMonitorOutages =
+        findOutagesByNode(certainOutages, Role.MONITOR, monitorCount, Kind.CUT_OFF_FROM_SOURCES);
+    List<Intervals> agents = findSourceAgentOutages(outages, spec);
     List<Intervals> brokers =
-        findOutagesByNode(Role.SOURCE, spec.brokerCount(), Kind.CUT_OFF_FROM_MONITORS);
-    Intervals noQuorum = Intervals.findOverlap(monitorOutages, monitorCount - monitorCount / 2);
+        findOutagesByNode(outages, Role.SOURCE, spec.brokerCount(), Kind.CUT_OFF_FROM_MONITORS);
+    int quorumLossCount = monitorCount - monitorCount / 2;
     sharedCertainOutages =
         Intervals.uniteAll(
             Stream.of(
-                noQuorum,
-                Intervals.findOverlap(agents, agents.size()),
+                Intervals.findOverlap(certainMonitorOutages, quorumLossCount),
+                Intervals.findOverlap(findSourceAgentOutages(certainOutages, spec), agents.size()),
                 Intervals.findOverlap(
                     findBrokerOutagesForClients(spec.brokerCount()), brokers.size())));
     sharedPossibleOutages =
         Intervals.uniteAll(
             Stream.of(
-                noQuorum,
+                Intervals.findOverlap(monitorOutages, quorumLossCount),
                 Intervals.findOverlap(agents, Math.min(SOURCE_AGENTS_PER_SHARD, agents.size())),
                 Intervals.findOverlap(brokers, brokers.size() - brokers.size() / 2)
                     .extend(Limits.BROKER_FAILOVER_PERIOD),
@@ -64,26 +77,25 @@ public final class Availability {
     return outagesByCopy.computeIfAbsent(
         List.of(store, agent),
         nodes -> {
-          Intervals own =
-              Intervals.uniteAll(
-                  outages.stream()
-                      .filter(outage -> nodes.contains(outage.node()))
-                      .map(Availability::convertOutage));
+          Intervals own = uniteOutages(outages, outage -> nodes.contains(outage.node()));
           // The agent of a partitioned broker still reads its files, and may be reachable.
           Intervals certain =
-              store.role() == Role.SOURCE
-                  ? Intervals.uniteAll(
-                      outages.stream()
-                          .filter(
-                              outage -> nodes.contains(outage.node()) && outage.kind() == Kind.DOWN)
-                          .map(Availability::convertOutage))
-                  : own;
+              uniteOutages(
+                  certainOutages,
+                  outage ->
+                      nodes.contains(outage.node())
+                          && (store.role() != Role.SOURCE || outage.kind() == Kind.DOWN));
           return new CopyOutages(
               certain.unite(sharedCertainOutages), own.unite(sharedPossibleOutages));
         });
   }
 
-  /** Returns when the monitor was down or cut off from its peers. */
+  /** Returns when the monitor was certainly down or cut off from its peers. */
+  public Intervals getCertainMonitorOutages(int monitor) {
+    return certainMonitorOutages.get(monitor);
+  }
+
+  /** Returns when the monitor was possibly down or cut off from its peers. */
   public Intervals getMonitorOutages(int monitor) {
     return monitorOutages.get(monitor);
   }
@@ -93,21 +105,31 @@ public final class Availability {
     return recoveryPeriods;
   }
 
-  private List<Intervals> findOutagesByNode(Role role, int nodeCount, Kind... harmlessKinds) {
+  private static List<Intervals> findSourceAgentOutages(List<Outage> outages, RunSpec spec) {
+    return findOutagesByNode(
+        outages, Role.SOURCE_AGENT, spec.sourceAgentCount(), Kind.CUT_OFF_FROM_MONITORS);
+  }
+
+  private static List<Intervals> findOutagesByNode(
+      List<Outage> outages, Role role, int nodeCount, Kind... harmlessKinds) {
     return IntStream.range(0, nodeCount)
         .mapToObj(
             index ->
-                Intervals.uniteAll(
-                    outages.stream()
-                        .filter(outage -> outage.node().equals(new Node(role, index)))
-                        .filter(outage -> !List.of(harmlessKinds).contains(outage.kind()))
-                        .map(Availability::convertOutage)))
+                uniteOutages(
+                    outages,
+                    outage ->
+                        outage.node().equals(new Node(role, index))
+                            && !List.of(harmlessKinds).contains(outage.kind())))
         .toList();
   }
 
   private List<Intervals> findBrokerOutagesForClients(int brokerCount) {
     return findOutagesByNode(
-        Role.SOURCE, brokerCount, Kind.CUT_OFF_FROM_MONITORS, Kind.CUT_OFF_FROM_SOURCES);
+        certainOutages,
+        Role.SOURCE,
+        brokerCount,
+        Kind.CUT_OFF_FROM_MONITORS,
+        Kind.CUT_OFF_FROM_SOURCES);
   }
 
   private Intervals findLeaderlessPeriods(List<Long> leaderChangeTimes) {
@@ -122,7 +144,10 @@ public final class Availability {
                 .map(time -> Intervals.of(time, time + Limits.BROKER_FAILOVER_PERIOD))));
   }
 
-  private static Intervals convertOutage(Outage outage) {
-    return Intervals.of(outage.startTime(), outage.endTime());
+  private static Intervals uniteOutages(List<Outage> outages, Predicate<Outage> filter) {
+    return Intervals.uniteAll(
+        outages.stream()
+            .filter(filter)
+            .map(outage -> Intervals.of(outage.startTime(), outage.endTime())));
   }
 }

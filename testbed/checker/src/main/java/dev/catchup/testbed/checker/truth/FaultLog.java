@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The runner's events, indexed for the checks. Immutable. */
 public final class FaultLog {
@@ -34,7 +36,15 @@ public final class FaultLog {
     availability =
         new Availability(
             spec,
-            pairOutages(),
+            listOutages(
+                event -> new Outage(event.node(), event.kind(), event.time(), event.endTime())),
+            listOutages(
+                event ->
+                    new Outage(
+                        event.node(),
+                        event.kind(),
+                        event.certainStartTime(),
+                        event.certainEndTime())),
             getEvents(RunEvent.LeaderChanged.class).stream().map(RunEvent::time).toList());
     loadStartTime =
         getEvents(RunEvent.LoadStarted.class).stream()
@@ -74,6 +84,13 @@ public final class FaultLog {
   /** Returns the largest error of any node's wall clock during the run. */
   public long getMaxSkewNanos() {
     return maxSkewNanos;
+  }
+
+  private List<Outage> listOutages(Function<RunEvent.ExternalOutage, Outage> converter) {
+    return Stream.concat(
+            pairOutages().stream(),
+            getEvents(RunEvent.ExternalOutage.class).stream().map(converter))
+        .toList();
   }
 
   private List<Outage> pairOutages() {

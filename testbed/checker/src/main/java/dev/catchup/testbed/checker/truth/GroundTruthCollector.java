@@ -6,6 +6,7 @@ import dev.catchup.testbed.common.copyhost.CopyHostClient;
 import dev.catchup.testbed.common.copyhost.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -144,7 +145,8 @@ public final class GroundTruthCollector implements AutoCloseable {
 
   private Map<String, List<String>> readRows(int host, String view, int shard) throws IOException {
     Map<String, List<String>> rows = new HashMap<>();
-    new CopyHostClient(spec.copyHostUrls().get(host).getPort())
+    URI url = spec.copyHostUrls().get(host);
+    new CopyHostClient(url.getHost(), url.getPort())
         .dumpShard(
             View.parseName(view),
             shard,

@@ -27,8 +27,8 @@ public final class CopyHostClient {
 
   private final String baseUrl;
 
-  public CopyHostClient(int httpPort) {
-    baseUrl = "http://127.0.0.1:" + httpPort;
+  public CopyHostClient(String host, int httpPort) {
+    baseUrl = "http://" + host + ":" + httpPort;
   }
 
   public String getHealthUrl() {

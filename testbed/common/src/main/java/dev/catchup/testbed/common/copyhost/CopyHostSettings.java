@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param dataDirectory holds the stores and the faults in force; a wiped disk loses it
  * @param journalDirectory receives the ground truth; must be outside {@code dataDirectory}
- * @param httpPort the loopback port of the health, read and control API
+ * @param httpHost the address on which the health, read and control API listens
  * @param views an entry for each view that the host has or may gain, even with no shards
  */
 public record CopyHostSettings(
@@ -17,6 +17,7 @@ public record CopyHostSettings(
     String topic,
     Path dataDirectory,
     Path journalDirectory,
+    String httpHost,
     int httpPort,
     List<ViewSettings> views) {
   public static final String MAIN_CLASS = "dev.catchup.testbed.copyhost.Main";

@@ -22,6 +22,20 @@ public sealed interface RunEvent {
   /** Recorded when the node accepts connections again. */
   record OutageEnded(long time, Node node, Outage.Kind kind) implements RunEvent {}
 
+  /**
+   * An outage that the runner did not cause, whose start and end are not known exactly. It began at
+   * {@code time} or later, covered {@code certainStartTime} to {@code certainEndTime}, and had
+   * ended at {@code endTime}.
+   */
+  record ExternalOutage(
+      long time,
+      long certainStartTime,
+      long certainEndTime,
+      long endTime,
+      Node node,
+      Outage.Kind kind)
+      implements RunEvent {}
+
   /** The leaders of some source partitions are about to change. */
   record LeaderChanged(long time) implements RunEvent {}
 

@@ -8,6 +8,8 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -100,6 +102,31 @@ public final class StoreJournal implements Closeable {
     }
     try (Stream<Path> files = Files.list(storeDirectory)) {
       return files.filter(file -> file.toString().endsWith(FILE_SUFFIX)).sorted().toList();
+    }
+  }
+
+  /**
+   * Copies the complete frames of {@code input} to {@code output}, on another machine's clock. The
+   * two offsets bound the difference of the clocks, so each write's interval covers the true one.
+   */
+  public static void convertTimes(
+      InputStream input, OutputStream output, long minOffsetNanos, long maxOffsetNanos)
+      throws IOException {
+    var frames = new DataInputStream(input);
+    var convertedFrames = new DataOutputStream(output);
+    try {
+      while (true) {
+        long time = frames.readLong();
+        int payloadLength = frames.readInt();
+        boolean isEnd = payloadLength == END_MARKER;
+        byte[] payload = new byte[isEnd ? Long.BYTES : payloadLength];
+        frames.readFully(payload);
+        convertedFrames.writeLong(time + (isEnd ? maxOffsetNanos : minOffsetNanos));
+        convertedFrames.writeInt(payloadLength);
+        convertedFrames.write(payload);
+      }
+    } catch (EOFException endOfFile) {
+      convertedFrames.flush();
     }
   }
 

@@ -6,7 +6,7 @@ package dev.catchup.testbed.common.scenario;
 public final class ScenarioException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ScenarioException(String message) {
+  public ScenarioException(String message) {
     super(message);
   }
 

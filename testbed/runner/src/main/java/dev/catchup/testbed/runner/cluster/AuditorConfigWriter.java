@@ -99,7 +99,7 @@ record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement pl
   private static void putAddresses(
       Map<String, Object> declaration, String keyPrefix, Endpoint endpoint) {
     declaration.put(keyPrefix + "address", endpoint.getAdvertisedAddress());
-    if (endpoint.isProxied()) {
+    if (!endpoint.getListenAddress().equals(endpoint.getAdvertisedAddress())) {
       declaration.put(keyPrefix + "listen_address", endpoint.getListenAddress());
     }
   }

@@ -5,17 +5,22 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.runner.multihost.HostList;
+import dev.catchup.testbed.runner.multihost.RemoteMachines;
 import dev.catchup.testbed.runner.network.Endpoint;
 import dev.catchup.testbed.runner.network.PartitionTable;
 import dev.catchup.testbed.runner.network.PortAllocator;
 import dev.catchup.testbed.runner.network.TcpProxy;
 import dev.catchup.testbed.runner.process.NodeLauncher;
+import dev.catchup.testbed.runner.process.NodeStarter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of one testbed and what they share. Closing it kills every node. */
 public final class Cluster implements AutoCloseable {
@@ -29,6 +34,7 @@ public final class Cluster implements AutoCloseable {
   private final Placement placement;
   private final AuditorConfigWriter auditorConfigWriter;
   private final SourceTopic topic;
+  private final @Nullable RemoteMachines remoteMachines;
 
   /**
    * Allocates ports and writes the auditor's configuration; {@link ClusterStartup} starts nodes.
@@ -37,13 +43,18 @@ public final class Cluster implements AutoCloseable {
       throws IOException {
     this.scenario = scenario;
     this.launcher = launcher;
-    layout = new ClusterLayout(scenario, options.workDirectory(), ports, options.apiPort());
+    layout = new ClusterLayout(scenario, options, ports);
     placement = new Placement(scenario.topology());
     auditorConfigWriter = new AuditorConfigWriter(scenario, layout, placement);
     auditorConfigWriter.writeConfig();
-    NodePrograms programs = new NodePrograms(scenario, options, layout, placement, launcher);
+    HostList hosts = options.hosts();
+    remoteMachines = hosts == null ? null : new RemoteMachines(hosts);
+    NodeStarter programs =
+        remoteMachines != null
+            ? remoteMachines
+            : new NodePrograms(scenario, options, layout, placement, launcher);
     for (Node node : layout.listNodes(Role.values())) {
-      nodes.put(node, new ManagedNode(node, programs, layout.getLogFile(node)));
+      nodes.put(node, new ManagedNode(node, programs, layout));
     }
     topic = new SourceTopic(scenario.topology(), layout.getBootstrapServers());
   }
@@ -82,6 +93,11 @@ public final class Cluster implements AutoCloseable {
     return topic;
   }
 
+  /** Returns the other machines, if the testbed runs on several. */
+  public Optional<RemoteMachines> findRemoteMachines() {
+    return Optional.ofNullable(remoteMachines);
+  }
+
   public ManagedNode getNode(Node node) {
     return requireNonNull(nodes.get(node));
   }
@@ -113,6 +129,7 @@ public final class Cluster implements AutoCloseable {
   public void close() throws IOException {
     try (ports;
         launcher;
+        remoteMachines;
         topic) {
       for (TcpProxy proxy : proxies) {
         proxy.close();

@@ -9,6 +9,7 @@ import dev.catchup.testbed.common.scenario.FaultKind;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.Topology;
+import dev.catchup.testbed.runner.multihost.HostList;
 import dev.catchup.testbed.runner.network.Endpoint;
 import dev.catchup.testbed.runner.network.PortAllocator;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
 public final class ClusterLayout {
@@ -30,13 +30,17 @@ public final class ClusterLayout {
   private final Path workDirectory;
   private final Map<Node, List<Endpoint>> endpoints = new LinkedHashMap<>();
 
-  /** Allocates the ports; the HTTP port of monitor 0 is {@code apiPort} unless that is null. */
-  ClusterLayout(
-      Scenario scenario, Path workDirectory, PortAllocator ports, @Nullable Integer apiPort)
-      throws IOException {
+  /** Takes the addresses from the host list of {@code options}, or else from {@code ports}. */
+  ClusterLayout(Scenario scenario, ClusterOptions options, PortAllocator ports) throws IOException {
     this.topology = scenario.topology();
-    this.workDirectory = workDirectory.toAbsolutePath();
+    this.workDirectory = options.workDirectory().toAbsolutePath();
+    Integer apiPort = options.apiPort();
+    HostList hosts = options.hosts();
     for (Node node : listNodes(Role.values())) {
+      if (hosts != null) {
+        endpoints.put(node, hosts.getEndpoints(node));
+        continue;
+      }
       // Only the copy agent and the runner connect to a copy host, and no partition cuts either.
       boolean isProxied = scenario.hasFault(FaultKind.PARTITION) && node.role() != Role.COPY_HOST;
       List<Endpoint> nodeEndpoints = new ArrayList<>();
@@ -92,13 +96,12 @@ public final class ClusterLayout {
 
   /** Returns the base URL of each monitor or copy host, by node index. */
   public List<URI> listHttpUrls(Role role) {
-    return listNodes(role).stream()
-        .map(node -> URI.create("http://" + getServiceEndpoint(node).getListenAddress()))
-        .toList();
+    return listNodes(role).stream().map(node -> getServiceEndpoint(node).getHttpUrl()).toList();
   }
 
   public CopyHostClient createCopyHostClient(Node copyHost) {
-    return new CopyHostClient(getServiceEndpoint(copyHost).listenPort());
+    Endpoint endpoint = getServiceEndpoint(copyHost);
+    return new CopyHostClient(endpoint.host(), endpoint.listenPort());
   }
 
   public Path getWorkDirectory() {
@@ -115,6 +118,13 @@ public final class ClusterLayout {
 
   public Path getLogDirectory() {
     return workDirectory.resolve("logs");
+  }
+
+  /** Returns whether the program of {@code node} serves requests. */
+  boolean isReady(Node node) {
+    return node.role() == Role.COPY_HOST
+        ? createCopyHostClient(node).isHealthy()
+        : getServiceEndpoint(node).isListening();
   }
 
   Path getLogFile(Node node) {

@@ -1,6 +1,7 @@
 package dev.catchup.testbed.runner.cluster;
 
 import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.runner.multihost.HostList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param projectDirectory the checkout that holds the built product and testbed
  * @param apiPort the HTTP port of monitor 0, or null for any free port
  * @param javaOptions additional JVM options by role, which override the testbed's own
+ * @param hosts the machines that run the nodes, or null if all run on this one
  */
 public record ClusterOptions(
     Path projectDirectory,
     Path workDirectory,
     @Nullable Integer apiPort,
-    Map<Role, List<String>> javaOptions) {}
+    Map<Role, List<String>> javaOptions,
+    @Nullable HostList hosts) {
+  public ClusterOptions withHosts(@Nullable HostList newHosts) {
+    return new ClusterOptions(projectDirectory, workDirectory, apiPort, javaOptions, newHosts);
+  }
+}

@@ -8,8 +8,12 @@ import dev.catchup.testbed.common.scenario.Workload;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Chooses the heap size, collector and compiler of each role from the scenario and the machine. */
-record JvmSizing(Scenario scenario, Machine machine) {
+/**
+ * Chooses the heap size, collector and compiler of each role from the scenario and the machine.
+ *
+ * @param isDedicated whether the machine runs at most two nodes, not the whole testbed
+ */
+record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
   private static final long MIB = 1 << 20;
   private static final long COPY_HOST_BYTES_PER_RECORD = 600;
   private static final long AGENT_HEAP_BYTES_PER_RECORD = 100;
@@ -18,13 +22,15 @@ record JvmSizing(Scenario scenario, Machine machine) {
   List<String> createJvmOptions(Role role) {
     List<String> options = new ArrayList<>();
     long heapBytes =
-        Math.min(estimateHeapBytes(role), Math.max(512 * MIB, machine.memoryBytes() / 8));
+        Math.min(
+            estimateHeapBytes(role),
+            Math.max(512 * MIB, machine.memoryBytes() / (isDedicated ? 3 : 8)));
     // A heap that starts small is collected, and marked concurrently, many times as often.
     options.add("-Xms" + (machine.isSmall() ? 128 : heapBytes / MIB / 3) + "m");
     options.add("-Xmx" + heapBytes / MIB + "m");
     // The default limit is the heap size, which says nothing of an agent's off-heap index.
     options.add("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 / MIB + "m");
-    if (machine.isSmall()) {
+    if (isDedicated ? machine.coreCount() == 1 : machine.isSmall()) {
       // Optimizing compilation in a dozen JVMs would occupy the cores for minutes.
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
       // Below this size, loading classes triggers full collections.

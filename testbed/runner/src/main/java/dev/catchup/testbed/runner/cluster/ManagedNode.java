@@ -3,11 +3,10 @@ package dev.catchup.testbed.runner.cluster;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.runner.process.NodeProcess;
-import dev.catchup.testbed.runner.support.Commands;
+import dev.catchup.testbed.runner.process.NodeStarter;
 import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class ManagedNode {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration THREAD_DUMP_DELAY = Duration.ofSeconds(3);
-  private static final int LOG_EXCERPT_LINE_COUNT = 8;
 
   private final Node node;
-  private final NodePrograms programs;
-  private final Path logFile;
+  private final NodeStarter programs;
+  private final ClusterLayout layout;
   private volatile @Nullable NodeProcess process;
   private volatile int interruptionCount;
   private int killCount = 1;
   private int pauseCount;
 
-  ManagedNode(Node node, NodePrograms programs, Path logFile) {
+  ManagedNode(Node node, NodeStarter programs, ClusterLayout layout) {
     this.node = node;
     this.programs = programs;
-    this.logFile = logFile;
+    this.layout = layout;
   }
 
   /** Starts the node for the first time, or undoes one {@link #killNode}. */
@@ -45,7 +43,7 @@ public final class ManagedNode {
     }
   }
 
-  public synchronized void killNode() throws InterruptedException {
+  public synchronized void killNode() throws IOException, InterruptedException {
     killCount++;
     interruptionCount++;
     NodeProcess killedProcess = process;
@@ -100,12 +98,12 @@ public final class ManagedNode {
     }
     throw new TestbedException(
         "%s is not ready after %d s; see %s"
-            .formatted(Names.formatNode(node), START_TIMEOUT.toSeconds(), logFile));
+            .formatted(Names.formatNode(node), START_TIMEOUT.toSeconds(), layout.getLogFile(node)));
   }
 
   private boolean isReady() throws IOException, InterruptedException {
     requireNoCrash();
-    return !isSuspended() && programs.isReady(node);
+    return !isSuspended() && layout.isReady(node);
   }
 
   /** Throws if the process exited without having been killed by the testbed. */
@@ -113,17 +111,11 @@ public final class ManagedNode {
     NodeProcess currentProcess = process;
     // killNode clears the field before it kills, so the second read excludes a concurrent kill.
     if (currentProcess != null && !currentProcess.isAlive() && currentProcess.equals(process)) {
-      String logExcerpt =
-          Commands.runCommand(
-              "tail", "-n", Integer.toString(LOG_EXCERPT_LINE_COUNT), logFile.toString());
-      throw new TestbedException(
-          "%s exited with code %d; %s ends with:%n%s"
-              .formatted(
-                  Names.formatNode(node), currentProcess.waitForExit(), logFile, logExcerpt));
+      throw new TestbedException(Names.formatNode(node) + " " + currentProcess.describeExit());
     }
   }
 
   Optional<Long> findPid() {
-    return Optional.ofNullable(process).map(NodeProcess::getPid);
+    return Optional.ofNullable(process).flatMap(NodeProcess::findPid);
   }
 }

@@ -10,9 +10,12 @@ import dev.catchup.testbed.common.scenario.FaultKind;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.clock.ClockAgentJar;
+import dev.catchup.testbed.runner.network.PortAllocator;
 import dev.catchup.testbed.runner.process.LaunchSpec;
+import dev.catchup.testbed.runner.process.LocalProcess;
 import dev.catchup.testbed.runner.process.NodeLauncher;
 import dev.catchup.testbed.runner.process.NodeProcess;
+import dev.catchup.testbed.runner.process.NodeStarter;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,10 +26,12 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /** Prepares the files of a node and starts the program of its role. */
-final class NodePrograms {
+public final class NodePrograms implements NodeStarter {
   private static final String BROKER_LOGGING = "-Dlogback.configurationFile=logback-broker.xml";
 
-  private final String kafkaClusterId = Uuid.randomUuid().toString();
+  /** A constant, because brokers on separate machines must agree on it. */
+  private static final String KAFKA_CLUSTER_ID = new Uuid(1, 1).toString();
+
   private final Scenario scenario;
   private final ClusterOptions options;
   private final ClusterLayout layout;
@@ -47,14 +52,30 @@ final class NodePrograms {
     this.layout = layout;
     this.placement = placement;
     this.launcher = launcher;
-    sizing = new JvmSizing(scenario, Machine.detectMachine());
+    sizing = new JvmSizing(scenario, Machine.detectMachine(), options.hosts() != null);
     clockAgentJar = layout.getConfigDirectory().resolve("clock-agent.jar");
     if (scenario.hasFault(FaultKind.SKEW_CLOCK)) {
       ClockAgentJar.writeJar(clockAgentJar);
     }
   }
 
-  NodeProcess startProgram(Node node) throws IOException, InterruptedException {
+  /** Prepares this machine of {@code options.hosts()} to run its nodes. */
+  public static NodePrograms prepareMachine(
+      Scenario scenario, ClusterOptions options, NodeLauncher launcher) throws IOException {
+    try (PortAllocator unusedPorts = new PortAllocator()) {
+      ClusterLayout layout = new ClusterLayout(scenario, options, unusedPorts);
+      Placement placement = new Placement(scenario.topology());
+      new AuditorConfigWriter(scenario, layout, placement).writeConfig();
+      return new NodePrograms(scenario, options, layout, placement, launcher);
+    }
+  }
+
+  public Path getJournalDirectory() {
+    return layout.getJournalDirectory();
+  }
+
+  @Override
+  public NodeProcess startProgram(Node node) throws IOException, InterruptedException {
     Files.createDirectories(layout.getDataDirectory(node));
     return switch (node.role()) {
       case SOURCE -> startBroker(node);
@@ -64,24 +85,17 @@ final class NodePrograms {
     };
   }
 
-  /** Returns whether the program of {@code node} serves requests. */
-  boolean isReady(Node node) {
-    return node.role() == Role.COPY_HOST
-        ? layout.createCopyHostClient(node).isHealthy()
-        : layout.getServiceEndpoint(node).isListening();
-  }
-
   private NodeProcess startBroker(Node node) throws IOException, InterruptedException {
     String configFile = new BrokerConfigWriter(layout).writeConfig(node).toString();
     if (!Files.exists(layout.getDataDirectory(node).resolve("meta.properties"))) {
-      NodeProcess format =
+      LocalProcess format =
           launchJvm(
               node,
               "testbed/runner",
               BROKER_LOGGING,
               "kafka.tools.StorageTool",
               "format",
-              "--cluster-id=" + kafkaClusterId,
+              "--cluster-id=" + KAFKA_CLUSTER_ID,
               "--config=" + configFile);
       if (format.waitForExit() != 0) {
         throw new TestbedException(
@@ -106,6 +120,7 @@ final class NodePrograms {
             SourceTopic.NAME,
             layout.getDataDirectory(node),
             layout.getJournalDirectory(),
+            layout.getServiceEndpoint(node).getListenHost(),
             layout.getServiceEndpoint(node).listenPort(),
             views)
         .writeFile(settingsFile);
@@ -125,7 +140,7 @@ final class NodePrograms {
         Names.formatNode(node));
   }
 
-  private NodeProcess launchJvm(Node node, String module, String... trailingArguments)
+  private LocalProcess launchJvm(Node node, String module, String... trailingArguments)
       throws IOException, InterruptedException {
     Path libraryDirectory = options.projectDirectory().resolve(module).resolve("target/lib");
     if (!Files.isDirectory(libraryDirectory)) {

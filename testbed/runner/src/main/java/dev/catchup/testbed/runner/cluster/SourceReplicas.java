@@ -85,7 +85,7 @@ public record SourceReplicas(Scenario scenario, ClusterLayout layout) {
         "view", view,
         "shards", shards,
         "connector", "kafka-log",
-        "health_url", "tcp://" + layout.getServiceEndpoint(broker).getListenAddress(),
+        "health_url", "tcp://" + layout.getServiceEndpoint(broker).getHttpUrl().getAuthority(),
         "options", options);
   }
 

@@ -53,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = createScenario();
     Duration duration = durationText == null ? scenario.duration() : parseDuration(durationText);
-    try (WorkDirectory workDirectory = options.createWorkDirectory();
+    try (WorkDirectory workDirectory = options.createWorkDirectory(false);
         Testbed testbed =
             new Testbed(scenario, options.createClusterOptions(workDirectory, API_PORT))) {
       try {

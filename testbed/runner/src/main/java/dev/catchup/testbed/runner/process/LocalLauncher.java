@@ -3,7 +3,6 @@ package dev.catchup.testbed.runner.process;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.testbed.common.scenario.Names;
-import dev.catchup.testbed.runner.support.Commands;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,13 +25,13 @@ public final class LocalLauncher implements NodeLauncher {
   private final List<Process> processes = new ArrayList<>();
 
   @Override
-  public NodeProcess launchProcess(LaunchSpec spec) throws InterruptedException {
+  public LocalProcess launchProcess(LaunchSpec spec) throws InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(createCommand(spec))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(spec.logFile().toFile()));
     try {
-      return forkThread.submit(() -> startProcess(builder)).get();
+      return forkThread.submit(() -> new LocalProcess(startProcess(builder), spec.logFile())).get();
     } catch (ExecutionException e) {
       throw new TestbedException(
           "Cannot start " + Names.formatNode(spec.node()), requireNonNull(e.getCause()));
@@ -57,11 +56,11 @@ public final class LocalLauncher implements NodeLauncher {
     return Stream.concat(prefix, spec.javaArguments().stream()).toList();
   }
 
-  private NodeProcess startProcess(ProcessBuilder builder) throws IOException {
+  private Process startProcess(ProcessBuilder builder) throws IOException {
     Process process = builder.start();
     processes.removeIf(other -> !other.isAlive());
     processes.add(process);
-    return new LocalProcess(process);
+    return process;
   }
 
   @Override
@@ -69,41 +68,5 @@ public final class LocalLauncher implements NodeLauncher {
     forkThread.close();
     processes.forEach(Process::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
-  }
-
-  private record LocalProcess(Process process) implements NodeProcess {
-    @Override
-    public long getPid() {
-      return process.pid();
-    }
-
-    @Override
-    public boolean isAlive() {
-      return process.isAlive();
-    }
-
-    @Override
-    public int waitForExit() throws InterruptedException {
-      return process.waitFor();
-    }
-
-    @Override
-    public void killProcess() throws InterruptedException {
-      process.destroyForcibly().waitFor();
-    }
-
-    @Override
-    public void setPaused(boolean isPaused) throws IOException, InterruptedException {
-      sendSignal(isPaused ? "STOP" : "CONT");
-    }
-
-    @Override
-    public void requestThreadDump() throws IOException, InterruptedException {
-      sendSignal("QUIT");
-    }
-
-    private void sendSignal(String name) throws IOException, InterruptedException {
-      Commands.runCommand("sh", "-c", "kill -s " + name + " " + process.pid());
-    }
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** Starts the processes of nodes. No process may outlive its launcher, however the runner ends. */
 public interface NodeLauncher extends AutoCloseable {
-  NodeProcess launchProcess(LaunchSpec spec) throws IOException, InterruptedException;
+  LocalProcess launchProcess(LaunchSpec spec) throws IOException, InterruptedException;
 
   /** Kills every process, and returns when all have exited. */
   @Override

@@ -1,18 +1,20 @@
 package dev.catchup.testbed.runner.process;
 
 import java.io.IOException;
+import java.util.Optional;
 
-/** One process that a {@link NodeLauncher} started. */
+/** The running program of one node. */
 public interface NodeProcess {
-  long getPid();
+  /** Returns the process ID, or nothing if the process runs on another machine. */
+  Optional<Long> findPid();
 
   boolean isAlive();
 
-  /** Returns the exit code. */
-  int waitForExit() throws InterruptedException;
+  /** Returns the exit code and the end of the log of a process that is not alive, as text. */
+  String describeExit() throws IOException, InterruptedException;
 
   /** Sends SIGKILL and waits for the exit. */
-  void killProcess() throws InterruptedException;
+  void killProcess() throws IOException, InterruptedException;
 
   /** Sends SIGSTOP or SIGCONT. */
   void setPaused(boolean isPaused) throws IOException, InterruptedException;

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code catchup testbed recheck}. */
@@ -22,6 +23,12 @@ public final class RecheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "WORK_DIRECTORY", description = "The work directory that the run kept.")
   private @Nullable Path workDirectory;
 
+  @Option(
+      names = "--external-faults",
+      paramLabel = "FILE",
+      description = "The outages that were injected from outside the testbed; see docs/testbed.md.")
+  private @Nullable Path externalFaultFile;
+
   @Override
   public Integer call() throws IOException {
     Path directory = requireNonNull(workDirectory).resolve(ScenarioRun.CHECKER_DIRECTORY);
@@ -29,7 +36,10 @@ public final class RecheckCommand implements Callable<Integer> {
       throw new TestbedException(
           workDirectory + " holds no recording: " + directory + " does not exist");
     }
-    CheckResult result = Checker.recheck(directory);
+    CheckResult result =
+        externalFaultFile == null
+            ? Checker.recheck(directory)
+            : Checker.recheck(directory, externalFaultFile);
     new SummaryPrinter(System.out).printCheck(result, result.violations(), result.passed());
     return result.passed() ? 0 : RunCommand.FAILED_EXIT_CODE;
   }

@@ -7,6 +7,9 @@ import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.Testbed;
 import dev.catchup.testbed.runner.TestbedOptions;
 import dev.catchup.testbed.runner.WorkDirectory;
+import dev.catchup.testbed.runner.multihost.HostList;
+import dev.catchup.testbed.runner.multihost.HostOptions;
+import dev.catchup.testbed.runner.multihost.MachineServer;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +17,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,15 +39,27 @@ public final class RunCommand implements Callable<Integer> {
 
   @Mixin private final TestbedOptions options = new TestbedOptions();
 
+  @ArgGroup(exclusive = false)
+  private @Nullable HostOptions hostOptions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.parseFile(requireNonNull(scenarioFile));
+    HostList hosts = hostOptions == null ? null : hostOptions.readHostList(scenario);
+    if (hosts != null && !hosts.isCoordinator()) {
+      try (WorkDirectory workDirectory = options.createWorkDirectory(true)) {
+        MachineServer.serveRun(
+            scenario, options.createClusterOptions(workDirectory, null).withHosts(hosts));
+      }
+      return 0;
+    }
     // This finds an unwritable path before the run, and replaces the report of an earlier one.
     writeReport(RunReport.formatAbortedJson("the run did not finish"));
-    try (WorkDirectory workDirectory = options.createWorkDirectory()) {
+    try (WorkDirectory workDirectory = options.createWorkDirectory(false)) {
       RunReport report;
       try (Testbed testbed =
-          new Testbed(scenario, options.createClusterOptions(workDirectory, null))) {
+          new Testbed(
+              scenario, options.createClusterOptions(workDirectory, null).withHosts(hosts))) {
         report = new ScenarioRun(testbed).runScenario();
       } catch (IOException | RuntimeException e) {
         workDirectory.keepAfterFailure();

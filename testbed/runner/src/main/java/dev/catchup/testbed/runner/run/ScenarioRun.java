@@ -13,11 +13,13 @@ import dev.catchup.testbed.runner.cluster.ClusterLayout;
 import dev.catchup.testbed.runner.cluster.SourceTopic;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadResult;
+import dev.catchup.testbed.runner.multihost.RemoteMachines;
 import dev.catchup.testbed.runner.usage.RoleUsage;
 import dev.catchup.testbed.runner.usage.UsageSampler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,22 +59,38 @@ final class ScenarioRun {
       // The first listings load and compile classes in every monitor, which is part of start-up.
       Thread.sleep(CLIENT_WARM_UP_PERIOD);
       LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
-      Map<String, RoleUsage> usageBeforeLoad = usageSampler.sampleUsage();
+      Map<String, RoleUsage> usageBeforeLoad = sampleUsage();
       loadStartNanos = System.nanoTime();
       FaultScheduler faults = testbed.startWorkload(checker::recordEntry, checker::recordEvent);
       superviseUntil(scenario.duration());
       Map<String, RoleUsage> loadUsage =
-          UsageSampler.subtractTotals(usageSampler.sampleUsage(), usageBeforeLoad);
+          UsageSampler.subtractTotals(sampleUsage(), usageBeforeLoad);
       LOGGER.info(
           "The load has stopped; reading verdicts for {} s more",
           Scenario.OBSERVATION_PERIOD.toSeconds());
       superviseUntil(scenario.duration().plus(Scenario.OBSERVATION_PERIOD));
-      Map<String, RoleUsage> totalUsage =
-          UsageSampler.subtractTotals(usageSampler.sampleUsage(), Map.of());
+      Map<String, RoleUsage> totalUsage = UsageSampler.subtractTotals(sampleUsage(), Map.of());
       FaultScheduler.Statistics faultStatistics = faults.finishSchedule();
       LoadResult load = testbed.getLoad().stopLoad();
+      collectRemoteJournals(checker);
       LOGGER.info("Checking the recorded verdicts");
       return new RunReport(checker.finish(), load, faultStatistics, loadUsage, totalUsage);
+    }
+  }
+
+  private Map<String, RoleUsage> sampleUsage() throws InterruptedException {
+    Map<String, RoleUsage> usage = usageSampler.sampleUsage();
+    cluster.findRemoteMachines().ifPresent(machines -> machines.addUsage(usage));
+    return usage;
+  }
+
+  private void collectRemoteJournals(Checker checker) throws IOException, InterruptedException {
+    Optional<RemoteMachines> machines = cluster.findRemoteMachines();
+    if (machines.isPresent()) {
+      // The journals must cover the whole recording.
+      checker.close();
+      machines.get().fetchJournals(cluster.getLayout().getJournalDirectory());
+      machines.get().listClockSkews().forEach(checker::recordEvent);
     }
   }
 
@@ -109,7 +127,7 @@ final class ScenarioRun {
     while (getElapsedTime().plus(SAMPLE_INTERVAL).compareTo(endTime) < 0) {
       Thread.sleep(SAMPLE_INTERVAL);
       testbed.requireNoFailure();
-      usageSampler.sampleUsage();
+      sampleUsage();
       if (getElapsedTime().toSeconds() >= progressSeconds + PROGRESS_INTERVAL_SECONDS) {
         progressSeconds += PROGRESS_INTERVAL_SECONDS;
         LOGGER.info(

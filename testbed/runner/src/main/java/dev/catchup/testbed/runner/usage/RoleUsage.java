@@ -9,7 +9,7 @@ public record RoleUsage(
     double cpuSeconds, long peakRssBytes, long networkSentBytes, long networkReceivedBytes) {
   static final RoleUsage ZERO = new RoleUsage(0, 0, 0, 0);
 
-  RoleUsage addUsage(RoleUsage other) {
+  public RoleUsage addUsage(RoleUsage other) {
     return new RoleUsage(
         cpuSeconds + other.cpuSeconds,
         Math.max(peakRssBytes, other.peakRssBytes),

@@ -40,7 +40,7 @@ class LocalLauncherTest {
       Concurrency.waitUntil(
           "the child runs", Duration.ofMinutes(1), () -> Files.exists(markerFile));
       child.setPaused(true);
-      System.out.println(child.getPid());
+      System.out.println(child.findPid().orElseThrow());
       Thread.sleep(Duration.ofMinutes(2));
     }
   }
