@@ -1,4 +1,6 @@
 package dev.catchup.testbed.copyhost.store;
+import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 
 import dev.catchup.testbed.common.copyhost.StoredRow;
 import dev.catchup.testbed.common.events.StoreJournal;
@@ -49,6 +51,7 @@ public final class LuceneStore implements ViewStore {
   private static final String WATERMARK_PREFIX = "watermark.";
   private static final String RESUME_PREFIX = "resume.";
   private static final int RAM_BUFFER_MEGABYTES = 64;
+  private static final int FLUSH_THREAD_COUNT = 4;
   private static final int MAX_SEARCH_RESULTS = 100;
 
   private final Path path;
@@ -128,6 +131,7 @@ public final class LuceneStore implements ViewStore {
       if (!journalEntry.isEmpty()) {
         commitData.putAll(Cursor.encodeCursors(cursors, WATERMARK_PREFIX, RESUME_PREFIX));
         writer.setLiveCommitData(Map.copyOf(commitData).entrySet());
+        flushBuffers();
         // Only the second phase is visible, which keeps the journal's interval short.
         writer.prepareCommit();
         long writeId = journal.beginWrite(journalEntry);
@@ -261,6 +265,20 @@ public final class LuceneStore implements ViewStore {
       return LuceneRowCodec.listSegments(reader).stream()
           .anyMatch(segment -> segment.getSegmentName().equals(segmentName));
     }
+  }
+
+  /** A commit would flush the workers' buffers one after another, while all writes wait. */
+  private void flushBuffers() {
+    IntStream.range(0, FLUSH_THREAD_COUNT)
+        .parallel()
+        .forEach(
+            _ -> {
+              try {
+                writer.flushNextBuffer();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   private void commitMerges() throws IOException {
