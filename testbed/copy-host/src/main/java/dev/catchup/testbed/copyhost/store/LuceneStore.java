@@ -1,11 +1,10 @@
 package dev.catchup.testbed.copyhost.store;
-import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
 
 import dev.catchup.testbed.common.copyhost.StoredRow;
 import dev.catchup.testbed.common.events.StoreJournal;
 import dev.catchup.testbed.common.events.StoreWrite;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.NumericDocValuesField;
