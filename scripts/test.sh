@@ -11,6 +11,7 @@ select_jdk
 
 scripts/install-servers.sh
 scripts/install-browser.sh
+scripts/install-prometheus.sh
 
 # The tests of one module can start several servers, so each build thread gets four cores.
 thread_count=$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))

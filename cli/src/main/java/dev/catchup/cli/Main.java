@@ -3,6 +3,7 @@ package dev.catchup.cli;
 import dev.catchup.cli.client.BackupCommand;
 import dev.catchup.cli.client.ExplainCommand;
 import dev.catchup.cli.client.FindingsCommand;
+import dev.catchup.cli.client.IncidentsCommand;
 import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.client.ThrottleCommand;
 import dev.catchup.cli.client.WaitCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
     subcommands = {
       StatusCommand.class,
+      IncidentsCommand.class,
       ExplainCommand.class,
       WaitCommand.class,
       FindingsCommand.class,

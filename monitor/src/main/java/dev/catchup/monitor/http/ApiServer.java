@@ -90,6 +90,7 @@ public final class ApiServer implements AutoCloseable {
     addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
     addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
     addGetRoute(builder, "/api/v1/backup", new BackupEndpoint(api));
+    addGetRoute(builder, "/metrics", new MetricsEndpoint(api));
     addGetRoute(builder, "/readyz", new ReadinessEndpoint(api));
     addGetRoute(
         builder,

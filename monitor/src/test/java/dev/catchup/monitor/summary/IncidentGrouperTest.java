@@ -1,19 +1,15 @@
 package dev.catchup.monitor.summary;
 
+import static dev.catchup.monitor.TestVerdicts.createMissing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.GapKey;
-import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Finding;
-import dev.catchup.core.verdict.Round;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
-import dev.catchup.spi.KeyId;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,15 +83,5 @@ class IncidentGrouperTest {
         .extracting(
             Incident::status, incident -> incident.listVerdicts().size(), Incident::getOnsetMillis)
         .containsExactly(tuple(Status.MISSING, 1, 0L), tuple(Status.UNKNOWN, 2, NOW_MILLIS - 5000));
-  }
-
-  private static Verdict createMissing(String view, int shard, String host, long firstSeenMillis) {
-    ViewShard viewShard = new ViewShard(view, shard);
-    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2);
-    GapGroup group = new GapGroup(1, GapKind.ABSENT, 5, 5, 1, 4, 0, true, key);
-    Finding finding =
-        new Finding(shard, viewShard, "history", new Round(1, 1), group, firstSeenMillis);
-    return new Verdict(
-        viewShard, host, Status.MISSING, null, 0, null, List.of(finding), List.of(), null, null);
   }
 }

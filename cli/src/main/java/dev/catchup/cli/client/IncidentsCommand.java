@@ -1,0 +1,83 @@
+package dev.catchup.cli.client;
+
+import dev.catchup.cli.terminal.TerminalText;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** Prints incidents as a table. */
+@Command(
+    name = "incidents",
+    description = "Lists findings, outages and lag, grouped by their probable cause.")
+public final class IncidentsCommand implements Callable<Integer> {
+  private static final int MAX_LISTED_NAME_COUNT = 3;
+  private static final List<String> HEADER =
+      List.of("STATUS", "REASON", "ONSET", "VIEWS", "HOSTS", "VIEW_SHARDS", "FINDINGS", "RECORDS");
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Mixin ClientOptions options = new ClientOptions();
+
+  @Override
+  public Integer call() {
+    JsonNode response =
+        options
+            .createClient()
+            .fetchJson(
+                new MonitorClient.Request(
+                    "/api/v1/incidents", Map.of(), "incidents", IncidentsCommand::hasQuorum));
+    JsonNode incidents = response.path("incidents");
+    PrintWriter writer = spec.commandLine().getOut();
+    options.printResponse(writer, response, () -> printIncidents(writer, incidents));
+    return incidents
+        .valueStream()
+        .map(VerdictText::getStatus)
+        .max(Comparator.naturalOrder())
+        .orElse(Status.CAUGHT_UP)
+        .getExitCode();
+  }
+
+  private static boolean hasQuorum(JsonNode response) {
+    return response
+        .path("incidents")
+        .valueStream()
+        .noneMatch(incident -> incident.path("reason").stringValue("").equals("no_quorum"));
+  }
+
+  private static void printIncidents(PrintWriter writer, JsonNode incidents) {
+    if (incidents.isEmpty()) {
+      writer.println("No incidents.");
+      return;
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(HEADER));
+    incidents.forEach(incident -> rows.add(formatRow(incident)));
+    TerminalText.printTable(writer, rows);
+  }
+
+  private static List<String> formatRow(JsonNode incident) {
+    return List.of(
+        incident.path("status").asString(),
+        incident.path("reason").stringValue("-"),
+        incident.path("onset").asString(),
+        formatNames(incident.path("views"), "view"),
+        formatNames(incident.path("hosts"), "host"),
+        TerminalText.formatNumber(incident.path("view_shard_count").asLong()),
+        TerminalText.formatNumber(incident.path("finding_count").asLong()),
+        TerminalText.formatNumber(incident.path("record_count").asLong()));
+  }
+
+  private static String formatNames(JsonNode names, String singularNoun) {
+    return names.isEmpty() || names.size() > MAX_LISTED_NAME_COUNT
+        ? TerminalText.formatCount(names.size(), singularNoun)
+        : names.valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+  }
+}

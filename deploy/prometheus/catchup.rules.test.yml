@@ -1,0 +1,128 @@
+# promtool test rules catchup.rules.test.yml
+rule_files: [catchup.rules.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: three monitors that disagree on the labels raise one alert, which a stale one cannot hold
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x10}
+      - {series: 'catchup_quorum{job="catchup", instance="b"}', values: 1x10}
+      - {series: 'catchup_quorum{job="catchup", instance="c"}', values: 1 1 0x8}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 0x10}
+      - {series: 'catchup_leader{job="catchup", instance="b"}', values: 1x10}
+      - {series: 'catchup_leader{job="catchup", instance="c"}', values: 0x10}
+      - {series: 'up{job="catchup", instance="c"}', values: 1x10}
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="MISSING", view="search", host="copy-0"}
+        values: 3 3 3 stale
+      - series: catchup_incident_view_shards{job="catchup", instance="b", status="MISSING", view="search", host="*"}
+        values: 4 4 4 stale
+      - series: catchup_incident_view_shards{job="catchup", instance="c", status="MISSING", view="search", host="*"}
+        values: 4x10
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CatchupMissing
+        exp_alerts: &missing_alerts
+          - exp_labels: {job: catchup, severity: critical, status: MISSING, view: search, host: "*"}
+            exp_annotations:
+              summary: Wrong or absent records in 4 view-shard(s) of view search on host *.
+              runbook_url: docs/runbook.md#missing
+      - {eval_time: 3m, alertname: CatchupMissing, exp_alerts: []}
+      - {eval_time: 8m, alertname: CatchupNoQuorum, exp_alerts: []}
+      - eval_time: 8m
+        alertname: CatchupMonitorDown
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, instance: c}
+            exp_annotations:
+              summary: Monitor c is down or outside the quorum of the others.
+              runbook_url: docs/runbook.md#no_quorum
+
+  - name: a finding keeps alerting while the monitors are down, and after they return without quorum
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1 0x18 1x10}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1 stale _x18 0x4 1x5}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1 stale _x18 0x4 1x5}
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="MISSING", view="search", host="*"}
+        values: 4 stale
+    alert_rule_test:
+      - {eval_time: 15m, alertname: CatchupMissing, exp_alerts: *missing_alerts}
+      - eval_time: 15m
+        alertname: CatchupAuditorDown
+        exp_alerts: &auditor_down_alerts
+          - exp_labels: {job: catchup, severity: critical}
+            exp_annotations:
+              summary: Prometheus can scrape no monitor, so the state of every copy is unknown.
+              runbook_url: docs/runbook.md#no_quorum
+      - {eval_time: 15m, alertname: CatchupMonitorDown, exp_alerts: []}
+      - {eval_time: 23m, alertname: CatchupMissing, exp_alerts: *missing_alerts}
+      - {eval_time: 23m, alertname: CatchupAuditorDown, exp_alerts: []}
+      - eval_time: 23m
+        alertname: CatchupNoQuorum
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: critical}
+            exp_annotations:
+              summary: No monitor has a quorum, so every verdict is UNKNOWN and no finding can open.
+              runbook_url: docs/runbook.md#no_quorum
+      - {eval_time: 26m, alertname: CatchupMissing, exp_alerts: []}
+
+  - name: a job without targets counts as a dead auditor
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CatchupAuditorDown, exp_alerts: *auditor_down_alerts}
+
+  - name: outages, pauses and lag alert after their own delays
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x60}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x60}
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="copy_unreachable", view="*", host="copy-3"}
+        values: 170x60
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="paused", view="search", host="*"}
+        values: 4000x60
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="LAGGING", view="listing", host="copy-1"}
+        values: 2x60
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CatchupUnknown, exp_alerts: []}
+      - eval_time: 2m
+        alertname: CatchupUnknown
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: critical, status: UNKNOWN, reason: copy_unreachable, view: "*", host: copy-3}
+            exp_annotations:
+              summary: "170 view-shard(s) of view * on host copy-3 cannot be verified: copy_unreachable."
+              runbook_url: docs/runbook.md#copy_unreachable
+      - {eval_time: 4m, alertname: CatchupLagging, exp_alerts: []}
+      - eval_time: 5m
+        alertname: CatchupLagging
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, status: LAGGING, view: listing, host: copy-1}
+            exp_annotations:
+              summary: 2 view-shard(s) of view listing on host copy-1 exceed max_lag.
+              runbook_url: docs/runbook.md#lagging
+      - {eval_time: 29m, alertname: CatchupAuditSuspended, exp_alerts: []}
+      - eval_time: 30m
+        alertname: CatchupAuditSuspended
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, status: UNKNOWN, reason: paused, view: search, host: "*"}
+            exp_annotations:
+              summary: "4000 view-shard(s) of view search on host * cannot be verified: paused."
+              runbook_url: docs/runbook.md#paused
+      - {eval_time: 55m, alertname: CatchupNotCaughtUp, exp_alerts: []}
+
+  - name: an outage whose reason changes still alerts
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x60}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x60}
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="rebuilding", view="*", host="copy-3"}
+        values: 170x24 stale 170x30
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="copy_agent_unreachable", view="*", host="copy-3"}
+        values: _x25 170 stale
+    alert_rule_test:
+      - {eval_time: 45m, alertname: CatchupAuditSuspended, exp_alerts: []}
+      - eval_time: 45m
+        alertname: CatchupNotCaughtUp
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning}
+            exp_annotations:
+              summary: View-shards have been UNKNOWN or LAGGING throughout 45 minutes, with changing causes.
+              runbook_url: docs/runbook.md#unknown

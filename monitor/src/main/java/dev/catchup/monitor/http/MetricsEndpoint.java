@@ -1,0 +1,28 @@
+package dev.catchup.monitor.http;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.monitor.metrics.MetricsScrape;
+
+/** {@code GET /metrics}. Without a quorum it still answers, because alerts must continue. */
+record MetricsEndpoint(ApiContext api) implements HttpService {
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    return api.respondAfterBarrier(
+        api.listExecutor(),
+        noQuorumSinceNanos -> {
+          MetricsScrape scrape =
+              new MetricsScrape(
+                  api.listVerdicts((_, _) -> true, noQuorumSinceNanos),
+                  noQuorumSinceNanos.isEmpty(),
+                  api.log().isLeader(),
+                  System.currentTimeMillis());
+          return HttpResponse.of(
+              HttpStatus.OK, MediaType.parse(MetricsScrape.CONTENT_TYPE), scrape.encodeMetrics());
+        });
+  }
+}

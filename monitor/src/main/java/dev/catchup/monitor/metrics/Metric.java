@@ -1,0 +1,44 @@
+package dev.catchup.monitor.metrics;
+
+import java.util.Locale;
+
+/** The gauges of a monitor; docs/alerting.md describes them. None has a label for the shard. */
+enum Metric {
+  QUORUM("", "1 if this monitor can show that its findings are current."),
+  LEADER("", "1 if this monitor is the Raft leader."),
+  VIEW_SHARDS("view status", "View-shards by view and status."),
+  HOST_VIEW_SHARDS("host status", "View-shards by copy agent and status."),
+  UNKNOWN_VIEW_SHARDS("view reason", "UNKNOWN view-shards by view and reason."),
+  INCIDENT_VIEW_SHARDS(
+      "status reason view host",
+      "View-shards of an incident; * stands for several views or hosts."),
+  OPEN_FINDINGS("view", "Open findings, whatever the status of their view-shards is."),
+  INCORRECT_RECORDS("view", "Records in the open findings."),
+  MAX_LAG_SECONDS("view", "The largest lag among the view-shards that are not UNKNOWN."),
+  LAG_ENTRIES("view", "Unverified entries of the view-shards that are not UNKNOWN."),
+  TRANSIENT_GAPS("view", "Gaps that closed before confirmation, since each audit session began."),
+  MAX_EVIDENCE_AGE_SECONDS("view", "The age of the oldest evidence; +Inf if any is absent."),
+  MAX_STORAGE_CHECK_AGE_SECONDS(
+      "view", "The age of the oldest storage check; +Inf if any is absent.");
+
+  private final String labelNames;
+  private final String help;
+
+  /** {@code labelNames} is separated by spaces. */
+  Metric(String labelNames, String help) {
+    this.labelNames = labelNames;
+    this.help = help;
+  }
+
+  String getName() {
+    return "catchup_" + name().toLowerCase(Locale.ROOT);
+  }
+
+  String[] getLabelNames() {
+    return labelNames.isEmpty() ? new String[0] : labelNames.split(" ", -1);
+  }
+
+  String getHelp() {
+    return help;
+  }
+}

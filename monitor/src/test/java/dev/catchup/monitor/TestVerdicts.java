@@ -1,0 +1,28 @@
+package dev.catchup.monitor;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Round;
+import dev.catchup.core.verdict.Status;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.spi.KeyId;
+import java.util.List;
+
+/** Verdicts for the tests of summaries. */
+public final class TestVerdicts {
+  private TestVerdicts() {}
+
+  /** Returns a verdict with one finding of one record. */
+  public static Verdict createMissing(String view, int shard, String host, long firstSeenMillis) {
+    ViewShard viewShard = new ViewShard(view, shard);
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2);
+    GapGroup group = new GapGroup(1, GapKind.ABSENT, 5, 5, 1, 4, 0, true, key);
+    Finding finding =
+        new Finding(shard, viewShard, "history", new Round(1, 1), group, firstSeenMillis);
+    return new Verdict(
+        viewShard, host, Status.MISSING, null, 0, null, List.of(finding), List.of(), null, null);
+  }
+}
