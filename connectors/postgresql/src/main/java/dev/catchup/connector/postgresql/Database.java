@@ -20,6 +20,7 @@ final class Database {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
   private static final long DEFAULT_MAX_RETAINED_WAL_MIB = 4096;
+  private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
 
   /**
    * The first group gives each value one text form on every server. The timeouts make the server
@@ -90,6 +91,8 @@ final class Database {
     replicationProperties.putAll(properties);
     PGProperty.REPLICATION.set(replicationProperties, "database");
     PGProperty.PREFER_QUERY_MODE.set(replicationProperties, "simple");
+    // Between reads the changes then accumulate on the server, which sends fewer, larger packets.
+    PGProperty.RECEIVE_BUFFER_SIZE.set(replicationProperties, FEED_BUFFER_BYTE_COUNT);
     // The creation of a slot waits for every open write transaction.
     return connect(replicationProperties, SESSION_SETTINGS + "; SET lock_timeout = '30s'");
   }
