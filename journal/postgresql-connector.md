@@ -14,6 +14,9 @@ some changes never reach the feed. The options marked "not built" were rejected 
 | A permanent slot | Survives a reconnection, but a dead agent fills the primary's disk unless the operator has set `max_slot_wal_keep_size`. Not built |
 | A temporary slot, with session timeouts and a size limit | Chosen |
 
+With an agent stopped by SIGSTOP, the server dropped both of its slots after 60 s, and the verdict
+was `CAUGHT_UP` 6 s after SIGCONT.
+
 The price is a snapshot after each lost connection. That snapshot became the remedy for everything
 else too: schema changes, failovers, partitions and the findings of the re-read.
 
@@ -56,6 +59,24 @@ digests on both sides, so an equal copy is proven in one round trip.
 Reading the inference for this case showed a false finding. A snapshot dates all of its rows at one
 position, so a copy that was far behind, and applied the last write of any one key, was taken to have
 reached the snapshot. Matches at or below the history floor no longer count for such records.
+
+## CPU
+
+The goal was a third of what pg_comparator uses when it runs every 10 s. All figures are CPU seconds
+per minute from `benchmarks/postgresql/compare.py`, on a shared machine, and the variants did not
+alternate, so the differences include changes in the machine's load.
+
+| Variant | Runs | catchup | Primary's share | pg_comparator | Ratio |
+|---|---|---|---|---|---|
+| Default socket buffer | 3 | 38 to 40 | 16 to 18 | 84 to 90 | 0.44 to 0.46 |
+| 64 KiB receive buffer for the feed (kept) | 2 | 33 | 13 | 63 to 65 | 0.51 to 0.52 |
+| The same, later | 3 | 30 | 10 to 11 | 95 to 96 | 0.31 |
+| The same, and the source re-read every 10 minutes | 1 | 29 | 10 | 60 | 0.49 |
+
+The goal is not reliably met. The largest single cost is the primary's WAL sender, which wakes for
+each commit. With the small buffer it used 11, while the subscription's own sender beside it used
+20. The re-read of the source costs about 4, so it kept its period. Hashing rows on the server would
+spare the transfer of the re-reads; that was not built.
 
 ## What went wrong
 
