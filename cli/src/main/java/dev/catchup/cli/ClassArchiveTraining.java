@@ -34,8 +34,8 @@ final class ClassArchiveTraining {
     server.start();
     try {
       String url = "--url=localhost:" + server.getAddress().getPort();
-      Main.createCommandLine().execute("status", url);
-      Main.createCommandLine().execute("status", url, "--json");
+      Main.createCommandLine("status").execute("status", url);
+      Main.createCommandLine("status").execute("status", url, "--json");
     } finally {
       server.stop(0);
     }

@@ -19,11 +19,10 @@ import dev.catchup.config.ConfigException;
 import dev.catchup.config.Scalars;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code catchup} command. */
@@ -46,20 +45,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AgentCommand.class,
       CompletionCommand.class
     })
-public final class Main {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean isHelpRequested;
+public final class Main extends RootCommand {
 
   private Main() {}
 
   public static void main(String[] arguments) {
     int exitCode = ExitCodes.ERROR;
     try {
-      exitCode = createCommandLine().execute(arguments);
+      exitCode = createCommandLine(arguments).execute(arguments);
     } catch (Error e) {
       // The JVM would exit with 1, which means "lagging".
       printStackTrace(e, new PrintWriter(System.err, true, System.err.charset()));
@@ -67,8 +60,16 @@ public final class Main {
     System.exit(exitCode);
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /**
+   * Builds only the subcommand that {@code arguments} invoke, since reflection dominates startup.
+   */
+  static CommandLine createCommandLine(String... arguments) {
+    return Arrays.stream(Main.class.getAnnotation(Command.class).subcommands())
+        .filter(command -> arguments.length > 0 && !command.equals(CompletionCommand.class))
+        .filter(command -> command.getAnnotation(Command.class).name().equals(arguments[0]))
+        .findFirst()
+        .map(command -> new CommandLine(new RootCommand()).addSubcommand(command))
+        .orElseGet(() -> new CommandLine(new Main()))
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Main::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -9,7 +9,7 @@ record CommandResult(int exitCode, String output, String errorOutput) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     int exitCode =
-        Main.createCommandLine()
+        Main.createCommandLine(arguments)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errorOutput))
             .execute(arguments);

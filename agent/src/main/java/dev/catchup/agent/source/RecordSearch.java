@@ -26,6 +26,8 @@ final class RecordSearch {
   private final @Nullable KeyId key;
   private final LocateResponse.Builder response = LocateResponse.newBuilder();
 
+  private boolean includesGaps;
+
   RecordSearch(SourceReplica replica, LocateRequest request) {
     this.replica = replica;
     this.request = request;
@@ -33,8 +35,20 @@ final class RecordSearch {
   }
 
   LocateResponse searchShards() {
-    for (int number :
-        request.hasShard() ? Set.of(request.getShard()) : replica.getDefinition().shards()) {
+    Set<Integer> numbers =
+        request.hasShard() ? Set.of(request.getShard()) : replica.getDefinition().shards();
+    searchShards(numbers);
+    // Looking through every session's gaps costs far more than the index, so it comes second.
+    if (key != null && response.getRecordsCount() == 0) {
+      includesGaps = true;
+      response.clear();
+      searchShards(numbers);
+    }
+    return response.build();
+  }
+
+  private void searchShards(Set<Integer> numbers) {
+    for (int number : numbers) {
       FollowedShard shard = replica.findShard(number);
       if (shard != null) {
         synchronized (shard) {
@@ -42,7 +56,6 @@ final class RecordSearch {
         }
       }
     }
-    return response.build();
   }
 
   private void searchShard(int number, FollowedShard shard) {
@@ -76,7 +89,7 @@ final class RecordSearch {
     boolean isFound =
         record.state() != SourceState.NEVER_COMMITTED
             || (request.hasShard() && shard.getState().getFirstPosition() == 0)
-            || shard.streamSessions().anyMatch(session -> session.hasGap(id));
+            || (includesGaps && shard.streamSessions().anyMatch(session -> session.hasGap(id)));
     return isFound ? List.of(record) : List.of();
   }
 
