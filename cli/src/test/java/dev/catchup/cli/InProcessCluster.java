@@ -54,6 +54,7 @@ final class InProcessCluster implements AutoCloseable {
 
   private final Path directory;
   private final Map<String, Address> addresses = new HashMap<>();
+  private final Map<String, Monitor> monitors = new HashMap<>();
   private final Map<String, Runnable> stopActions = new HashMap<>();
 
   InProcessCluster(Path directory) {
@@ -97,11 +98,16 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void startNode(String name) throws IOException {
-    stopActions.put(
-        name,
-        name.startsWith("monitor")
-            ? Monitor.start(createConfig(), name)::close
-            : Agent.start(createConfig(), name)::close);
+    if (name.startsWith("monitor")) {
+      monitors.put(name, Monitor.start(createConfig(), name));
+      stopActions.put(name, monitors.get(name)::close);
+    } else {
+      stopActions.put(name, Agent.start(createConfig(), name)::close);
+    }
+  }
+
+  Monitor getMonitor(int monitorIndex) {
+    return monitors.get("monitor-" + monitorIndex);
   }
 
   /** Stops them concurrently, because a monitor takes two seconds to stop. */

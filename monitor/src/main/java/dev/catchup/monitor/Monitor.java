@@ -22,6 +22,7 @@ import dev.catchup.monitor.summary.LagRecorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -104,6 +105,11 @@ public final class Monitor implements AutoCloseable {
     log.applyConfig(newConfig, settings.computeInventoryFingerprint());
     collector.applyConfig(newConfig);
     proposer.signalChange();
+  }
+
+  /** See {@link ApiServer#listRoutes}. */
+  public List<String> listHttpRoutes() {
+    return apiServer.listRoutes();
   }
 
   @Override

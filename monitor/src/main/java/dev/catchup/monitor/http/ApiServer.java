@@ -2,10 +2,13 @@ package dev.catchup.monitor.http;
 
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.file.HttpFile;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.monitor.operator.OperatorContext;
@@ -13,6 +16,7 @@ import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletionException;
@@ -75,6 +79,15 @@ public final class ApiServer implements AutoCloseable {
     return apiServer;
   }
 
+  /** Returns the method and the path pattern of each route, such as "GET /healthz". */
+  public List<String> listRoutes() {
+    return server.config().serviceConfigs().stream()
+        .map(ServiceConfig::route)
+        .flatMap(
+            route -> route.methods().stream().map(method -> method + " " + route.patternString()))
+        .toList();
+  }
+
   @Override
   public void close() {
     server.close();
@@ -90,6 +103,13 @@ public final class ApiServer implements AutoCloseable {
     addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
     addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
     addGetRoute(builder, "/api/v1/backup", new BackupEndpoint(api));
+    addGetRoute(
+        builder,
+        "/api/v1/openapi.yaml",
+        HttpFile.builder(ApiServer.class.getClassLoader(), "dev/catchup/monitor/openapi.yaml")
+            .contentType(MediaType.create("application", "yaml"))
+            .build()
+            .asService());
     addGetRoute(builder, "/metrics", new MetricsEndpoint(api));
     addGetRoute(builder, "/readyz", new ReadinessEndpoint(api));
     addGetRoute(

@@ -1,0 +1,606 @@
+openapi: 3.1.0
+info:
+  title: catchup
+  version: '1'
+  description: >-
+    The HTTP API of a monitor. docs/api.md defines the meaning of each field.
+    A response may gain properties within a version.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+# A cluster without a security section listens on loopback only, and needs no token.
+security:
+  - token: []
+  - {}
+
+paths:
+  /api/v1/status:
+    get:
+      operationId: listVerdicts
+      summary: Verdicts, with counts by status
+      parameters:
+        - $ref: '#/components/parameters/View'
+        - $ref: '#/components/parameters/Shard'
+        - {name: host, in: query, schema: {type: string}}
+        - {name: status, in: query, schema: {$ref: '#/components/schemas/Status'}}
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/VerdictList'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/status/{view}/{shard}:
+    get:
+      operationId: getVerdict
+      summary: The verdict of one view-shard
+      parameters:
+        - $ref: '#/components/parameters/PathView'
+        - $ref: '#/components/parameters/PathShard'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Verdict'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/status/{view}/{shard}/lag:
+    get:
+      operationId: getLagHistory
+      summary: The lag of one view-shard over the last five minutes
+      parameters:
+        - $ref: '#/components/parameters/PathView'
+        - $ref: '#/components/parameters/PathShard'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/LagHistory'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/heat-map:
+    get:
+      operationId: getHeatMap
+      summary: Every status, in a compact form
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/HeatMap'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: Findings, outages and lag, grouped by view, host and onset
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/IncidentList'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/findings:
+    get:
+      operationId: listFindings
+      summary: Confirmed wrong or absent records
+      parameters:
+        - $ref: '#/components/parameters/View'
+        - $ref: '#/components/parameters/Shard'
+        - {name: state, in: query, schema: {type: string, enum: [open, closed, all], default: open}}
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/FindingList'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/findings/export:
+    get:
+      operationId: exportKeys
+      summary: Every key of the selected open findings
+      parameters:
+        - {name: id, in: query, schema: {type: string}}
+        - $ref: '#/components/parameters/View'
+        - $ref: '#/components/parameters/Shard'
+        - {name: format, in: query, schema: {type: string, enum: [jsonl, csv], default: jsonl}}
+      responses:
+        '200':
+          description: OK
+          content:
+            # Each line is a FindingKey, except the last, which is an ExportSummary.
+            application/x-ndjson: {schema: {type: string}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/findings/{id}:
+    get:
+      operationId: getFinding
+      summary: One finding, with its first 20 keys
+      parameters:
+        - $ref: '#/components/parameters/FindingId'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/FindingDetail'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/findings/{id}/ack:
+    post:
+      operationId: acknowledgeFinding
+      summary: Records a note on an open finding
+      parameters:
+        - $ref: '#/components/parameters/FindingId'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AcknowledgeRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/FindingEntry'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/findings/{id}/recheck:
+    post:
+      operationId: recheckFinding
+      summary: Scrubs and audits the store of a finding now
+      parameters:
+        - $ref: '#/components/parameters/FindingId'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RecheckRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RecheckResult'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/explain:
+    get:
+      operationId: explainRecord
+      summary: One record in every view; give key, key_hex, or shard and position
+      parameters:
+        - {name: key, in: query, schema: {type: string}}
+        - {name: key_hex, in: query, schema: {type: string}}
+        - $ref: '#/components/parameters/Shard'
+        - {name: position, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: '#/components/parameters/View'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/wait:
+    get:
+      operationId: waitForPosition
+      summary: Returns once a position is verified, or at the timeout
+      parameters:
+        - {name: view, in: query, required: true, schema: {type: string}}
+        - {name: shard, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: position, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: timeout_seconds, in: query, schema: {type: number, minimum: 0, maximum: 300, default: 30}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/WaitResult'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/throttles:
+    get:
+      operationId: listThrottles
+      summary: The throttles in force
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ThrottleList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: setThrottle
+      summary: Pauses, slows or resumes auditing
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ThrottleRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ThrottleList'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/cluster:
+    get:
+      operationId: getCluster
+      summary: The monitors, as this one knows them
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/backup:
+    get:
+      operationId: getBackup
+      summary: Everything that was committed before the request
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Backup'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /api/v1/openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      summary: This document
+      responses:
+        '200':
+          description: OK
+          content:
+            application/yaml: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics in Prometheus's text format
+      responses:
+        '200':
+          description: OK
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeeds while the process runs
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeeds if the monitor can show that its findings are current
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Error'}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A POST or a backup needs the role operate}
+
+  parameters:
+    View: {name: view, in: query, schema: {type: string}}
+    Shard: {name: shard, in: query, schema: {type: integer, minimum: 0}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
+    PathView: {name: view, in: path, required: true, schema: {type: string}}
+    PathShard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+    FindingId: {name: id, in: path, required: true, schema: {type: string}, example: f-41}
+
+  responses:
+    Error:
+      description: >-
+        400: a malformed request. 401: no valid token. 403: the token lacks the role.
+        404: nothing matches. 409: the finding is closed. 413, 415: the body is too large, or not JSON.
+        429: the rate limit is exceeded. 503: no quorum, or too many concurrent requests.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+
+  schemas:
+    Status: {type: string, enum: [CAUGHT_UP, LAGGING, MISSING, UNKNOWN]}
+    Reason:
+      description: Why the status is UNKNOWN; null for any other status
+      type: [string, 'null']
+      enum: [no_quorum, never_reported, copy_agent_unreachable, copy_unreachable,
+        copy_unreadable, source_agent_unreachable, source_unreachable,
+        source_agent_behind, rebuilding, configuration_mismatch, disk_full, paused,
+        internal_error, evidence_expired, gap_unconfirmed, scrub_overdue,
+        watermark_ahead_of_source, history_unavailable, undecodable_record, unverified,
+        null]
+    Kind: {type: string, enum: [absent, stale, corrupt, unexpected, duplicate]}
+    Position: {type: [integer, 'null'], format: int64, description: In the source log; null if unknown}
+    Seconds: {type: [number, 'null'], minimum: 0, description: Null if unknown}
+    Time: {type: [string, 'null'], format: date-time, description: 'In UTC, for display only'}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        reason: {$ref: '#/components/schemas/Reason'}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [up, ready]}
+    ViewShard:
+      type: object
+      required: [view, shard]
+      properties:
+        view: {type: string}
+        shard: {type: integer}
+    Range:
+      description: The incorrect records within an inclusive range of positions
+      type: object
+      required: [kind, from_position, to_position, record_count]
+      properties:
+        kind: {$ref: '#/components/schemas/Kind'}
+        from_position: {$ref: '#/components/schemas/Position'}
+        to_position: {$ref: '#/components/schemas/Position'}
+        record_count: {type: integer, format: int64}
+    UnconfirmedGap:
+      type: object
+      allOf: [{$ref: '#/components/schemas/Range'}]
+      required: [age_seconds]
+      properties:
+        age_seconds: {$ref: '#/components/schemas/Seconds'}
+    Finding:
+      type: object
+      allOf: [{$ref: '#/components/schemas/Range'}]
+      required: [id, first_key, found_position, history_id, first_seen]
+      properties:
+        id: {type: string}
+        first_key: {type: [string, 'null']}
+        found_position: {$ref: '#/components/schemas/Position'}
+        history_id: {type: string}
+        first_seen: {$ref: '#/components/schemas/Time'}
+    SourceHead:
+      description: The head of the source log that a verdict was computed against
+      type: object
+      required: [history_id, position, time, agent]
+      properties:
+        history_id: {type: string}
+        position: {$ref: '#/components/schemas/Position'}
+        time: {$ref: '#/components/schemas/Time'}
+        agent: {type: string}
+    Verdict:
+      type: object
+      allOf: [{$ref: '#/components/schemas/ViewShard'}]
+      required: [host, status, reason, throttle, source, age_seconds, watermark,
+        verified_position, lag_seconds, lag_entries, storage_checked_at,
+        storage_checked_age_seconds, findings, unconfirmed_gaps]
+      properties:
+        host: {type: [string, 'null']}
+        status: {$ref: '#/components/schemas/Status'}
+        reason: {$ref: '#/components/schemas/Reason'}
+        reason_detail: {type: string}
+        reason_age_seconds: {$ref: '#/components/schemas/Seconds'}
+        throttle: {oneOf: [{$ref: '#/components/schemas/Throttle'}, {type: 'null'}]}
+        source: {oneOf: [{$ref: '#/components/schemas/SourceHead'}, {type: 'null'}]}
+        age_seconds: {$ref: '#/components/schemas/Seconds'}
+        watermark: {$ref: '#/components/schemas/Position'}
+        verified_position: {$ref: '#/components/schemas/Position'}
+        lag_seconds: {$ref: '#/components/schemas/Seconds'}
+        lag_entries: {type: [integer, 'null'], format: int64}
+        lag_trend: {type: number, description: The change of lag_seconds per second}
+        catch_up_seconds: {$ref: '#/components/schemas/Seconds'}
+        storage_checked_at: {$ref: '#/components/schemas/Time'}
+        storage_checked_age_seconds: {$ref: '#/components/schemas/Seconds'}
+        findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
+        unconfirmed_gaps: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
+    StatusCounts:
+      type: object
+      required: [CAUGHT_UP, LAGGING, MISSING, UNKNOWN]
+      properties:
+        CAUGHT_UP: {type: integer}
+        LAGGING: {type: integer}
+        MISSING: {type: integer}
+        UNKNOWN: {type: integer}
+    VerdictList:
+      type: object
+      required: [monitor, summary, views, throttles, verdicts]
+      properties:
+        monitor: {type: string}
+        summary: {$ref: '#/components/schemas/StatusCounts'}
+        views: {type: object, additionalProperties: {$ref: '#/components/schemas/StatusCounts'}}
+        throttles: {type: array, items: {$ref: '#/components/schemas/Throttle'}}
+        verdicts: {type: array, items: {$ref: '#/components/schemas/Verdict'}}
+    LagHistory:
+      description: Samples from the oldest to the newest
+      type: object
+      required: [interval_seconds, lag_seconds]
+      properties:
+        interval_seconds: {type: integer}
+        lag_seconds: {type: array, items: {$ref: '#/components/schemas/Seconds'}}
+    HeatMapView:
+      description: statuses, shards and hosts have one element for each view-shard
+      type: object
+      required: [name, statuses, shards, hosts]
+      properties:
+        name: {type: string}
+        statuses: {type: string, pattern: '^[CLMU]*$', description: The first letter of each status}
+        shards: {type: array, items: {type: integer}}
+        hosts: {type: array, items: {type: integer}, description: Indexes into HeatMap.hosts}
+    HeatMap:
+      type: object
+      required: [cluster, monitor, hosts, views]
+      properties:
+        cluster: {type: string}
+        monitor: {type: string}
+        hosts: {type: array, items: {type: string}}
+        views: {type: array, items: {$ref: '#/components/schemas/HeatMapView'}}
+    Incident:
+      type: object
+      required: [status, reason, reason_detail, onset, views, hosts, view_shard_count,
+        finding_count, record_count, first_view_shards]
+      properties:
+        status: {$ref: '#/components/schemas/Status'}
+        reason: {$ref: '#/components/schemas/Reason'}
+        reason_detail: {type: [string, 'null']}
+        onset: {$ref: '#/components/schemas/Time'}
+        views: {type: array, items: {type: string}}
+        hosts: {type: array, items: {type: string}}
+        view_shard_count: {type: integer}
+        finding_count: {type: integer}
+        record_count: {type: integer, format: int64}
+        first_view_shards: {type: array, items: {$ref: '#/components/schemas/ViewShard'}}
+    IncidentList:
+      type: object
+      required: [incidents]
+      properties:
+        incidents: {type: array, items: {$ref: '#/components/schemas/Incident'}}
+    Acknowledgement:
+      type: object
+      required: [note, time]
+      properties:
+        note: {type: string}
+        time: {$ref: '#/components/schemas/Time'}
+    FindingEntry:
+      type: object
+      allOf: [{$ref: '#/components/schemas/ViewShard'}, {$ref: '#/components/schemas/Finding'}]
+      required: [state, resolution, closed_at, grew_at, growing, acknowledgement]
+      properties:
+        state: {type: string, enum: [open, closed]}
+        resolution: {type: [string, 'null'], enum: [repaired, merged, unresolved, null]}
+        closed_at: {$ref: '#/components/schemas/Time'}
+        grew_at: {$ref: '#/components/schemas/Time'}
+        growing: {type: boolean}
+        acknowledgement: {oneOf: [{$ref: '#/components/schemas/Acknowledgement'}, {type: 'null'}]}
+    FindingList:
+      type: object
+      required: [total_count, findings]
+      properties:
+        total_count: {type: integer}
+        findings: {type: array, items: {$ref: '#/components/schemas/FindingEntry'}}
+    FindingKey:
+      type: object
+      allOf: [{$ref: '#/components/schemas/ViewShard'}]
+      required: [key, key_hex, kind, expected_position, found_position, finding_id]
+      properties:
+        key: {type: [string, 'null']}
+        key_hex: {type: [string, 'null']}
+        kind: {$ref: '#/components/schemas/Kind'}
+        expected_position: {$ref: '#/components/schemas/Position'}
+        found_position: {$ref: '#/components/schemas/Position'}
+        finding_id: {type: string}
+    FindingDetail:
+      type: object
+      allOf: [{$ref: '#/components/schemas/FindingEntry'}]
+      required: [keys, keys_complete, keys_problem]
+      properties:
+        keys: {type: array, items: {$ref: '#/components/schemas/FindingKey'}}
+        keys_complete: {type: boolean}
+        keys_problem: {type: [string, 'null']}
+    ExportSummary:
+      type: object
+      required: [summary]
+      properties:
+        summary: {$ref: '#/components/schemas/ExportTotals'}
+    ExportTotals:
+      type: object
+      required: [key_count, complete, problems]
+      properties:
+        key_count: {type: integer, format: int64}
+        complete: {type: boolean}
+        problems: {type: array, items: {type: string}}
+    AcknowledgeRequest:
+      type: object
+      required: [note]
+      properties:
+        note: {type: string, maxLength: 1000}
+    RecheckRequest:
+      type: object
+      properties:
+        timeout_seconds: {type: number, minimum: 0, maximum: 3600, default: 60}
+    RecheckResult:
+      type: object
+      required: [outcome, message, finding, verdict]
+      properties:
+        outcome: {type: string, enum: [repaired, still_missing, unknown]}
+        message: {type: string}
+        finding: {$ref: '#/components/schemas/FindingEntry'}
+        verdict: {oneOf: [{$ref: '#/components/schemas/Verdict'}, {type: 'null'}]}
+    RecordState:
+      type: string
+      enum: [present, behind, skipped, stale, corrupt, left_over, duplicate, filtered_out,
+        deleted, never_committed, superseded, unknown]
+    ViewExplanation:
+      type: object
+      required: [view, host, status, state, message, confirmed, finding_id, expected_position,
+        found_position, lag_seconds, age_seconds, reason, reason_age_seconds]
+      properties:
+        view: {type: string}
+        host: {type: [string, 'null']}
+        status: {$ref: '#/components/schemas/Status'}
+        state: {$ref: '#/components/schemas/RecordState'}
+        message: {type: string}
+        confirmed: {type: [boolean, 'null']}
+        finding_id: {type: [string, 'null']}
+        expected_position: {$ref: '#/components/schemas/Position'}
+        found_position: {$ref: '#/components/schemas/Position'}
+        lag_seconds: {$ref: '#/components/schemas/Seconds'}
+        age_seconds: {$ref: '#/components/schemas/Seconds'}
+        reason: {$ref: '#/components/schemas/Reason'}
+        reason_age_seconds: {$ref: '#/components/schemas/Seconds'}
+    RecordExplanation:
+      type: object
+      required: [key, shard, position, source_state, message, views]
+      properties:
+        key: {type: [string, 'null']}
+        shard: {type: [integer, 'null']}
+        position: {$ref: '#/components/schemas/Position'}
+        source_state: {type: string, enum: [live, deleted, never_committed, not_retained, unknown]}
+        message: {type: string}
+        views: {type: array, items: {$ref: '#/components/schemas/ViewExplanation'}}
+    Explanation:
+      type: object
+      required: [status, records]
+      properties:
+        status: {$ref: '#/components/schemas/Status'}
+        records: {type: array, items: {$ref: '#/components/schemas/RecordExplanation'}}
+    WaitResult:
+      type: object
+      required: [verified, position, verdict]
+      properties:
+        verified: {type: boolean}
+        position: {type: integer, format: int64}
+        verdict: {$ref: '#/components/schemas/Verdict'}
+    Throttle:
+      description: view is null for all views
+      type: object
+      required: [view, mode, round_interval_seconds, note, set_at, expires_at]
+      properties:
+        view: {type: [string, 'null']}
+        mode: {type: string, enum: [paused, slowed]}
+        round_interval_seconds: {$ref: '#/components/schemas/Seconds'}
+        note: {type: string}
+        set_at: {$ref: '#/components/schemas/Time'}
+        expires_at: {$ref: '#/components/schemas/Time'}
+    ThrottleList:
+      type: object
+      required: [throttles]
+      properties:
+        throttles: {type: array, items: {$ref: '#/components/schemas/Throttle'}}
+    ThrottleRequest:
+      description: round_interval_seconds is required with the mode slowed, and invalid with any other
+      type: object
+      required: [mode]
+      properties:
+        mode: {type: string, enum: [paused, slowed, 'off']}
+        view: {type: string}
+        round_interval_seconds: {type: number, maximum: 3600}
+        duration_seconds: {type: number, minimum: 0, maximum: 31536000}
+        note: {type: string, maxLength: 1000}
+    Monitor:
+      type: object
+      required: [name, http_address, raft_address]
+      properties:
+        name: {type: string}
+        http_address: {type: string}
+        raft_address: {type: string}
+    Cluster:
+      type: object
+      required: [cluster, monitor, leader, members, monitors]
+      properties:
+        cluster: {type: string}
+        monitor: {type: string}
+        leader: {type: [string, 'null']}
+        members: {type: array, items: {type: string}}
+        monitors: {type: array, items: {$ref: '#/components/schemas/Monitor'}}
+    Backup:
+      type: object
+      required: [backup_version, cluster, state]
+      properties:
+        backup_version: {type: integer}
+        cluster: {type: string}
+        state: {type: array, items: {type: string}, description: Opaque}
