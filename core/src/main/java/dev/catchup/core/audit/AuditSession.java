@@ -1,4 +1,5 @@
 package dev.catchup.core.audit;
+import dev.catchup.core.report.GapGroup;
 
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.explain.KeyInspection;
@@ -219,6 +220,9 @@ public final class AuditSession {
     inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
+    List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
+    // A gap refutes the watermark, so the lag behind the watermark would understate the true one.
+    boolean isLagKnown = verified != Positions.NONE || gaps.isEmpty();
     AuditResult result =
         new AuditResult(
             source.getHistoryId(),
@@ -226,13 +230,11 @@ public final class AuditSession {
             context.headTimeMillis(),
             getWatermark(claimedWatermark),
             verified,
-            lag.millis(),
-            lag.entryCount(),
+            isLagKnown ? lag.millis() : -1, isLagKnown ? lag.entryCount() : -1,
             // A deferred key may belong to a finding of which this tracker was never told.
             isComplete && !judge.hasDeferredKey(),
             tracker.getId(),
-            tracker.getRoundNumber(),
-            tracker.listGroups(context.arrivalNanos(), this::findKeyName),
+            tracker.getRoundNumber(), gaps,
             tracker.getTransientGapCount(),
             findProblem(claimedWatermark, context.head(), judge, lag));
     lastResult = result;

@@ -1,4 +1,5 @@
 package dev.catchup.core.audit;
+import dev.catchup.spi.Positions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -344,6 +345,20 @@ class GapConfirmationTest {
     assertThat(listConfirmed(fixture.runRounds(2)))
         .extracting(GapGroup::kind, GapGroup::fromPosition, gap -> gap.firstKey().name())
         .containsExactly(tuple(GapKind.UNEXPECTED, 100L, "key-0"));
+  }
+
+  @Test
+  void statesNoLagForGapBelowHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
+    fixture.deleteRecord(7);
+
+    AuditResult result = fixture.runRounds(2);
+
+    assertThat(listConfirmed(result)).hasSize(1);
+    assertThat(result.verifiedPosition()).isEqualTo(Positions.NONE);
+    assertThat(result.lagMillis()).isEqualTo(-1);
+    assertThat(result.lagEntryCount()).isEqualTo(-1);
   }
 
   static List<GapGroup> listConfirmed(AuditResult result) {
