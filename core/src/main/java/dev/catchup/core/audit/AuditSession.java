@@ -1,5 +1,4 @@
 package dev.catchup.core.audit;
-import dev.catchup.core.report.GapGroup;
 
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.explain.KeyInspection;
@@ -8,6 +7,7 @@ import dev.catchup.core.gap.GapRules;
 import dev.catchup.core.gap.GapTracker;
 import dev.catchup.core.gap.TrackedKey;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -230,11 +230,13 @@ public final class AuditSession {
             context.headTimeMillis(),
             getWatermark(claimedWatermark),
             verified,
-            isLagKnown ? lag.millis() : -1, isLagKnown ? lag.entryCount() : -1,
+            isLagKnown ? lag.millis() : -1,
+            isLagKnown ? lag.entryCount() : -1,
             // A deferred key may belong to a finding of which this tracker was never told.
             isComplete && !judge.hasDeferredKey(),
             tracker.getId(),
-            tracker.getRoundNumber(), gaps,
+            tracker.getRoundNumber(),
+            gaps,
             tracker.getTransientGapCount(),
             findProblem(claimedWatermark, context.head(), judge, lag));
     lastResult = result;

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param watermark the copy's claim; may exceed {@code head}
  * @param verifiedPosition {@code Positions.NONE} if no position can be proven
  * @param lagMillis how long before the snapshot the oldest entry above {@code verifiedPosition} was
- *     committed; measured from {@code watermark} if there is neither a verified position nor a gap; -1 if unknown
+ *     committed; measured from {@code watermark} if there is neither a verified position nor a gap;
+ *     -1 if unknown
  * @param lagEntryCount the number of entries above the same position; -1 if unknown
  * @param isComplete whether {@code gaps} covers every key that is not correct through the lower of
  *     {@code watermark} and {@code head}; only a complete result can show a repair

@@ -1,5 +1,4 @@
 package dev.catchup.core.audit;
-import dev.catchup.spi.Positions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -11,6 +10,7 @@ import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

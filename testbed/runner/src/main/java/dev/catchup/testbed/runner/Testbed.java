@@ -6,11 +6,13 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.ClusterStartup;
+import dev.catchup.testbed.runner.cluster.Machine;
 import dev.catchup.testbed.runner.fault.FaultSchedule;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadGenerator;
 import dev.catchup.testbed.runner.process.LocalLauncher;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,11 +30,20 @@ public final class Testbed implements AutoCloseable {
   private @Nullable FaultScheduler faults;
 
   public Testbed(Scenario scenario, ClusterOptions options) throws IOException {
+    // Broker CPU time follows the request rate, not the record rate.
+    this(scenario, options, Duration.ofMillis(Machine.detectMachine().isSmall() ? 250 : 20));
+  }
+
+  /** Creates a testbed whose producers have {@code linger} as their {@code linger.ms}. */
+  public Testbed(Scenario scenario, ClusterOptions options, Duration linger) throws IOException {
     cluster = new Cluster(scenario, options, new LocalLauncher());
     schedule = new FaultSchedule(scenario);
     load =
         new LoadGenerator(
-            scenario, schedule.findChangedRates(), cluster.getLayout().getBootstrapServers());
+            scenario,
+            schedule.findChangedRates(),
+            cluster.getLayout().getBootstrapServers(),
+            linger);
   }
 
   /** Starts the stores, and returns when every copy holds the initial records. */

@@ -39,6 +39,7 @@ public final class TestbedOptions {
     javaOptions.forEach(
         (role, text) -> optionsByRole.put(role, List.of(text.strip().split("\\s+", -1))));
     Path projectDirectory = Path.of(System.getProperty("catchup.home", "")).toAbsolutePath();
-    return new ClusterOptions(projectDirectory, directory.getPath(), apiPort, optionsByRole, null);
+    return new ClusterOptions(
+        projectDirectory, directory.getPath(), apiPort, optionsByRole, null, null);
   }
 }

@@ -13,10 +13,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Writes the one configuration file that all monitors and agents share. */
-record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement placement) {
+record AuditorConfigWriter(
+    Scenario scenario,
+    ClusterLayout layout,
+    Placement placement,
+    @Nullable Integer agentsPerShard) {
   private static final YAMLMapper YAML = new YAMLMapper();
 
   synchronized void writeConfig() throws IOException {
@@ -38,6 +43,9 @@ record AuditorConfigWriter(Scenario scenario, ClusterLayout layout, Placement pl
     Map<String, Object> source = new LinkedHashMap<>();
     source.put("connector", "kafka");
     source.put("shards", scenario.topology().shardCount());
+    if (agentsPerShard != null) {
+      source.put("agents_per_shard", agentsPerShard);
+    }
     source.put(
         "options",
         new TreeMap<>(

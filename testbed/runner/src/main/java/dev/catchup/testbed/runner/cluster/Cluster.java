@@ -45,7 +45,8 @@ public final class Cluster implements AutoCloseable {
     this.launcher = launcher;
     layout = new ClusterLayout(scenario, options, ports);
     placement = new Placement(scenario.topology());
-    auditorConfigWriter = new AuditorConfigWriter(scenario, layout, placement);
+    auditorConfigWriter =
+        new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard());
     auditorConfigWriter.writeConfig();
     HostList hosts = options.hosts();
     remoteMachines = hosts == null ? null : new RemoteMachines(hosts);

@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param apiPort the HTTP port of monitor 0, or null for any free port
  * @param javaOptions additional JVM options by role, which override the testbed's own
  * @param hosts the machines that run the nodes, or null if all run on this one
+ * @param agentsPerShard the auditor's {@code source.agents_per_shard}, or null for its default
  */
 public record ClusterOptions(
     Path projectDirectory,
     Path workDirectory,
     @Nullable Integer apiPort,
     Map<Role, List<String>> javaOptions,
-    @Nullable HostList hosts) {
+    @Nullable HostList hosts,
+    @Nullable Integer agentsPerShard) {
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
-    return new ClusterOptions(projectDirectory, workDirectory, apiPort, javaOptions, newHosts);
+    return new ClusterOptions(
+        projectDirectory, workDirectory, apiPort, javaOptions, newHosts, agentsPerShard);
+  }
+
+  public ClusterOptions withAgentsPerShard(int count) {
+    return new ClusterOptions(projectDirectory, workDirectory, apiPort, javaOptions, hosts, count);
   }
 }

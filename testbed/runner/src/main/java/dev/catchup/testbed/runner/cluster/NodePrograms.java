@@ -65,7 +65,7 @@ public final class NodePrograms implements NodeStarter {
     try (PortAllocator unusedPorts = new PortAllocator()) {
       ClusterLayout layout = new ClusterLayout(scenario, options, unusedPorts);
       Placement placement = new Placement(scenario.topology());
-      new AuditorConfigWriter(scenario, layout, placement).writeConfig();
+      new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard()).writeConfig();
       return new NodePrograms(scenario, options, layout, placement, launcher);
     }
   }

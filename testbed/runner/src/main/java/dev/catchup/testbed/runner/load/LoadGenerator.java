@@ -8,6 +8,7 @@ import dev.catchup.testbed.common.scenario.Workload;
 import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,13 @@ public final class LoadGenerator implements AutoCloseable {
   private final Map<Integer, LoadWorker> workersByShard = new HashMap<>();
   private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
   private @Nullable LoadMeter meter;
+  private LatencyListener latencyListener = (_, _) -> {};
+
+  /** Is called for each acknowledged write of the schedule, on a producer's thread. */
+  public interface LatencyListener {
+    /** {@code scheduledSeconds} counts from the start of the load, and the latency from then. */
+    void recordLatency(double scheduledSeconds, long latencyMicros);
+  }
 
   /** Is called for each acknowledged write of the timed load, on a producer's thread. */
   public interface CommitListener {
@@ -37,7 +45,10 @@ public final class LoadGenerator implements AutoCloseable {
    * Creates the producers; {@code changedRates} has the highest rate that a fault sets, by shard.
    */
   public LoadGenerator(
-      Scenario scenario, Map<Integer, Double> changedRates, String bootstrapServers) {
+      Scenario scenario,
+      Map<Integer, Double> changedRates,
+      String bootstrapServers,
+      Duration linger) {
     this.scenario = scenario;
     Workload workload = scenario.workload();
     double[] rates = ShardRates.computeRates(workload, scenario.topology().shardCount());
@@ -55,7 +66,7 @@ public final class LoadGenerator implements AutoCloseable {
     for (ProducerGroup group : ProducerGroup.groupShards(peakBytesPerSecond)) {
       LoadWorker worker =
           new LoadWorker(
-              group.createProducer(bootstrapServers),
+              group.createProducer(bootstrapServers, linger),
               group.shards().stream().map(shards::get).toList(),
               failure -> firstFailure.compareAndSet(null, failure));
       workers.add(worker);
@@ -74,9 +85,14 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Starts the timed load. Requested writes are served until {@link #stopLoad}. */
   public void startLoad(CommitListener commitListener) {
-    LoadMeter newMeter = new LoadMeter(scenario.duration(), commitListener);
+    LoadMeter newMeter = new LoadMeter(scenario.duration(), commitListener, latencyListener);
     meter = newMeter;
     workers.forEach(worker -> worker.startLoad(newMeter));
+  }
+
+  /** Must be called before {@link #startLoad}. */
+  public void setLatencyListener(LatencyListener listener) {
+    latencyListener = listener;
   }
 
   public void changeRate(int shard, RateChange change) {

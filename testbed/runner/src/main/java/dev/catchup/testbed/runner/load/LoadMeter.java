@@ -15,10 +15,15 @@ final class LoadMeter {
   private final long startNanos = System.nanoTime();
   private final double endTime;
   private final LoadGenerator.CommitListener commitListener;
+  private final LoadGenerator.LatencyListener latencyListener;
   private final LongAdder acknowledgedCount = new LongAdder();
   private final Histogram latencyMicros = new ConcurrentHistogram(3);
 
-  LoadMeter(Duration duration, LoadGenerator.CommitListener commitListener) {
+  LoadMeter(
+      Duration duration,
+      LoadGenerator.CommitListener commitListener,
+      LoadGenerator.LatencyListener latencyListener) {
+    this.latencyListener = latencyListener;
     this.endTime = Durations.convertToSeconds(duration);
     this.commitListener = commitListener;
   }
@@ -40,7 +45,9 @@ final class LoadMeter {
         write.write().value);
     if (write.isScheduled()) {
       double time = getTime();
-      latencyMicros.recordValue((long) ((time - write.time()) * 1e6));
+      long micros = (long) ((time - write.time()) * 1e6);
+      latencyMicros.recordValue(micros);
+      latencyListener.recordLatency(write.time(), micros);
       if (!isGracePeriodOver(time)) {
         acknowledgedCount.increment();
       }

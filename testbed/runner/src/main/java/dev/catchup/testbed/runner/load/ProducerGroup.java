@@ -1,6 +1,6 @@
 package dev.catchup.testbed.runner.load;
 
-import dev.catchup.testbed.runner.cluster.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -73,7 +73,7 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
         .orElse(BATCH_SIZES.getLast());
   }
 
-  Producer<String, byte[]> createProducer(String bootstrapServers) {
+  Producer<String, byte[]> createProducer(String bootstrapServers, Duration linger) {
     Map<String, Object> config = new HashMap<>();
     config.put("bootstrap.servers", bootstrapServers);
     config.put("acks", "all");
@@ -83,8 +83,7 @@ record ProducerGroup(int batchBytes, List<Integer> shards) {
         Math.clamp(4L * batchBytes * shards.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     config.put("max.request.size", 16 << 20);
     config.put("send.buffer.bytes", -1);
-    // Broker CPU time follows the request rate, not the record rate.
-    config.put("linger.ms", Machine.detectMachine().isSmall() ? 250 : 20);
+    config.put("linger.ms", linger.toMillis());
     config.put("max.in.flight.requests.per.connection", 1);
     // No write is given up during an outage, and a silent broker is abandoned quickly.
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);

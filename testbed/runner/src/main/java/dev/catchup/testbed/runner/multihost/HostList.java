@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * The machine and the ports of every node, which all machines derive from the same arguments. An
- * agent shares the machine of its store. No two hosts share a port, so a host may be listed twice.
+ * agent shares the machine of its store, unless the list ends with a host for each source agent. No
+ * two hosts share a port, so a host may be listed twice.
  *
  * @param ownIndex the index of this machine in {@code hosts}
  */
@@ -29,11 +30,11 @@ public record HostList(Topology topology, List<String> hosts, int ownIndex, int 
 
   public HostList {
     hosts = List.copyOf(hosts);
-    int expectedCount =
-        1 + topology.sourceNodeCount() + topology.monitorCount() + topology.copyHostCount();
-    if (hosts.size() != expectedCount) {
+    int expectedCount = countRequiredHosts(topology);
+    if (hosts.size() != expectedCount
+        && hosts.size() != expectedCount + topology.sourceNodeCount()) {
       throw new TestbedException(
-          "--hosts has %d entries; expected %d: 1 coordinator, %d sources, %d monitors and %d copy hosts"
+          "--hosts has %d entries; expected %d: 1 coordinator, %d sources, %d monitors and %d copy hosts, and optionally one more per source"
               .formatted(
                   hosts.size(),
                   expectedCount,
@@ -67,10 +68,19 @@ public record HostList(Topology topology, List<String> hosts, int ownIndex, int 
     return listeners.map(listener -> createEndpoint(getHostIndex(node), listener)).toList();
   }
 
+  boolean hasSourceAgentHosts() {
+    return hosts.size() > countRequiredHosts(topology);
+  }
+
+  private static int countRequiredHosts(Topology topology) {
+    return 1 + topology.sourceNodeCount() + topology.monitorCount() + topology.copyHostCount();
+  }
+
   int getHostIndex(Node node) {
     int firstIndex =
         switch (node.role()) {
-          case SOURCE, SOURCE_AGENT -> 1;
+          case SOURCE -> 1;
+          case SOURCE_AGENT -> hasSourceAgentHosts() ? countRequiredHosts(topology) : 1;
           case MONITOR -> 1 + topology.sourceNodeCount();
           case COPY_HOST, COPY_AGENT -> 1 + topology.sourceNodeCount() + topology.monitorCount();
         };

@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.multihost;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Fault;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.common.scenario.Scenario;
@@ -17,7 +18,8 @@ public final class HostOptions {
       required = true,
       split = ",",
       paramLabel = "HOST",
-      description = "The machines, in the order: coordinator, sources, monitors, copy hosts.")
+      description =
+          "The machines, in the order: coordinator, sources, monitors, copy hosts, and optionally source agents.")
   private @Nullable List<String> hosts;
 
   @Option(
@@ -37,14 +39,23 @@ public final class HostOptions {
 
   /** Returns the host list, or throws if it or the faults do not suit {@code scenario}. */
   public HostList readHostList(Scenario scenario) {
+    HostList hostList =
+        new HostList(scenario.topology(), requireNonNull(hosts), hostIndex, firstPort);
     for (Fault fault : scenario.faults()) {
+      if (hostList.hasSourceAgentHosts()
+          && fault.target() != null
+          && fault.target().getRole() == Role.SOURCE) {
+        throw new TestbedException(
+            "The fault in line %d makes the source agents audit the brokers' files, so --hosts cannot give them machines of their own"
+                .formatted(fault.line()));
+      }
       if (needsOneMachine(fault)) {
         throw new TestbedException(
             "The fault %s in line %d needs all nodes on one machine, and cannot be used with --hosts"
                 .formatted(Names.formatConstant(fault.kind()), fault.line()));
       }
     }
-    return new HostList(scenario.topology(), requireNonNull(hosts), hostIndex, firstPort);
+    return hostList;
   }
 
   /** These faults use the files of a node, or the runner's proxies. */

@@ -1,0 +1,95 @@
+package dev.catchup.testbed.runner.latency;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.common.scenario.ScenarioParser;
+import dev.catchup.testbed.runner.Testbed;
+import dev.catchup.testbed.runner.TestbedOptions;
+import dev.catchup.testbed.runner.WorkDirectory;
+import dev.catchup.testbed.runner.cluster.ClusterOptions;
+import dev.catchup.testbed.runner.multihost.HostList;
+import dev.catchup.testbed.runner.multihost.HostOptions;
+import dev.catchup.testbed.runner.multihost.MachineServer;
+import dev.catchup.testbed.runner.support.TestbedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code catchup testbed latency}. */
+@Command(
+    name = "latency",
+    description =
+        "Compares the source's write latency with auditing on and off, and prints the result as JSON.",
+    footer =
+        "%nExits with 0 if auditing is shown to add under 5%% at p99, 1 if not, and 3 on an error.")
+public final class LatencyCommand implements Callable<Integer> {
+  /** Kafka's default; a longer delay in the producer would hide the brokers' latency. */
+  private static final Duration LINGER = Duration.ofMillis(5);
+
+  /** With fewer blocks, the bootstrap's interval is far too narrow. */
+  private static final int MIN_BLOCK_COUNT = 10;
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  @Parameters(paramLabel = "SCENARIO", description = "The scenario file; see docs/testbed.md.")
+  private @Nullable Path scenarioFile;
+
+  @Option(
+      names = "--agents-per-shard",
+      paramLabel = "N",
+      defaultValue = "2",
+      description = "The source agents that read each shard. Default: ${DEFAULT-VALUE}.")
+  private int agentsPerShard;
+
+  @Mixin private final TestbedOptions options = new TestbedOptions();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable HostOptions hostOptions;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Scenario scenario = ScenarioParser.parseFile(requireNonNull(scenarioFile));
+    WindowPlan plan = new WindowPlan(scenario.duration(), scenario.seed());
+    int blockCount = plan.listHistograms(WindowPlan.Arm.ON).size();
+    if (blockCount < MIN_BLOCK_COUNT) {
+      throw new TestbedException(
+          "%s: duration allows %d windows per arm; expected at least %d"
+              .formatted(scenarioFile, blockCount, MIN_BLOCK_COUNT));
+    }
+    HostList hosts = hostOptions == null ? null : hostOptions.readHostList(scenario);
+    boolean isCoordinator = hosts == null || hosts.isCoordinator();
+    try (WorkDirectory workDirectory = options.createWorkDirectory(!isCoordinator)) {
+      ClusterOptions clusterOptions =
+          options
+              .createClusterOptions(workDirectory, null)
+              .withHosts(hosts)
+              .withAgentsPerShard(agentsPerShard);
+      if (!isCoordinator) {
+        MachineServer.serveRun(scenario, clusterOptions);
+        return 0;
+      }
+      try (Testbed testbed = new Testbed(scenario, clusterOptions, LINGER)) {
+        LatencyReport report = new LatencyExperiment(testbed, plan).runExperiment();
+        System.out.println(JSON.valueToTree(report).toPrettyString());
+        return report.outcome() == LatencyReport.Outcome.WITHIN_LIMIT
+                && report.load().hasReachedRate()
+            ? 0
+            : 1;
+      } catch (IOException | RuntimeException e) {
+        workDirectory.keepAfterFailure();
+        throw e;
+      }
+    }
+  }
+}
