@@ -115,6 +115,11 @@ public final class BucketDigests implements RecordVisitor {
     }
   }
 
+  @Override
+  public String toString() {
+    return "BucketDigests[range=" + range + ", root=" + computeRoot() + "]";
+  }
+
   private void doubleRange() {
     range = new RecordRange(0, range.positionBits() + 1, 0, 0);
     for (int index = 0; index < BUCKET_COUNT / 2; index++) {

@@ -17,7 +17,7 @@ public final class LagHistory {
   public record Trend(double secondsPerSecond, double catchUpSeconds) {}
 
   private static final int SAMPLE_COUNT = 60;
-  private static final int TREND_SAMPLE_COUNT = 6;
+  private static final int TREND_SAMPLE_COUNT = 4;
   private static final int MIN_TREND_SAMPLE_COUNT = 3;
 
   /** A flatter slope is within the noise of the rounds' timing. */

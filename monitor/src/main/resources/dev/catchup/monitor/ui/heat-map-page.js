@@ -16,7 +16,7 @@ export const hostsPage = createPage((cells, cellSize) => {
     .sort((a, b) => compareSeverity(a.counts, b.counts) || a.host.localeCompare(b.host, 'en', {numeric: true}));
   const width = Math.min(
     document.body.clientWidth - PAGE_MARGIN,
-    Math.max(110, Math.ceil(Math.sqrt((3 * cells.length) / hosts.length)) * cellSize));
+    Math.max(110, Math.ceil(Math.sqrt(cells.length / hosts.length)) * cellSize));
   const grid = createElement('div', {class: 'hosts'},
     hosts.map(({host, hostCells}) => createGroup(host, hostCells, cellSize, width, 0)));
   grid.style.setProperty('--group-width', `${width + HOST_MARGIN}px`);
