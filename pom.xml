@@ -31,12 +31,14 @@
     <module>agent</module>
     <module>monitor</module>
     <module>cli</module>
+    <module>distribution</module>
     <module>integration-tests</module>
     <module>simulation</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>
     <module>testbed/checker</module>
     <module>testbed/runner</module>
+    <module>testbed/end-to-end</module>
     <module>benchmarks</module>
   </modules>
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Unpacks Debian's Prometheus, promtool and Alertmanager into .cache/servers/prometheus.
-# Installing the packages would need root, and would start both servers on every interface.
+# Installing the packages would start both servers on every interface.
 set -euo pipefail
 
 prefix=$(cd "$(dirname "$0")/.." && pwd)/.cache/servers/prometheus
@@ -27,4 +27,13 @@ apt-get "${apt_options[@]}" download '~n^prometheus$|~n^prometheus-alertmanager$
 for package_file in ./*.deb; do
   dpkg-deb --extract "$package_file" "$prefix"
 done
+
+# Debian's build of Alertmanager reads its default templates from this path only.
+template_directory=/usr/share/prometheus/alertmanager
+if [[ ! -e $template_directory/default.tmpl ]] &&
+  ! install -D -m 644 -t "$template_directory" "$prefix$template_directory"/*.tmpl; then
+  echo "catchup: Alertmanager needs its templates. Run this, and then this script again:" >&2
+  echo "  sudo install -D -m 644 -t $template_directory $prefix$template_directory/*.tmpl" >&2
+  exit 1
+fi
 touch "$marker"

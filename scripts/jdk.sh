@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by ./catchup and scripts/test.sh. Written for Bash 3.2, which macOS ships.
+# Sourced by the launchers and the test scripts. Written for Bash 3.2, which macOS ships.
 
 readonly MIN_JDK_VERSION=25
 

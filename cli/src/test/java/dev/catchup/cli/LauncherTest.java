@@ -17,7 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the real scripts in a project whose Maven counts builds and whose JVM prints arguments. */
 class LauncherTest {
   private static final List<String> SCRIPTS =
-      List.of("catchup", "scripts/build.sh", "scripts/jdk.sh", "scripts/RunWithLock.java");
+      List.of(
+          "catchup",
+          "scripts/build.sh",
+          "scripts/jdk.sh",
+          "scripts/launch.sh",
+          "scripts/RunWithLock.java");
 
   @TempDir Path directory;
   private Path project;

@@ -1,0 +1,35 @@
+# shellcheck shell=bash
+# Sourced by ./catchup and by the tarball's bin/catchup. Written for Bash 3.2, which macOS ships.
+
+# 1 and 2 mean "lagging" and "missing", so no failure of a launcher may exit with them.
+readonly ERROR_EXIT_CODE=3
+
+# shellcheck source=scripts/jdk.sh
+source "$(dirname "${BASH_SOURCE[0]}")/jdk.sh"
+select_jdk || exit $ERROR_EXIT_CODE
+
+# The JVM options that precede CATCHUP_JAVA_OPTIONS, which may override them.
+java_options=()
+
+# Usage: exec_java OPTIONS_FILE LIBRARY_DIRECTORY MAIN_CLASS ARGUMENT...
+exec_java() {
+  local options_file=$1 library_directory=$2
+  shift 2
+  # CATCHUP_JAVA_OPTIONS is split at whitespace, without file name expansion.
+  set -f
+  # shellcheck disable=SC2086
+  exec "$JAVA_HOME/bin/java" "@$options_file" ${java_options[@]+"${java_options[@]}"} \
+    ${CATCHUP_JAVA_OPTIONS:-} -cp "$library_directory/*" "$@"
+}
+
+# Usage: exec_product OPTIONS_FILE LIBRARY_DIRECTORY ARGUMENT...
+exec_product() {
+  case "${3:-}" in
+    run | monitor | agent) ;;
+    *)
+      # A client is short-lived. The JVM would report an unusable archive on standard output.
+      java_options+=(-XX:TieredStopAtLevel=1 "-XX:SharedArchiveFile=$2/client.jsa" -Xlog:disable)
+      ;;
+  esac
+  exec_java "$1" "$2" dev.catchup.cli.Main "${@:3}"
+}
