@@ -32,10 +32,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One copy agent, in its own process, beside a RocksDB replica at full density. The writer and the
- * source agent run in this process, and are not measured.
+ * One copy agent, in its own process, beside five RocksDB stores at full density. The writer and
+ * the source agent run in this process, and are not measured.
  */
 final class CopyHostBenchmark {
+  /** A host has one store for each of five views. */
+  private static final int STORE_COUNT = 5;
+
   private static final int WRITER_COUNT = 8;
   private static final int BATCH_SIZE = 500;
   private static final Duration WARMUP = Duration.ofSeconds(10);
@@ -73,7 +76,7 @@ final class CopyHostBenchmark {
     ManagedChannel channel = Transport.openChannel(address.host(), address.port());
     SyntheticLog log = new SyntheticLog(workload);
     try (Agent _ = Agent.start(replaceSource(cluster, log), "source");
-        ReplicaWriter writer = new ReplicaWriter(workload, log, directory.resolve("replica"));
+        ReplicaWriter writer = new ReplicaWriter(workload, log, directory, STORE_COUNT);
         ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT)) {
       awaitTasks(
           IntStream.range(0, workload.shardCount)
@@ -222,28 +225,35 @@ final class CopyHostBenchmark {
 
   private static Path writeConfig(Path directory, int shardCount, int healthPort)
       throws IOException {
-    return Files.writeString(
-        directory.resolve("catchup.yaml"),
-        """
+    StringBuilder config =
+        new StringBuilder(
+            """
         cluster: benchmark
         data_directory: data
         audit: {history_max_size: 2GiB}
         source: {connector: kafka, shards: %d, options: {bootstrap_servers: "127.0.0.1:1", topic: unused}}
         views: {replica: {watermark: contiguous}}
         agents:
-          - {name: source, address: "127.0.0.1:%d", source: true}
-          - name: copy
-            address: "127.0.0.1:%d"
-            copies:
-              - view: replica
-                connector: rocksdb
-                health_url: http://127.0.0.1:%d/
-                options: {path: replica, key_layout: "d/{shard}/{key}", watermark_key: "w/{shard}"}
+        - {name: source, address: "127.0.0.1:%d", source: true}
+        - name: copy
+          address: "127.0.0.1:%d"
+          copies:
         """
-            .formatted(
-                shardCount,
-                ProductProcess.findFreePort(),
-                ProductProcess.findFreePort(),
-                healthPort));
+                .formatted(
+                    shardCount, ProductProcess.findFreePort(), ProductProcess.findFreePort()));
+    for (int store = 0; store < Math.min(STORE_COUNT, shardCount); store++) {
+      List<Integer> shards =
+          Stream.iterate(store, shard -> shard < shardCount, shard -> shard + STORE_COUNT).toList();
+      config.append(
+          """
+            - view: replica
+              shards: %s
+              connector: rocksdb
+              health_url: http://127.0.0.1:%d/
+              options: {path: store-%d, key_layout: "d/{shard}/{key}", watermark_key: "w/{shard}"}
+          """
+              .formatted(shards, healthPort, store));
+    }
+    return Files.writeString(directory.resolve("catchup.yaml"), config);
   }
 }

@@ -3,9 +3,9 @@ package dev.catchup.benchmarks;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -16,7 +16,10 @@ import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** Applies a {@link SyntheticLog} to a RocksDB replica. Thread-safe for distinct shards. */
+/**
+ * Applies a {@link SyntheticLog} to RocksDB stores, which hold the shards in turn. Thread-safe for
+ * distinct shards.
+ */
 final class ReplicaWriter implements AutoCloseable {
   private static final int RECORDS_PER_FILE = 250_000;
 
@@ -27,25 +30,27 @@ final class ReplicaWriter implements AutoCloseable {
       new Options()
           .setCreateIfMissing(true)
           .setCompressionType(CompressionType.NO_COMPRESSION)
-          .setCompactionStyle(CompactionStyle.LEVEL)
-          .setWriteBufferSize(256 << 20)
+          .setWriteBufferSize(128 << 20)
           .setMaxWriteBufferNumber(6)
           .setMaxBackgroundJobs(8)
-          .setWalSizeLimitMB(2048)
+          .setWalSizeLimitMB(512)
           .setWalTtlSeconds(20);
   private final WriteOptions writeOptions = new WriteOptions();
-  private final RocksDB database;
+  private final List<RocksDB> databases = new ArrayList<>();
 
-  ReplicaWriter(Workload workload, SyntheticLog log, Path directory) throws RocksDBException {
+  ReplicaWriter(Workload workload, SyntheticLog log, Path directory, int storeCount)
+      throws RocksDBException {
     this.workload = workload;
     this.log = log;
     this.directory = directory;
-    database = RocksDB.open(options, directory.toString());
+    for (int store = 0; store < storeCount; store++) {
+      databases.add(RocksDB.open(options, directory.resolve("store-" + store).toString()));
+    }
   }
 
   /** Stores the initial records of a shard by ingesting sorted files. */
   void loadShard(int shard) throws RocksDBException {
-    String file = directory.resolveSibling("load-" + shard + ".sst").toString();
+    String file = directory.resolve("load-" + shard + ".sst").toString();
     for (int first = 0; first < workload.recordsPerShard; first += RECORDS_PER_FILE) {
       try (EnvOptions environment = new EnvOptions();
           SstFileWriter writer = new SstFileWriter(environment, options);
@@ -58,7 +63,7 @@ final class ReplicaWriter implements AutoCloseable {
           writer.put(encodeKey(shard, position), encodeRow(position));
         }
         writer.finish();
-        database.ingestExternalFile(List.of(file), ingestion);
+        getDatabase(shard).ingestExternalFile(List.of(file), ingestion);
       }
     }
     applyEntries(shard, workload.recordsPerShard, 0);
@@ -72,20 +77,24 @@ final class ReplicaWriter implements AutoCloseable {
       batch.put(
           ("w/" + shard).getBytes(US_ASCII),
           Long.toString(firstPosition + entryCount - 1).getBytes(US_ASCII));
-      database.write(writeOptions, batch);
+      getDatabase(shard).write(writeOptions, batch);
     }
   }
 
   /** Deletes the record that the entry at {@code position} wrote. */
   void deleteRecord(int shard, long position) throws RocksDBException {
-    database.delete(encodeKey(shard, position));
+    getDatabase(shard).delete(encodeKey(shard, position));
   }
 
   @Override
   public void close() {
-    database.close();
+    databases.forEach(RocksDB::close);
     writeOptions.close();
     options.close();
+  }
+
+  private RocksDB getDatabase(int shard) {
+    return databases.get(shard % databases.size());
   }
 
   private byte[] encodeKey(int shard, long position) {

@@ -234,16 +234,24 @@ final class StoreAuditor implements AutoCloseable {
     List<Round> rounds =
         shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
+    long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
       Thread batchThread =
-          Thread.startVirtualThread(() -> batch.runRounds(client, requestHeader, readTime));
+          Thread.startVirtualThread(() -> runBatch(batch, readTime, deadlineNanos));
       if (!batch.isFlooded()) {
         awaitedThreads.add(batchThread);
       }
     }
-    long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     for (Thread batchThread : awaitedThreads) {
       batchThread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+  }
+
+  private void runBatch(RoundBatch batch, ReadTime readTime, long deadlineNanos) {
+    batch.runRounds(client, requestHeader, readTime);
+    // These shards have missed a read, and their evidence is already old.
+    if (!batch.isFlooded() && System.nanoTime() - deadlineNanos > 0) {
+      thread.wakeUp();
     }
   }
 
