@@ -7,12 +7,14 @@ import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRole;
+import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
+import dev.catchup.protocol.tls.NodeIdentity;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ public final class Agent implements AutoCloseable {
   private final CheckpointDirectory checkpoints;
   private final SourceRole sourceRole;
   private final CopyRole copyRole;
+  private final AccessPolicy accessPolicy;
   private final Server server;
 
   private Agent(
@@ -34,18 +37,21 @@ public final class Agent implements AutoCloseable {
       CheckpointDirectory checkpoints,
       SourceRole sourceRole,
       CopyRole copyRole,
+      AccessPolicy accessPolicy,
       Server server) {
     this.name = name;
     this.checkpoints = checkpoints;
     this.sourceRole = sourceRole;
     this.copyRole = copyRole;
+    this.accessPolicy = accessPolicy;
     this.server = server;
   }
 
   /**
    * Starts the agent {@code nodeName}. An unreachable store is reported in verdicts, not thrown.
    *
-   * @throws IOException if the address cannot be bound or the data directory cannot be created
+   * @throws IOException if the address cannot be bound, the data directory cannot be created, or
+   *     the certificate cannot be used
    */
   public static Agent start(ClusterConfig cluster, String nodeName) throws IOException {
     AgentConfig config =
@@ -57,22 +63,28 @@ public final class Agent implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException("cannot create data_directory " + config.dataDirectory() + ": " + e, e);
     }
+    Transport transport =
+        Transport.create(
+            cluster.findCertificateDirectory(),
+            new NodeIdentity(NodeIdentity.Role.AGENT, nodeName));
+    AccessPolicy accessPolicy = new AccessPolicy(cluster);
     ThrottleEndpoint throttles = new ThrottleEndpoint();
     CheckpointDirectory checkpoints = new CheckpointDirectory(config.dataDirectory());
     SourceRole sourceRole = new SourceRole(throttles, checkpoints);
-    CopyRole copyRole = new CopyRole(throttles, checkpoints);
+    CopyRole copyRole = new CopyRole(transport, throttles, checkpoints);
     Address address = config.listenAddress();
     Server server =
-        Transport.startServer(
+        transport.startServer(
             address.host(),
             address.port(),
-            new AuditEndpoint(sourceRole),
+            accessPolicy,
+            new AuditEndpoint(sourceRole, accessPolicy),
             new InspectionEndpoint(sourceRole),
             new StoreEndpoint(copyRole),
             throttles,
             new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
-    Agent agent = new Agent(nodeName, checkpoints, sourceRole, copyRole, server);
+    Agent agent = new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, server);
     agent.applyConfig(cluster);
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;
@@ -80,6 +92,7 @@ public final class Agent implements AutoCloseable {
 
   /** Adopts a changed configuration. A changed listen address needs a restart. */
   public synchronized void applyConfig(ClusterConfig cluster) {
+    accessPolicy.applyConfig(cluster);
     AgentConfig config = cluster.findAgent(name).orElse(null);
     if (config == null) {
       LOGGER.warn("Agent {} is no longer in the configuration, and stops auditing", name);

@@ -61,7 +61,9 @@ public class AgentGroup implements AutoCloseable {
     this.copy = copy;
     this.projection = projection;
     this.directory = directory;
-    channel = Transport.openChannel(getAddress(COPY_AGENT).host(), getAddress(COPY_AGENT).port());
+    channel =
+        Transport.PLAINTEXT.openChannel(
+            COPY_AGENT, getAddress(COPY_AGENT).host(), getAddress(COPY_AGENT).port());
   }
 
   public void startAgents() throws IOException {

@@ -73,7 +73,8 @@ final class CopyHostBenchmark {
     Path configFile = writeConfig(directory, workload.shardCount, health.getAddress().getPort());
     ClusterConfig cluster = ConfigLoader.load(configFile);
     Address address = cluster.findAgent("copy").orElseThrow().address();
-    ManagedChannel channel = Transport.openChannel(address.host(), address.port());
+    ManagedChannel channel =
+        Transport.PLAINTEXT.openChannel("copy", address.host(), address.port());
     SyntheticLog log = new SyntheticLog(workload);
     try (Agent _ = Agent.start(replaceSource(cluster, log), "source");
         ReplicaWriter writer = new ReplicaWriter(workload, log, directory, STORE_COUNT);

@@ -111,7 +111,8 @@ final class MonitorBenchmark implements AutoCloseable {
     int ownedCount = shardCount / AGENT_COUNT;
     int firstShard = index * ownedCount;
     agents.add(
-        Transport.startServer("127.0.0.1", 0, new HealthyAgent(VIEWS, firstShard, ownedCount)));
+        Transport.PLAINTEXT.startServer(
+            "127.0.0.1", 0, (_, _) -> true, new HealthyAgent(VIEWS, firstShard, ownedCount)));
     StringBuilder entry =
         new StringBuilder(
             "- name: copy-%d\n  address: '127.0.0.1:%d'\n  copies:\n"

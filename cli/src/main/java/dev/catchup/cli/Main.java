@@ -12,6 +12,7 @@ import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
 import dev.catchup.cli.server.RestoreCommand;
 import dev.catchup.cli.server.RunCommand;
+import dev.catchup.cli.setup.InitCommand;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.cli.terminal.TerminalText;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ThrottleCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      InitCommand.class,
       CheckConfigCommand.class,
       RunCommand.class,
       MonitorCommand.class,

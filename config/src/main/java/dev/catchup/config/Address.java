@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -29,6 +30,15 @@ public record Address(String host, int port) {
     }
     String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
     return new Address(host.toLowerCase(Locale.ROOT), port);
+  }
+
+  /** Accepts {@code localhost} and loopback literals. Resolves no name, as DNS is not trusted. */
+  public static boolean isLoopbackHost(String host) {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   /** Resolves the host on every call. */

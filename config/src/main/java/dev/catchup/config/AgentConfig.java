@@ -23,4 +23,8 @@ public record AgentConfig(
   public AgentConfig {
     copies = List.copyOf(copies);
   }
+
+  public NodeAddress getNodeAddress() {
+    return new NodeAddress(name, address);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,28 @@ public record ClusterConfig(
     List<MonitorConfig> monitors,
     SourceConfig source,
     List<ViewConfig> views,
-    List<AgentConfig> agents) {
+    List<AgentConfig> agents,
+    Optional<SecurityConfig> security) {
   public ClusterConfig {
     monitors = List.copyOf(monitors);
     views = List.copyOf(views);
     agents = List.copyOf(agents);
+  }
+
+  /** Creates a cluster without security. */
+  public ClusterConfig(
+      String name,
+      long hashSeed,
+      AuditConfig audit,
+      List<MonitorConfig> monitors,
+      SourceConfig source,
+      List<ViewConfig> views,
+      List<AgentConfig> agents) {
+    this(name, hashSeed, audit, monitors, source, views, agents, Optional.empty());
+  }
+
+  public Optional<Path> findCertificateDirectory() {
+    return security.map(SecurityConfig::certificateDirectory);
   }
 
   public Optional<MonitorConfig> findMonitor(String monitorName) {

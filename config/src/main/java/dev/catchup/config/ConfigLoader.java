@@ -5,6 +5,7 @@ import dev.catchup.spi.Source;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Loads and validates the cluster configuration file, without contacting any store. */
@@ -50,6 +51,7 @@ public final class ConfigLoader {
             "hash_seed",
             "data_directory",
             "audit",
+            "security",
             "monitors",
             "source",
             "views",
@@ -66,6 +68,9 @@ public final class ConfigLoader {
         source.findScalar("shards", text -> Scalars.parseCount(text, MAX_SHARD_COUNT)).orElse(1);
     Map<String, ViewConfig> views =
         ViewParser.parseViews(root.getValue("views"), ShardSet.ofCount(shardCount));
+    // An empty section is an error, not the absence of security.
+    Optional<SecurityConfig> security =
+        Optional.ofNullable(root.entries().get("security")).map(SecurityParser::parseSecurity);
     NodeParser nodeParser = new NodeParser(parseDataDirectory());
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
     CopyParser copyParser = new CopyParser(views, storeParser);
@@ -77,7 +82,8 @@ public final class ConfigLoader {
         monitors,
         parseSource(source, shardCount, agents),
         List.copyOf(views.values()),
-        agents);
+        agents,
+        security);
   }
 
   private Path parseDataDirectory() {

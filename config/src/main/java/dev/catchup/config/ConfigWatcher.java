@@ -73,6 +73,11 @@ public final class ConfigWatcher implements AutoCloseable {
     loadedAttributes = attributes;
     try {
       ClusterConfig config = ConfigLoader.load(file, isLocalAgent);
+      if (!config.findCertificateDirectory().equals(initialConfig.findCertificateDirectory())) {
+        throw new ConfigException(
+            file,
+            "adding or removing security, or changing its certificate_directory, needs a restart");
+      }
       if (attributes.equals(readAttributes(file))) {
         consumer.accept(config);
         LOGGER.info("Reloaded {}", file);

@@ -39,7 +39,7 @@ public final class Scalars {
   private Scalars() {}
 
   /** Accepts only names that are safe as a directory name and as a segment of a URL. */
-  static String parseName(String text) {
+  public static String parseName(String text) {
     if (!NAME.matcher(text).matches()) {
       throw createMismatch(
           "a name of at most 128 letters, digits, '-', '_' and '.' that starts with a letter or"

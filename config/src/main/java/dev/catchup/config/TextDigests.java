@@ -13,10 +13,14 @@ final class TextDigests {
 
   /** Returns the hexadecimal SHA-256 of {@code texts}, each of which is prefixed by its length. */
   static String digestTexts(List<String> texts) {
+    MessageDigest digest = createSha256();
+    texts.forEach(text -> digest.update((text.length() + ":" + text).getBytes(UTF_8)));
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  static MessageDigest createSha256() {
     try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      texts.forEach(text -> digest.update((text.length() + ":" + text).getBytes(UTF_8)));
-      return HexFormat.of().formatHex(digest.digest());
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JVM must provide SHA-256", e);
     }

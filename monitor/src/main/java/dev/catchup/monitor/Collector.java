@@ -4,6 +4,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Polls every configured copy agent twice per audit round, spread evenly over the interval. */
 final class Collector implements AutoCloseable {
+  private final Transport transport;
   private final SharedState state;
   private final Runnable onPendingChanges;
   private final ScheduledExecutorService scheduler =
@@ -25,7 +27,8 @@ final class Collector implements AutoCloseable {
   private final Map<String, AgentPoller> pollers = new LinkedHashMap<>();
   private final List<ScheduledFuture<?>> schedules = new ArrayList<>();
 
-  Collector(SharedState state, Runnable onPendingChanges) {
+  Collector(Transport transport, SharedState state, Runnable onPendingChanges) {
+    this.transport = transport;
     this.state = state;
     this.onPendingChanges = onPendingChanges;
   }
@@ -43,7 +46,8 @@ final class Collector implements AutoCloseable {
         obsolete.remove(agent.name());
       } else {
         pollers.put(
-            agent.name(), new AgentPoller(agent.name(), agent.address(), state, onPendingChanges));
+            agent.name(),
+            new AgentPoller(agent.name(), agent.address(), transport, state, onPendingChanges));
       }
     }
     obsolete.values().forEach(AgentPoller::close);

@@ -19,6 +19,8 @@ import dev.catchup.monitor.state.EvidenceCheckpointer;
 import dev.catchup.monitor.state.Proposer;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.tls.NodeIdentity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,6 +49,10 @@ public final class Monitor implements AutoCloseable {
 
   private Monitor(ClusterConfig initialConfig, MonitorConfig node, SpaceProbe spaceProbe)
       throws IOException {
+    Transport transport =
+        Transport.create(
+            initialConfig.findCertificateDirectory(),
+            new NodeIdentity(NodeIdentity.Role.MONITOR, node.name()));
     config = new AtomicReference<>(initialConfig);
     Settings settings = createSettings(initialConfig);
     state = new SharedState(settings);
@@ -54,10 +60,14 @@ public final class Monitor implements AutoCloseable {
     log =
         RatisLog.start(
             new ReplicaContext(
-                initialConfig, settings.computeInventoryFingerprint(), node, state, state),
-            spaceProbe);
-    agents = new AgentClient(config::get);
-    OperatorContext operator = new OperatorContext(config::get, state, log, agents);
+                initialConfig,
+                settings.computeInventoryFingerprint(),
+                node,
+                transport,
+                state,
+                state), spaceProbe);
+    agents = new AgentClient(config::get, transport);
+    OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     lagRecorder = LagRecorder.start(state);
     try {
       apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, operator);
@@ -67,7 +77,7 @@ public final class Monitor implements AutoCloseable {
       throw e;
     }
     proposer = Proposer.start(state, log);
-    collector = new Collector(state, proposer::signalChange);
+    collector = new Collector(transport, state, proposer::signalChange);
     collector.applyConfig(initialConfig);
     checkpointer.start();
     throttlePublisher = ThrottlePublisher.start(operator);
@@ -76,7 +86,8 @@ public final class Monitor implements AutoCloseable {
   /**
    * Starts the monitor named {@code nodeName}. Returns without waiting for a quorum.
    *
-   * @throws IOException if an address cannot be bound, or the data directory cannot be used
+   * @throws IOException if an address cannot be bound, or the data directory or the certificate
+   *     cannot be used
    */
   public static Monitor start(ClusterConfig config, String nodeName) throws IOException {
     return start(config, nodeName, SpaceProbe.FILE_SYSTEM);
@@ -90,7 +101,11 @@ public final class Monitor implements AutoCloseable {
             .orElseThrow(
                 () -> new IllegalArgumentException("no monitor is named '" + nodeName + "'"));
     Monitor monitor = new Monitor(config, node, spaceProbe);
-    LOG.info("Monitor {} serves http://{}", nodeName, node.httpListenAddress());
+    LOG.info(
+        "Monitor {} serves {}://{}",
+        nodeName,
+        config.security().isPresent() ? "https" : "http",
+        node.httpListenAddress());
     return monitor;
   }
 

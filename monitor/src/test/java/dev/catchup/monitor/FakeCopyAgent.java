@@ -44,7 +44,9 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   }
 
   void start() throws IOException {
-    server = Transport.startServer("127.0.0.1", port, this, new WitnessEndpoint());
+    server =
+        Transport.PLAINTEXT.startServer(
+            "127.0.0.1", port, (_, _) -> true, this, new WitnessEndpoint());
   }
 
   int getPort() {

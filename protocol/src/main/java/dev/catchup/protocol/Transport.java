@@ -2,25 +2,44 @@ package dev.catchup.protocol;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
+import dev.catchup.protocol.tls.NodeCredentials;
+import dev.catchup.protocol.tls.NodeIdentity;
 import io.grpc.BindableService;
+import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
+import io.grpc.ServerCredentials;
 import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** The only place that builds gRPC servers and channels between catchup's processes. */
 public final class Transport {
+  /** Authorizes the calls of nodes whose certificates are verified. */
+  public interface Authorizer {
+    boolean permitsCall(NodeIdentity caller, String serviceName);
+  }
+
+  /** For a cluster without a {@code security} section. */
+  public static final Transport PLAINTEXT = new Transport(null);
+
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
@@ -31,23 +50,52 @@ public final class Transport {
   private static final Executor RECONNECT_DELAY =
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
-  private Transport() {}
+  private final @Nullable NodeCredentials credentials;
+
+  private Transport(@Nullable NodeCredentials credentials) {
+    this.credentials = credentials;
+  }
+
+  /**
+   * Returns the transport of {@code node}: mutual TLS if there is a {@code certificateDirectory}.
+   *
+   * @throws IOException if the node's certificate or key cannot be used
+   */
+  public static Transport create(Optional<Path> certificateDirectory, NodeIdentity node)
+      throws IOException {
+    return certificateDirectory.isEmpty()
+        ? PLAINTEXT
+        : new Transport(NodeCredentials.load(certificateDirectory.get(), node));
+  }
+
+  /** Returns the caller of the call that this thread serves; empty without TLS. */
+  public static Optional<NodeIdentity> findCaller() {
+    return Optional.ofNullable(AuthorizingInterceptor.CALLER.get());
+  }
+
+  public Optional<NodeCredentials> findCredentials() {
+    return Optional.ofNullable(credentials);
+  }
 
   /**
    * Starts a server that listens on {@code host} only; {@code port} 0 selects a free port.
    *
+   * @param authorizer is not called without TLS, where a caller has no identity
    * @throws IOException naming the address, if it cannot be bound
    */
-  public static Server startServer(String host, int port, BindableService... services)
+  public Server startServer(
+      String host, int port, Authorizer authorizer, BindableService... services)
       throws IOException {
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(
-                new InetSocketAddress(host, port), InsecureServerCredentials.create())
+        NettyServerBuilder.forAddress(new InetSocketAddress(host, port), createServerCredentials())
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .permitKeepAliveTime(KEEPALIVE_INTERVAL_SECONDS / 2, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .keepAliveTime(6 * KEEPALIVE_INTERVAL_SECONDS, SECONDS);
     List.of(services).forEach(builder::addService);
+    if (credentials != null) {
+      builder.intercept(new AuthorizingInterceptor(authorizer));
+    }
     try {
       return builder.build().start();
     } catch (IOException e) {
@@ -56,10 +104,13 @@ public final class Transport {
     }
   }
 
-  /** Opens a channel that connects on first use. Calls fail at once while the peer is down. */
-  public static ManagedChannel openChannel(String host, int port) {
+  /**
+   * Opens a channel that connects on first use. Calls fail at once while the peer is down, or if
+   * its certificate does not name {@code nodeName}.
+   */
+  public ManagedChannel openChannel(String nodeName, String host, int port) {
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(host, port, InsecureChannelCredentials.create())
+        NettyChannelBuilder.forAddress(host, port, createChannelCredentials(nodeName))
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, SECONDS)
@@ -75,7 +126,32 @@ public final class Transport {
   public static String describeError(Throwable error) {
     Status status = Status.fromThrowable(error);
     Throwable cause = status.getCause();
+    if (cause instanceof SSLException) {
+      return status.getCode() + ": TLS failed: " + Throwables.getRootCause(cause).getMessage();
+    }
     return status.getCode() + ": " + (cause != null ? cause.getMessage() : status.getDescription());
+  }
+
+  private ServerCredentials createServerCredentials() {
+    if (credentials == null) {
+      return InsecureServerCredentials.create();
+    }
+    // The handshake accepts every node of the cluster; the authorizer decides on each call.
+    return TlsServerCredentials.newBuilder()
+        .keyManager(credentials.createKeyManager())
+        .trustManager(credentials.createTrustManager((_, _) -> {}))
+        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+        .build();
+  }
+
+  private ChannelCredentials createChannelCredentials(String nodeName) {
+    if (credentials == null) {
+      return InsecureChannelCredentials.create();
+    }
+    return TlsChannelCredentials.newBuilder()
+        .keyManager(credentials.createKeyManager())
+        .trustManager(credentials.createTrustManager(nodeName))
+        .build();
   }
 
   /** Overrides gRPC's exponential backoff, which grows to two minutes and is not configurable. */

@@ -7,6 +7,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,14 +15,16 @@ import java.util.OptionalLong;
 
 /** Keeps one auditor per store of an agent, in line with the configuration. */
 public final class CopyRole {
-  private final SourceAgentClient client = new SourceAgentClient();
+  private final SourceAgentClient client;
   private final RateLimiter scrubLimiter =
       RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
   private volatile List<StoreAuditor> auditors = List.of();
 
-  public CopyRole(ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+  public CopyRole(
+      Transport transport, ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+    client = new SourceAgentClient(transport);
     this.checkpoints = checkpoints;
     this.throttles = throttles;
   }

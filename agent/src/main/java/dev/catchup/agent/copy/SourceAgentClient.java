@@ -1,7 +1,7 @@
 package dev.catchup.agent.copy;
 
-import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
+import dev.catchup.config.NodeAddress;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
@@ -13,13 +13,20 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls source agents, over one channel each. Thread-safe. */
 final class SourceAgentClient {
-  private final Map<Address, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Transport transport;
+
+  SourceAgentClient(Transport transport) {
+    this.transport = transport;
+  }
 
   /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
   AuditResponse exchangeMessages(AgentConfig agent, AuditRequest request, Duration timeout) {
     ManagedChannel channel =
         channels.computeIfAbsent(
-            agent.address(), address -> Transport.openChannel(address.host(), address.port()));
+            agent.getNodeAddress(),
+            node ->
+                transport.openChannel(node.name(), node.address().host(), node.address().port()));
     return AuditServiceGrpc.newBlockingStub(channel)
         .withDeadlineAfter(timeout)
         .exchangeMessages(request);

@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import dev.catchup.agent.source.FollowedShard.SessionKey;
 import dev.catchup.agent.source.SourceRole.AuditedView;
+import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
@@ -25,9 +26,11 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditEndpoint.class);
 
   private final SourceRole role;
+  private final AccessPolicy accessPolicy;
 
-  public AuditEndpoint(SourceRole role) {
+  public AuditEndpoint(SourceRole role, AccessPolicy accessPolicy) {
     this.role = role;
+    this.accessPolicy = accessPolicy;
   }
 
   @Override
@@ -54,6 +57,12 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
   private SourceMessage replyToMessage(
       AuditRequest request, CopyMessageProto message, long arrivalNanos)
       throws InterruptedException {
+    // Refuses one shard, not the call, as the two configurations differ while a shard moves.
+    if (!accessPolicy.permitsRound(request.getAgentName(), request.getView(), message.getShard())) {
+      return createRefusal(
+          Reason.CONFIGURATION_MISMATCH,
+          "its configuration does not assign this view-shard to the calling agent");
+    }
     AuditedView view = role.findView(request.getView());
     FollowedShard shard = view == null ? null : view.replica().findShard(message.getShard());
     if (view == null || shard == null) {

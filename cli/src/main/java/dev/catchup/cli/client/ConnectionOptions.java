@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
@@ -23,14 +24,18 @@ class ConnectionOptions {
       names = "--url",
       paramLabel = "URL",
       split = ",",
-      defaultValue = "${env:CATCHUP_URL:-http://127.0.0.1:7420}",
-      description = "The monitors, tried in order. Default: CATCHUP_URL, or http://127.0.0.1:7420.")
+      defaultValue = "${env:CATCHUP_URL:-127.0.0.1:7420}",
+      description = "The monitors, tried in order. Default: CATCHUP_URL, or 127.0.0.1:7420.")
   List<String> urls = List.of();
+
+  @Mixin CredentialOptions credentials = new CredentialOptions();
 
   /** Returns a client; {@code serverDuration} is how long a monitor may work on a request. */
   MonitorClient createClient(Duration serverDuration) {
+    String defaultScheme = credentials.getDefaultScheme();
     return new MonitorClient(
-        urls.stream().map(ConnectionOptions::parseBaseUrl).toList(),
+        urls.stream().map(url -> parseBaseUrl(url, defaultScheme)).toList(),
+        credentials.createAuthenticator(),
         getTimeout(),
         getTimeout().plus(serverDuration));
   }
@@ -67,11 +72,15 @@ class ConnectionOptions {
             .writeValueAsString(response));
   }
 
-  private static URI parseBaseUrl(String text) {
+  private static URI parseBaseUrl(String text, String defaultScheme) {
+    if (text.contains("@")) {
+      throw new CommandException(
+          "a monitor URL takes no credentials; use --token-file or CATCHUP_TOKEN");
+    }
     String message =
         "expected a monitor URL such as http://127.0.0.1:7420, but found '" + text + "'";
     try {
-      String prefix = text.contains("://") ? "" : "http://";
+      String prefix = text.contains("://") ? "" : defaultScheme + "://";
       URI url = new URI(prefix + text.strip().replaceAll("/+$", ""));
       if (!url.getScheme().matches("(?i)https?")
           || url.getHost() == null

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -55,12 +57,20 @@ final class MonitorClient {
     T runExchange(URI baseUrl) throws IOException;
   }
 
+  private static final int HTTP_TOO_MANY_REQUESTS = 429;
+
   private final List<URI> baseUrls;
+  private final Consumer<HttpURLConnection> authenticator;
   private final Duration connectTimeout;
   private final Duration readTimeout;
 
-  MonitorClient(List<URI> baseUrls, Duration connectTimeout, Duration readTimeout) {
+  MonitorClient(
+      List<URI> baseUrls,
+      Consumer<HttpURLConnection> authenticator,
+      Duration connectTimeout,
+      Duration readTimeout) {
     this.baseUrls = baseUrls;
+    this.authenticator = authenticator;
     this.connectTimeout = connectTimeout;
     this.readTimeout = readTimeout;
   }
@@ -123,7 +133,12 @@ final class MonitorClient {
         }
         fallbackResponse = response;
       } catch (IOException e) {
-        String cause = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
+        String cause =
+            switch (e) {
+              case UnknownHostException _ -> "unknown host";
+              case SSLHandshakeException _ -> "TLS failed, check --ca-file: " + e.getMessage();
+              default -> e.getMessage();
+            };
         failures.add(baseUrl + " (" + cause + ")");
       }
     }
@@ -140,6 +155,7 @@ final class MonitorClient {
     connection.setReadTimeout(Math.clamp(readTimeout.toMillis(), 1, Integer.MAX_VALUE));
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Accept", "application/json");
+    authenticator.accept(connection);
     return connection;
   }
 
@@ -159,8 +175,13 @@ final class MonitorClient {
 
   /** Throws {@link CommandException} for a rejection, which every monitor would repeat. */
   private static IOException createFailure(int statusCode, JsonNode body) {
-    if (statusCode / 100 == 4 && body.path("error").isString()) {
-      throw new CommandException(body.path("error").asString());
+    if (statusCode / 100 == 4
+        && statusCode != HTTP_TOO_MANY_REQUESTS
+        && body.path("error").isString()) {
+      boolean isUnauthorized = statusCode == HttpURLConnection.HTTP_UNAUTHORIZED;
+      throw new CommandException(
+          body.path("error").asString()
+              + (isUnauthorized ? "; see --token-file and CATCHUP_TOKEN" : ""));
     }
     return new IOException(
         "HTTP " + statusCode + ": " + body.path("error").stringValue("not a monitor's response"));

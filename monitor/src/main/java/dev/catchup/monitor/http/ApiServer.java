@@ -3,6 +3,8 @@ package dev.catchup.monitor.http;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
@@ -15,9 +17,12 @@ import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
+import dev.catchup.protocol.tls.NodeCredentials;
 import java.io.IOException;
 import java.util.List;
+import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +34,8 @@ import java.util.function.Supplier;
 public final class ApiServer implements AutoCloseable {
   private static final int LIST_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_LIST_REQUESTS = 1_024;
+  private static final int MAX_CONNECTION_COUNT = 10_000;
+  private static final int MAX_BODY_BYTE_COUNT = 16 << 10;
 
   private final Server server;
   private final ExecutorService listExecutor;
@@ -57,9 +64,14 @@ public final class ApiServer implements AutoCloseable {
             Thread.ofPlatform().name("api-list-", 0).daemon().factory());
     ServerBuilder builder =
         Server.builder()
-            .http(node.httpListenAddress().toSocketAddress())
+            .maxNumConnections(MAX_CONNECTION_COUNT)
+            .maxRequestLength(MAX_BODY_BYTE_COUNT)
             .disableServerHeader()
             .errorHandler(new JsonErrorHandler());
+    Optional<NodeCredentials> credentials = operator.transport().findCredentials();
+    addPort(builder, node.httpListenAddress().toSocketAddress(), credentials);
+    builder.decorator(
+        new AccessControl(config, credentials.isPresent(), node.httpAddress().host()));
     addRoutes(builder, new ApiContext(node.name(), config, state, log, lagRecorder, listExecutor));
     WebUi.addRoutes(builder);
     OperatorRoutes.addRoutes(builder, operator);
@@ -92,6 +104,20 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     server.close();
     listExecutor.shutdownNow();
+  }
+
+  private static void addPort(
+      ServerBuilder builder, InetSocketAddress address, Optional<NodeCredentials> credentials) {
+    if (credentials.isEmpty()) {
+      builder.http(address);
+      return;
+    }
+    // Plain HTTP is parsed only so that AccessControl can tell the client to use TLS.
+    builder
+        .port(address, SessionProtocol.HTTPS, SessionProtocol.HTTP)
+        .tls(
+            TlsKeyPair.of(
+                credentials.get().getPrivateKey(), credentials.get().getCertificateChain()));
   }
 
   private static void addRoutes(ServerBuilder builder, ApiContext api) {

@@ -1,6 +1,7 @@
 package dev.catchup.monitor.http;
 
 import com.google.common.base.Throwables;
+import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -12,10 +13,12 @@ import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.state.SharedState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import javax.net.ssl.TrustManager;
 
 /** Commits an operator's commands on the leader. Any other monitor forwards the request to it. */
 record CommandWriter(OperatorContext operator) {
@@ -67,18 +70,25 @@ record CommandWriter(OperatorContext operator) {
                     new ApiException(
                         HttpStatus.SERVICE_UNAVAILABLE,
                         "the monitors are electing a leader; retry later"));
+    Optional<TrustManager> trust =
+        operator.transport().findCredentials().map(own -> own.createTrustManager(leader.name()));
     RequestHeaders headers =
         request.headers().toBuilder()
-            .scheme("http")
+            .scheme(trust.isPresent() ? "https" : "http")
             .authority(leader.httpAddress().toString())
             .set(FORWARDED_HEADER, "true")
             .build();
-    return WebClient.builder()
-        .responseTimeout(FORWARD_TIMEOUT)
-        .build()
-        .execute(headers, request.content())
-        .aggregate()
-        .get()
-        .toHttpResponse();
+    // The request carries the client's token, so only the leader's certificate is trusted.
+    try (ClientFactory factory =
+        ClientFactory.builder().tlsCustomizer(tls -> trust.ifPresent(tls::trustManager)).build()) {
+      return WebClient.builder()
+          .factory(factory)
+          .responseTimeout(FORWARD_TIMEOUT)
+          .build()
+          .execute(headers, request.content())
+          .aggregate()
+          .get()
+          .toHttpResponse();
+    }
   }
 }

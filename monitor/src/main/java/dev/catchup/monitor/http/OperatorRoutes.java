@@ -9,7 +9,6 @@ import dev.catchup.monitor.operator.OperatorContext;
  * The routes that ask agents or change the replicated state, each with its limit on concurrency.
  */
 final class OperatorRoutes {
-  private static final int MAX_BODY_BYTE_COUNT = 16 << 10;
 
   private OperatorRoutes() {}
 
@@ -52,11 +51,6 @@ final class OperatorRoutes {
 
   private static void addRoute(
       ServerBuilder builder, HttpMethod method, String path, HttpService service) {
-    builder
-        .route()
-        .path("/api/v1" + path)
-        .methods(method)
-        .maxRequestLength(MAX_BODY_BYTE_COUNT)
-        .build(service);
+    builder.route().path("/api/v1" + path).methods(method).build(service);
   }
 }

@@ -16,6 +16,7 @@ final class WebUi {
 
   static void addRoutes(ServerBuilder builder) {
     builder.service("/", new RedirectService("/ui/"));
+    builder.service("/ui", new RedirectService("/ui/"));
     builder.serviceUnder(
         "/ui/",
         FileService.builder(WebUi.class.getClassLoader(), "dev/catchup/monitor/ui")

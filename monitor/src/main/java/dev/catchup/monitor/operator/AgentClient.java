@@ -1,9 +1,9 @@
 package dev.catchup.monitor.operator;
 
 import com.google.common.collect.Sets;
-import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.NodeAddress;
 import dev.catchup.protocol.Transport;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
@@ -38,10 +38,12 @@ public final class AgentClient implements AutoCloseable {
   }
 
   private final Supplier<ClusterConfig> config;
-  private final Map<Address, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Transport transport;
+  private final Map<NodeAddress, ManagedChannel> channels = new ConcurrentHashMap<>();
 
-  public AgentClient(Supplier<ClusterConfig> config) {
+  public AgentClient(Supplier<ClusterConfig> config, Transport transport) {
     this.config = config;
+    this.transport = transport;
   }
 
   /** The future fails only with a {@link CallException}. */
@@ -57,7 +59,9 @@ public final class AgentClient implements AutoCloseable {
     }
     ManagedChannel channel =
         channels.computeIfAbsent(
-            agent.address(), address -> Transport.openChannel(address.host(), address.port()));
+            agent.getNodeAddress(),
+            node ->
+                transport.openChannel(node.name(), node.address().host(), node.address().port()));
     CompletableFuture<R> response = new CompletableFuture<>();
     invocation.startCall(
         stubFactory.apply(channel).withDeadlineAfter(timeout),
@@ -76,9 +80,9 @@ public final class AgentClient implements AutoCloseable {
 
   /** Closes the channels to addresses that have left the configuration. */
   void closeUnusedChannels() {
-    Set<Address> used =
-        config.get().agents().stream().map(AgentConfig::address).collect(Collectors.toSet());
-    for (Address address : Sets.difference(channels.keySet(), used).immutableCopy()) {
+    Set<NodeAddress> used =
+        config.get().agents().stream().map(AgentConfig::getNodeAddress).collect(Collectors.toSet());
+    for (NodeAddress address : Sets.difference(channels.keySet(), used).immutableCopy()) {
       Optional.ofNullable(channels.remove(address)).ifPresent(ManagedChannel::shutdownNow);
     }
   }

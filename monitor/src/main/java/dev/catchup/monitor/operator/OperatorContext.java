@@ -6,6 +6,7 @@ import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.SessionProto;
 import java.time.Duration;
 import java.util.Optional;
@@ -15,7 +16,11 @@ import java.util.function.Supplier;
 
 /** What the operations of this package share. They block, and so run on virtual threads. */
 public record OperatorContext(
-    Supplier<ClusterConfig> config, SharedState state, ReplicatedLog log, AgentClient agents) {
+    Supplier<ClusterConfig> config,
+    SharedState state,
+    ReplicatedLog log,
+    AgentClient agents,
+    Transport transport) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   /** Returns the result of {@link ReplicatedLog#awaitReadBarrier}. */

@@ -26,10 +26,12 @@ final class Broadcaster<Q, R> implements AutoCloseable {
 
   private record Target(Address address, ManagedChannel channel, Semaphore callPermits) {}
 
+  private final Transport transport;
   private final MethodDescriptor<Q, R> method;
   private volatile Map<String, Target> targetsByName = Map.of();
 
-  Broadcaster(MethodDescriptor<Q, R> method) {
+  Broadcaster(Transport transport, MethodDescriptor<Q, R> method) {
+    this.transport = transport;
     this.method = method;
   }
 
@@ -44,7 +46,7 @@ final class Broadcaster<Q, R> implements AutoCloseable {
             targets.put(name, existing);
             obsolete.remove(name);
           } else {
-            ManagedChannel channel = Transport.openChannel(address.host(), address.port());
+            ManagedChannel channel = transport.openChannel(name, address.host(), address.port());
             targets.put(name, new Target(address, channel, new Semaphore(MAX_PENDING_CALLS)));
           }
         });

@@ -54,6 +54,11 @@ final class RatisReplica implements AutoCloseable {
     PeerService peerService =
         new PeerService(context.createRequest(context.node.name()), this::findStatus);
     Parameters parameters = new Parameters();
+    context
+        .transport
+        .findCredentials()
+        .map(new RatisTls(context::getConfig)::createTlsConfig)
+        .ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) -> builder.addService(peerService.createDefinition()).intercept(gate));

@@ -3,6 +3,7 @@ package dev.catchup.monitor.raft;
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
@@ -20,10 +21,10 @@ public final class ReplicaContext implements AutoCloseable {
   final RaftGroupId groupId;
   final ReplicatedLog.Applier applier;
   final ReplicatedLog.RecoveryTarget recoveryTarget;
-  final Witnesses witnesses = new Witnesses();
+  final Witnesses witnesses;
+  final Transport transport;
 
-  private final Broadcaster<PeerStatusRequest, PeerStatus> peers =
-      new Broadcaster<>(PeerServiceGrpc.getGetStatusMethod());
+  private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
 
@@ -31,6 +32,7 @@ public final class ReplicaContext implements AutoCloseable {
       ClusterConfig config,
       String inventoryFingerprint,
       MonitorConfig node,
+      Transport transport,
       ReplicatedLog.Applier applier,
       ReplicatedLog.RecoveryTarget recoveryTarget) {
     this.config = config;
@@ -38,6 +40,9 @@ public final class ReplicaContext implements AutoCloseable {
     this.node = node;
     this.applier = applier;
     this.recoveryTarget = recoveryTarget;
+    this.transport = transport;
+    witnesses = new Witnesses(transport);
+    peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     groupId = RatisSettings.createGroupId(config);
     witnesses.applyConfig(config);
   }

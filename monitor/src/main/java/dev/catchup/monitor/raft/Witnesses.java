@@ -4,6 +4,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.WitnessRecordProto;
 import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.time.Duration;
@@ -21,8 +22,11 @@ final class Witnesses implements AutoCloseable {
   /** An entry is appended after this time regardless: unreachable agents must not hide damage. */
   private static final Duration WRITE_TIMEOUT = Duration.ofMillis(300);
 
-  private final Broadcaster<WitnessRecordProto, WitnessRecordProto> broadcaster =
-      new Broadcaster<>(WitnessServiceGrpc.getMergeRecordMethod());
+  private final Broadcaster<WitnessRecordProto, WitnessRecordProto> broadcaster;
+
+  Witnesses(Transport transport) {
+    broadcaster = new Broadcaster<>(transport, WitnessServiceGrpc.getMergeRecordMethod());
+  }
 
   void applyConfig(ClusterConfig config) {
     broadcaster.setTargets(
