@@ -41,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The gRPC ports of a secured cluster: the agents' and the monitors' Raft ports. */
 class NodeSecurityTest {
   private static final String COLLECT_REPORTS = "catchup.v1.ReportService/CollectReports";
-  private static final String REQUEST_VOTE = "ratis.grpc.RaftServerProtocolService/requestVote";
+  private static final String START_ELECTION =
+      "ratis.grpc.RaftServerProtocolService/startLeaderElection";
   private static final String GET_PEER_STATUS = "catchup.v1.PeerService/GetStatus";
   private static final byte[] EMPTY_MESSAGE = {};
 
@@ -67,7 +68,7 @@ class NodeSecurityTest {
     "source-0," + COLLECT_REPORTS,
     "copy-0," + COLLECT_REPORTS,
     "monitor-0," + GET_PEER_STATUS,
-    "monitor-0," + REQUEST_VOTE
+    "monitor-0," + START_ELECTION
   })
   void acceptsOnlyCertificatesOfTheCluster(String target, String method) throws IOException {
     NodeCredentials foreign =
@@ -89,7 +90,7 @@ class NodeSecurityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {GET_PEER_STATUS, REQUEST_VOTE})
+  @ValueSource(strings = {GET_PEER_STATUS, START_ELECTION})
   void refusesAgentOnRaftPort(String method) throws IOException {
     assertThat(isServed(openChannel("copy-0", "monitor-0"), method)).isFalse();
   }

@@ -38,7 +38,12 @@ final class AgentPoller implements AutoCloseable {
   private OptionalLong cursor = OptionalLong.empty();
   private int callCount;
 
-  AgentPoller(String agentName, Address address, Transport transport, SharedState state, Runnable onPendingChanges) {
+  AgentPoller(
+      String agentName,
+      Address address,
+      Transport transport,
+      SharedState state,
+      Runnable onPendingChanges) {
     this.agentName = agentName;
     this.address = address;
     this.state = state;

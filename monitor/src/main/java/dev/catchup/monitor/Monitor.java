@@ -65,7 +65,8 @@ public final class Monitor implements AutoCloseable {
                 node,
                 transport,
                 state,
-                state), spaceProbe);
+                state),
+            spaceProbe);
     agents = new AgentClient(config::get, transport);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     lagRecorder = LagRecorder.start(state);
