@@ -90,6 +90,24 @@ final class TestCluster implements AutoCloseable {
     monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
   }
 
+  /** Makes the peers reach monitor {@code index} through a forwarder. Call before any start. */
+  TcpForwarder forwardRaftPort(int index) throws IOException {
+    MonitorConfig node = nodes.get(index);
+    TcpForwarder forwarder = new TcpForwarder(node.raftListenAddress().port());
+    Address raft = new Address("127.0.0.1", forwarder.getPort());
+    nodes.set(
+        index,
+        new MonitorConfig(
+            node.name(),
+            node.httpAddress(),
+            node.httpListenAddress(),
+            raft,
+            node.raftListenAddress(),
+            node.dataDirectory()));
+    configuredNodes = List.copyOf(nodes);
+    return forwarder;
+  }
+
   /** Starts a monitor whose configuration has {@code outdatedShardCount} shards. */
   void startOutdatedMonitor(int index, int outdatedShardCount) throws IOException {
     int currentShardCount = shardCount;

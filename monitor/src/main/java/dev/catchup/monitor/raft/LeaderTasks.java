@@ -14,7 +14,10 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The periodic work of a leader: refreshing the witnesses and following the configuration. */
+/**
+ * The periodic work of a leader: refreshing witnesses and connections, and following the
+ * configuration.
+ */
 final class LeaderTasks {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -25,6 +28,7 @@ final class LeaderTasks {
 
   private final ReplicaContext context;
   private final RatisReplica replica;
+  private final FollowerConnections connections;
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(Void.TYPE);
   private long lastRunNanos = System.nanoTime() - INTERVAL.toNanos();
   private long lastUpToDateNanos = System.nanoTime();
@@ -32,6 +36,7 @@ final class LeaderTasks {
   LeaderTasks(ReplicaContext context, RatisReplica replica) {
     this.context = context;
     this.replica = replica;
+    connections = new FollowerConnections(replica);
   }
 
   void runIfDue() throws InterruptedException {
@@ -47,8 +52,10 @@ final class LeaderTasks {
     lastRunNanos = nowNanos;
     context.witnesses.writeRecord(
         new WitnessRecord(replica.getLastPosition(), context.recoveryTarget.getLastFindingId()));
+    List<PeerStatus> statuses = context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false);
+    connections.reconnectSilentFollowers(PeerStatuses.selectNames(statuses, _ -> true));
     if (pendingChange.isDone()) {
-      followConfig(context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false));
+      followConfig(statuses);
     }
   }
 

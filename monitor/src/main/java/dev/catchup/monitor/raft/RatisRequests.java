@@ -73,6 +73,18 @@ final class RatisRequests {
     return callInBackground(() -> server.transferLeadership(request));
   }
 
+  /** Makes Ratis open a new connection. Closing the old one blocks for seconds if it is dead. */
+  void reconnectPeer(String monitorName) {
+    Thread.startVirtualThread(
+        () ->
+            server
+                .getServerRpc()
+                .handleException(
+                    RaftPeerId.valueOf(monitorName),
+                    new IOException("the connection is silent"),
+                    true));
+  }
+
   /** Throws if an election has already begun, because the monitor would have voted for itself. */
   void pauseElections() throws IOException {
     manageElections(
