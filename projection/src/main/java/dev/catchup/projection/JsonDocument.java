@@ -14,6 +14,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * A parsed JSON value whose nodes and text buffer are reused by the next parse, so that a document
@@ -70,12 +71,14 @@ final class JsonDocument {
     }
   }
 
-  private static final JsonFactory JSON_FACTORY = new JsonFactory();
-
   /** Every integer with at most this many characters fits a long. */
   private static final int MAX_LONG_LENGTH = 18;
 
   private static final int NAME_CACHE_SIZE = 256;
+
+  /** Threads that share a factory contend for its buffer pool and its table of names. */
+  private final JsonFactory factory =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   private final ValueHasher hasher;
   private Node[] nodes = new Node[64];
@@ -104,7 +107,7 @@ final class JsonDocument {
     nodeCount = 0;
     textSize = 0;
     try (JsonParser parser =
-        JSON_FACTORY.createParser(ObjectReadContext.empty(), json, offset, length)) {
+        factory.createParser(ObjectReadContext.empty(), json, offset, length)) {
       JsonToken token = parser.nextToken();
       if (token == null) {
         throw new InvalidValueException("document is empty");
@@ -141,14 +144,23 @@ final class JsonDocument {
 
   private Kind readMembers(JsonParser parser, Node object) {
     int memberCount = 0;
+    long seenLowBits = 0;
+    long seenHighBits = 0;
+    boolean mayRepeatName = false;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Node member = readValue(parser, parser.nextToken());
       member.name = name;
       member.nameHash = hashName(name);
       prependMember(object, member);
       memberCount++;
+      // A two-bit Bloom filter spares almost every object the sort in hasRepeatedName.
+      long lowBit = 1L << member.nameHash;
+      long highBit = 1L << (member.nameHash >>> 32);
+      mayRepeatName |= (seenLowBits & lowBit) != 0 && (seenHighBits & highBit) != 0;
+      seenLowBits |= lowBit;
+      seenHighBits |= highBit;
     }
-    if (hasRepeatedName(object, memberCount)) {
+    if (mayRepeatName && hasRepeatedName(object, memberCount)) {
       removeOverriddenMembers(object);
     }
     return Kind.OBJECT;
