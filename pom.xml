@@ -28,6 +28,7 @@
     <module>connectors/rocksdb</module>
     <module>connectors/lucene</module>
     <module>connectors/postgresql</module>
+    <module>connectors/opensearch</module>
     <module>agent</module>
     <module>monitor</module>
     <module>cli</module>
@@ -103,6 +104,11 @@
       <dependency>
         <groupId>dev.catchup</groupId>
         <artifactId>catchup-connector-postgresql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.catchup</groupId>
+        <artifactId>catchup-connector-opensearch</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -34,6 +34,7 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
   private final class Reader implements CopyReader {
     private final CopyReader storeReader;
     private final Set<Integer> shards;
+    private final PendingWatermarks pendingWatermarks = new PendingWatermarks();
     private WatermarkSource.@Nullable Reader watermarkReader;
 
     Reader(CopyReader storeReader, Set<Integer> shards) {
@@ -52,13 +53,20 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
         // Failing the read would discard the reader, and cost a rescan of the store.
         absenceCause = "cannot read the watermark_source: " + e.getMessage();
       }
+      pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
+      Map<Integer, Long> visibleWatermarks =
+          pendingWatermarks.releaseWatermarks(storeReader::hasReadWritesBefore);
       for (int shard : shards) {
         Long watermark = watermarks.get(shard);
+        Long visibleWatermark = visibleWatermarks.get(shard);
         if (watermark == null) {
           sink.markUnavailable(shard, absenceCause);
+        } else if (visibleWatermark == null) {
+          sink.markUnavailable(shard, "the store's acknowledged writes are not visible yet");
         } else {
-          sink.setWatermark(shard, watermark);
+          // A rewind takes effect at once, because its replay can already be visible.
+          sink.setWatermark(shard, Math.min(watermark, visibleWatermark));
         }
       }
     }

@@ -29,6 +29,17 @@ public interface CopyReader extends Closeable {
   void readChanges(CopySink sink) throws IOException;
 
   /**
+   * Returns whether the last {@link #readChanges} reflected every write that the store acknowledged
+   * before {@code nanos}. A store that delays the visibility of writes overrides this, so that an
+   * external watermark is withheld until its writes are visible.
+   *
+   * @param nanos a {@link System#nanoTime} from before that call began
+   */
+  default boolean hasReadWritesBefore(long nanos) {
+    return true;
+  }
+
+  /**
    * Verifies about {@code maxByteCount} more bytes of storage against their checksums. The first
    * {@link #readChanges} that starts after this call returns reflects the damage that it found.
    * Runs on a thread of its own, concurrently with the other methods except {@code close}.

@@ -1,0 +1,31 @@
+package dev.catchup.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PendingWatermarksTest {
+  private final PendingWatermarks pending = new PendingWatermarks();
+
+  @Test
+  void withholdsWatermarkUntilItsWritesAreVisible() {
+    pending.addWatermarks(1, Map.of(0, 10L));
+    pending.addWatermarks(2, Map.of(0, 20L));
+
+    assertThat(pending.releaseWatermarks(nanos -> false)).isEmpty();
+    assertThat(pending.releaseWatermarks(nanos -> nanos <= 1)).isEqualTo(Map.of(0, 10L));
+    assertThat(pending.releaseWatermarks(nanos -> false)).isEqualTo(Map.of(0, 10L));
+    assertThat(pending.releaseWatermarks(nanos -> true)).isEqualTo(Map.of(0, 20L));
+  }
+
+  @Test
+  void keepsOldestAndNewestSamplesOnOverflow() {
+    for (long i = 0; i <= 5000; i++) {
+      pending.addWatermarks(i, Map.of(0, i));
+    }
+
+    assertThat(pending.releaseWatermarks(nanos -> nanos <= 1)).isEqualTo(Map.of(0, 1L));
+    assertThat(pending.releaseWatermarks(nanos -> true)).isEqualTo(Map.of(0, 5000L));
+  }
+}

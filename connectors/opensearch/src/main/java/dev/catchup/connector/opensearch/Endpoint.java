@@ -1,0 +1,75 @@
+package dev.catchup.connector.opensearch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.Base64;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The address, credentials and trusted certificates of a cluster. */
+record Endpoint(String url, @Nullable String authorization, @Nullable Path caFile) {
+  static Endpoint parseOptions(Options options) {
+    String url = options.getString("url").replaceFirst("/+$", "");
+    // The message omits the value, which may contain a password.
+    if (!url.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:\\d{1,5})?(/[\\w./-]*)?")) {
+      throw new InvalidOptionException(
+          "url", "url must be http[s]://HOST[:PORT][/PATH], without credentials");
+    }
+    Optional<String> user = options.findString("user");
+    Optional<String> password = options.findString("password");
+    if (user.isPresent() != password.isPresent()) {
+      throw new InvalidOptionException(
+          user.isPresent() ? "user" : "password", "user and password must be set together");
+    }
+    Path caFile = options.findPath("ca_file").orElse(null);
+    if (caFile != null && !url.startsWith("https:")) {
+      throw new InvalidOptionException("ca_file", "ca_file requires an https url, not " + url);
+    }
+    String authorization =
+        user.map(name -> (name + ":" + password.orElseThrow()).getBytes(UTF_8))
+            .map(credentials -> "Basic " + Base64.getEncoder().encodeToString(credentials))
+            .orElse(null);
+    return new Endpoint(url, authorization, caFile);
+  }
+
+  SSLContext createSslContext() throws IOException {
+    try {
+      return caFile == null ? SSLContext.getDefault() : trustCertificates(caFile);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot load ca_file " + caFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Omits the credentials. */
+  @Override
+  public String toString() {
+    return url;
+  }
+
+  private static SSLContext trustCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null, null);
+    try (InputStream input = Files.newInputStream(file)) {
+      for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(trustStore);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, factory.getTrustManagers(), null);
+    return context;
+  }
+}

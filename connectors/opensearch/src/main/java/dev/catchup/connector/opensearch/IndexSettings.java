@@ -1,0 +1,52 @@
+package dev.catchup.connector.opensearch;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The concrete index behind the option {@code index}.
+ *
+ * @param refreshInterval negative if the index has no scheduled refresh
+ */
+record IndexSettings(String name, String uuid, int shardCount, Duration refreshInterval) {
+  private static final Map<String, ChronoUnit> UNITS =
+      Map.of(
+          "nanos", ChronoUnit.NANOS,
+          "micros", ChronoUnit.MICROS,
+          "ms", ChronoUnit.MILLIS,
+          "s", ChronoUnit.SECONDS,
+          "m", ChronoUnit.MINUTES,
+          "h", ChronoUnit.HOURS,
+          "d", ChronoUnit.DAYS);
+
+  static IndexSettings fetchSettings(RestClient client, String indexOrAlias) throws IOException {
+    JsonNode indexes =
+        client.fetchJson(
+            "/%s/_settings/index.uuid,index.number_of_shards,index.refresh_interval?include_defaults"
+                .formatted(RestClient.encodeComponent(indexOrAlias)));
+    if (indexes.size() != 1) {
+      throw new IOException(
+          "%s must resolve to one index, but resolves to %s"
+              .formatted(indexOrAlias, indexes.propertyNames()));
+    }
+    String name = indexes.propertyNames().iterator().next();
+    JsonNode settings = indexes.path(name).at("/settings/index");
+    String defaultInterval =
+        indexes.path(name).at("/defaults/index/refresh_interval").asString("-1");
+    return new IndexSettings(
+        name,
+        settings.required("uuid").asString(),
+        settings.required("number_of_shards").asInt(),
+        parseInterval(settings.path("refresh_interval").asString(defaultInterval)));
+  }
+
+  private static Duration parseInterval(String text) {
+    String unit = text.replaceAll("[-\\d\\s]", "").toLowerCase(Locale.ROOT);
+    long amount = Long.parseLong(text.replaceAll("[^-\\d]", ""));
+    return Duration.of(amount > 0 ? amount : -1, UNITS.getOrDefault(unit, ChronoUnit.SECONDS));
+  }
+}

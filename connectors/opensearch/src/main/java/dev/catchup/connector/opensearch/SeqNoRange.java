@@ -1,0 +1,24 @@
+package dev.catchup.connector.opensearch;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The sequence numbers from {@code start} up to, and excluding, {@code end}. */
+record SeqNoRange(long start, long end) {
+  /** The number of live documents in a range, and the sum of their sequence numbers. */
+  record Summary(long documentCount, long seqNoSum) {
+    static final Summary EMPTY = new Summary(0, 0);
+
+    Summary addSummary(Summary other) {
+      return new Summary(documentCount + other.documentCount, seqNoSum + other.seqNoSum);
+    }
+  }
+
+  static String formatQuery(List<SeqNoRange> ranges) {
+    return ranges.stream()
+        .map(
+            range ->
+                "{\"range\":{\"_seq_no\":{\"gte\":" + range.start + ",\"lt\":" + range.end + "}}}")
+        .collect(Collectors.joining(",", "{\"bool\":{\"should\":[", "]}}"));
+  }
+}

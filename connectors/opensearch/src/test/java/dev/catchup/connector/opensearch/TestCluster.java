@@ -1,0 +1,123 @@
+package dev.catchup.connector.opensearch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.Field;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.commons.io.FileUtils;
+import tools.jackson.databind.JsonNode;
+
+/** Two OpenSearch nodes that all tests share. They stop when the JVM exits. */
+final class TestCluster {
+  static final TestCluster INSTANCE = new TestCluster();
+
+  private static final String PROJECT_DIRECTORY = System.getProperty("catchup.home");
+
+  private final List<Process> processes = new ArrayList<>();
+  private Path directory;
+  private String url;
+  private RestClient client;
+
+  synchronized String getUrl() throws Exception {
+    if (url == null) {
+      startNodes();
+    }
+    return url;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  JsonNode sendRequest(String method, String path, String body) throws Exception {
+    getUrl();
+    return client.sendRequest(method, path, body);
+  }
+
+  /** Creates an index with a new name, and waits for all of its replicas. */
+  String createIndex(String definition) throws Exception {
+    String index = "test-" + UUID.randomUUID();
+    sendRequest("PUT", "/" + index + "?wait_for_active_shards=all", definition);
+    return index;
+  }
+
+  Copy configureCopy(String index, Map<String, ?> extraOptions, List<Field> fields)
+      throws Exception {
+    Map<String, Object> options = new HashMap<>(extraOptions);
+    options.put("url", getUrl());
+    options.put("index", index);
+    return new OpenSearchConnector().configure(new MapOptions(options), fields);
+  }
+
+  private void startNodes() throws Exception {
+    Process installer =
+        new ProcessBuilder(PROJECT_DIRECTORY + "/scripts/install-servers.sh", "opensearch")
+            .redirectErrorStream(true)
+            .start();
+    String installerOutput = new String(installer.getInputStream().readAllBytes(), UTF_8);
+    assertThat(installer.waitFor()).as(installerOutput).isZero();
+    directory = Files.createTempDirectory("opensearch");
+    // The nodes run as another user if the tests run as root.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path repository = Files.createDirectory(directory.resolve("snapshots"));
+    Files.setPosixFilePermissions(repository, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopNodes));
+    int httpPort = findFreePort();
+    int seedPort = findFreePort();
+    startNode("first", httpPort, seedPort, seedPort);
+    startNode("second", findFreePort(), findFreePort(), seedPort);
+    url = "http://127.0.0.1:" + httpPort;
+    client = new RestClient(new Endpoint(url, null, null));
+    await()
+        .atMost(Duration.ofMinutes(3))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> client.fetchJson("/_cluster/health").path("number_of_nodes").asInt() == 2);
+    client.sendRequest(
+        "PUT",
+        "/_snapshot/test",
+        "{\"type\": \"fs\", \"settings\": {\"location\": \"%s\"}}".formatted(repository));
+  }
+
+  private void startNode(String name, int httpPort, int transportPort, int seedPort)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            PROJECT_DIRECTORY + "/scripts/run-opensearch.sh",
+            directory.resolve(name).toString(),
+            Integer.toString(httpPort),
+            Integer.toString(transportPort),
+            "-Enode.name=" + name,
+            "-Ediscovery.seed_hosts=127.0.0.1:" + seedPort,
+            "-Ecluster.initial_cluster_manager_nodes=first",
+            "-Epath.repo=" + directory.resolve("snapshots"));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Path logFile = Path.of("target", "opensearch-" + name + ".log");
+    processes.add(builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start());
+  }
+
+  private void stopNodes() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    FileUtils.deleteQuietly(directory.toFile());
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
