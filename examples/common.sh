@@ -1,0 +1,145 @@
+# shellcheck shell=bash
+# The parts that the pipeline examples share. A run.sh sets ROW_COUNT, then sources this file.
+
+readonly TIMEOUT_SECONDS=60
+readonly ORDERS_TABLE='CREATE TABLE orders (id bigint PRIMARY KEY, amount numeric, updated_at timestamptz);
+  CREATE PUBLICATION orders FOR TABLE orders;'
+
+if (($# > 1)) || [[ ${1:---check} != --check ]]; then
+  echo "Usage: $0 [--check]" >&2
+  exit 2
+fi
+mode=${1:-}
+example_directory=$(cd "$(dirname "$0")" && pwd)
+project_directory=$(cd "$example_directory/../.." && pwd)
+program_directory=$project_directory/.cache/servers/postgresql/bin
+process_ids=()
+
+run_server_program() {
+  "$project_directory/scripts/run-unprivileged.sh" "$program_directory/$1" "${@:2}" >/dev/null
+}
+
+# Arguments: the name of the data directory, the port.
+start_server() {
+  run_server_program pg_ctl start -D "$1" -l "$1.log" -o "-p $2 -c listen_addresses=127.0.0.1 \
+    -c unix_socket_directories= -c wal_level=logical -c hot_standby_feedback=on -c fsync=off"
+}
+
+# Arguments: the port, one or more statements.
+execute_sql() {
+  "$program_directory/psql" -XAtq -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$1" -U postgres <<<"$2" >/dev/null
+}
+
+query_monitor() {
+  "$project_directory/catchup" "$@" --url "http://127.0.0.1:$http_port"
+}
+
+stop_everything() {
+  local exit_code=$? pid_file
+  if ((${#process_ids[@]} > 0)); then
+    # Their data is discarded, and a paused process would not react to another signal.
+    kill -KILL "${process_ids[@]}" 2>/dev/null || true
+    wait 2>/dev/null
+  fi
+  for pid_file in */postmaster.pid; do
+    [[ ! -e $pid_file ]] || run_server_program pg_ctl stop -D "${pid_file%/*}" -m immediate
+  done
+  ((exit_code == 0 || exit_code == 130)) || tail -n 10 ./*.log >&2
+  rm -rf "$work_directory"
+}
+
+# Arguments: a description, then a command that is retried until it succeeds.
+wait_until() {
+  local start_seconds=$SECONDS
+  until "${@:2}"; do
+    if ((SECONDS - start_seconds >= TIMEOUT_SECONDS)); then
+      query_monitor status || true
+      echo "FAILED: not within $TIMEOUT_SECONDS s: $1" >&2
+      exit 1
+    fi
+    sleep 0.5
+  done
+  echo "After $((SECONDS - start_seconds)) s: $1"
+}
+
+# Arguments: the view, the status.
+has_status() {
+  [[ $(query_monitor status --json --view "$1" 2>/dev/null | tr -d ' ') == *"\"status\":\"$2\""* ]]
+}
+
+# Arguments: the view, then pairs of a finding's kind and key, as KIND:KEY.
+has_findings() {
+  local findings expected pattern
+  findings=$(query_monitor findings list --json --view "$1" | tr -d ' \n')
+  for expected in "${@:2}"; do
+    pattern="\"kind\":\"${expected%:*}\"[^}]*\"first_key\":\"${expected#*:}\""
+    [[ $findings =~ $pattern ]] || return 1
+  done
+}
+
+# Arguments: the view, the number of findings that it has ever had.
+assert_finding_count() {
+  local findings
+  findings=$(query_monitor findings list --json --state all --view "$1")
+  if (($(grep -o '"kind"' <<<"$findings" | wc -l) != $2)); then
+    echo "FAILED: expected $2 findings in view $1: $findings" >&2
+    exit 1
+  fi
+}
+
+# Arguments: the name of the data directory, the port.
+create_server() {
+  run_server_program initdb -D "$1" -U postgres -A trust -E UTF8 --no-locale -N
+  start_server "$@"
+}
+
+start_primary() {
+  create_server primary "$primary_port"
+  execute_sql "$primary_port" "$ORDERS_TABLE
+    INSERT INTO orders SELECT i, i / 100.0, now() FROM generate_series(1, $ROW_COUNT) i"
+}
+
+# Leaves the first ten rows to the faults.
+start_load() {
+  printf '%s\n' "\set id random(11, $ROW_COUNT)" \
+    'UPDATE orders SET amount = amount + 1, updated_at = now() WHERE id = :id' >load.sql
+  "$program_directory/pgbench" -n -f load.sql -R 500 -T 86400 -h 127.0.0.1 -p "$primary_port" \
+    -U postgres postgres >load.log 2>&1 &
+  process_ids+=($!)
+}
+
+start_catchup() {
+  local configuration=$example_directory/catchup.yaml
+  if [[ $mode == --check ]]; then
+    {
+      echo "monitors: [{name: monitor, http_address: '127.0.0.1:$http_port', raft_address: '127.0.0.1:$raft_port'}]"
+      sed '/^copies:/,$d' "$configuration"
+      printf '%s\n' agents: '- name: agent' "  address: 127.0.0.1:$agent_port" '  source: true' '  copies:'
+      sed '1,/^copies:/d' "$configuration"
+    } >catchup.yaml
+  else
+    http_port=7420
+    cp "$configuration" catchup.yaml
+  fi
+  "$project_directory/catchup" run --config catchup.yaml >catchup.log 2>&1 &
+  process_ids+=($!)
+}
+
+# Installs PostgreSQL and the servers named by the arguments, builds catchup, chooses the ports, and
+# changes to a temporary directory. other_ports holds five more free ports.
+prepare_example() {
+  # shellcheck source=scripts/jdk.sh
+  source "$project_directory/scripts/jdk.sh"
+  select_jdk
+  "$project_directory/scripts/install-servers.sh" postgresql "$@"
+  "$project_directory/scripts/build.sh" cli
+  # shellcheck disable=SC2034
+  read -r primary_port http_port raft_port agent_port other_ports \
+    < <("$JAVA_HOME/bin/java" "$project_directory/scripts/FindFreePorts.java" 9)
+
+  work_directory=$(mktemp -d)
+  ((EUID != 0)) || chown nobody "$work_directory"
+  cd "$work_directory" || exit
+  trap stop_everything EXIT
+  trap 'exit 130' INT TERM
+}
