@@ -42,6 +42,10 @@ the insert position.
 | Read the value from the table | May return a later value, and so invent a version that never existed |
 | Read it, and compare it with the hash of the value that the feed last delivered | Chosen. On a mismatch the version is marked as not comparable |
 
+The first version accepted a value without a hash: one under 256 bytes, or that of a new key. That
+could invent a version. Such a value is now accepted only if the row's `xmin` is the transaction
+being delivered. Hashing every short value too was not built, since it costs an entry per column.
+
 ## Watermarks
 
 Detecting a subscriber or a standby is easy, but a server cannot tell whether its upstream is the

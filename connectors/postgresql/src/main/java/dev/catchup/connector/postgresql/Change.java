@@ -6,10 +6,15 @@ import dev.catchup.spi.Positions;
 sealed interface Change {
   /** The position and the time of a transaction; the position is known only at its end. */
   final class Commit {
+    /** No transaction has this ID; it stands for a snapshot. */
+    static final int NO_TRANSACTION_ID = 0;
+
+    final int transactionId;
     final long timeMillis;
     long position = Positions.NONE;
 
-    Commit(long timeMillis) {
+    Commit(int transactionId, long timeMillis) {
+      this.transactionId = transactionId;
       this.timeMillis = timeMillis;
     }
   }

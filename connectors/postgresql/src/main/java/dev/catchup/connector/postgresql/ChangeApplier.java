@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** Completes the rows of the feed, records them in the index, and passes them on as JSON. */
 final class ChangeApplier {
+  /** What the table holds now, and the ID of the transaction or subtransaction that wrote it. */
+  private record CurrentRow(Row row, int transactionId) {}
+
   /** Bounds the TOAST values in memory. */
   private static final int READ_BATCH_SIZE = 128;
 
@@ -37,7 +40,7 @@ final class ChangeApplier {
     for (int start = 0; start < changes.size(); start += READ_BATCH_SIZE) {
       List<Change> batch =
           changes.subList(start, Math.min(changes.size(), start + READ_BATCH_SIZE));
-      Map<Long, Row> currentRows = readIncompleteRows(batch);
+      Map<Long, CurrentRow> currentRows = readIncompleteRows(batch);
       for (Change change : batch) {
         switch (change) {
           case Change.Put(var commit, Row row) when row.isComplete() ->
@@ -70,15 +73,18 @@ final class ChangeApplier {
     listener.putRow(delete.commit(), key, null);
   }
 
-  /** Takes the omitted values from the table, unless a later transaction has changed them. */
-  private void putIncompleteRow(Change.Put put, Map<Long, Row> currentRows, RowListener listener) {
+  /** Takes each omitted value from the table, if it is proven that no later commit changed it. */
+  private void putIncompleteRow(
+      Change.Put put, Map<Long, CurrentRow> currentRows, RowListener listener) {
     Row row = put.row();
     byte[] key = row.encodeKey(schema.keyIndexes());
     long keyHash = RowIndex.hashBytes(key);
-    Row currentRow = currentRows.get(keyHash);
+    CurrentRow currentRow = currentRows.get(keyHash);
     for (int column = 0; currentRow != null && column < row.getColumnCount(); column++) {
-      byte[] value = currentRow.getValue(column);
-      if (row.isOmitted(column) && largeValues.isUnchanged(keyHash, column, value)) {
+      byte[] value = currentRow.row().getValue(column);
+      boolean isSameCommit = currentRow.transactionId() == put.commit().transactionId;
+      if (row.isOmitted(column)
+          && (isSameCommit || largeValues.isUnchanged(keyHash, column, value))) {
         row.setValue(column, value);
       }
     }
@@ -89,11 +95,11 @@ final class ChangeApplier {
     index.putRow(keyHash, RowIndex.hashRow(row));
     largeValues.putRow(keyHash, row);
     listener.putUnreadableRow(
-        put.commit(), key, currentRow == null ? null : encoder.encodeRow(currentRow));
+        put.commit(), key, currentRow == null ? null : encoder.encodeRow(currentRow.row()));
   }
 
   /** Returns by key hash what the table now holds for the rows that lack a value. */
-  private Map<Long, Row> readIncompleteRows(List<Change> changes) throws SQLException {
+  private Map<Long, CurrentRow> readIncompleteRows(List<Change> changes) throws SQLException {
     List<Row> rows = new ArrayList<>();
     for (Change change : changes) {
       if (change instanceof Change.Put put && !put.row().isComplete()) {
@@ -111,10 +117,13 @@ final class ChangeApplier {
               parameterNumber++, new String(row.getKeyValue(column), UTF_8), Types.OTHER);
         }
       }
-      Map<Long, Row> currentRows = new HashMap<>();
+      Map<Long, CurrentRow> currentRows = new HashMap<>();
       for (ResultSet result = statement.executeQuery(); result.next(); ) {
         Row row = schema.readRow(result);
-        currentRows.put(RowIndex.hashBytes(row.encodeKey(schema.keyIndexes())), row);
+        int transactionId = Integer.parseUnsignedInt(result.getString("xmin"));
+        currentRows.put(
+            RowIndex.hashBytes(row.encodeKey(schema.keyIndexes())),
+            new CurrentRow(row, transactionId));
       }
       return currentRows;
     }
@@ -125,7 +134,7 @@ final class ChangeApplier {
         schema.keyIndexes().stream()
             .map(column -> schema.columns().get(column).quotedName() + " = ?")
             .collect(Collectors.joining(" AND ", "(", ")"));
-    return schema.formatSelect()
+    return schema.formatSelectWithXmin()
         + " WHERE "
         + String.join(" OR ", Collections.nCopies(keyCount, condition));
   }

@@ -132,7 +132,8 @@ final class ChangeFeed {
       case 'B' -> {
         long commitStart = message.getLong();
         long timeMillis = ReplicationSlot.EPOCH_MILLIS + message.getLong() / 1000;
-        transaction = new Transaction(message.getInt(), commitStart, new Change.Commit(timeMillis));
+        int id = message.getInt();
+        transaction = new Transaction(id, commitStart, new Change.Commit(id, timeMillis));
         transactionByteCount = 0;
       }
       case 'O' -> {

@@ -37,13 +37,12 @@ final class LargeValueHashes {
     hashes.clear();
   }
 
-  /** A value without a hash, which is short or whose key has just changed, counts as unchanged. */
+  /** Returns false for a value without a hash, which is short or whose key has just changed. */
   boolean isUnchanged(long keyHash, int column, byte @Nullable [] currentValue) {
-    if (currentValue == null) {
-      return false;
-    }
-    long currentHash = RowIndex.hashBytes(currentValue);
-    return hashes.getOrDefault(computeId(keyHash, column), currentHash) == currentHash;
+    long id = computeId(keyHash, column);
+    return currentValue != null
+        && hashes.containsKey(id)
+        && hashes.get(id) == RowIndex.hashBytes(currentValue);
   }
 
   private static long computeId(long keyHash, int column) {

@@ -131,7 +131,8 @@ final class TableFollower implements AutoCloseable {
     Database.executeStatement(connection, "SET TRANSACTION SNAPSHOT '" + snapshot.name() + "'");
     checkTableFiles();
     listener.beginSnapshot(slot.identifySystem() + "-" + schema.oid());
-    Change.Commit commit = new Change.Commit(System.currentTimeMillis());
+    Change.Commit commit =
+        new Change.Commit(Change.Commit.NO_TRANSACTION_ID, System.currentTimeMillis());
     commit.position = snapshot.position();
     long startNanos = System.nanoTime();
     try {

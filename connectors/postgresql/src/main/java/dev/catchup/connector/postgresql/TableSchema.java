@@ -31,13 +31,24 @@ record TableSchema(
 
   /** Selects every column of the table. The feed of a table excludes those that inherit from it. */
   String formatSelect() {
-    return formatSelect(partitionFiles == null ? "ONLY " + name : name);
+    return formatSelect(formatFromClause());
   }
 
   String formatSelect(String fromClause) {
-    return columns.stream()
-        .map(Column::formatSelectExpression)
-        .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
+    return "SELECT " + formatColumns() + " FROM " + fromClause;
+  }
+
+  /** Selects every column of the table, followed by the system column {@code xmin}. */
+  String formatSelectWithXmin() {
+    return "SELECT " + formatColumns() + ", xmin FROM " + formatFromClause();
+  }
+
+  private String formatFromClause() {
+    return partitionFiles == null ? "ONLY " + name : name;
+  }
+
+  private String formatColumns() {
+    return columns.stream().map(Column::formatSelectExpression).collect(Collectors.joining(", "));
   }
 
   /** Returns the same table with its key columns only. */

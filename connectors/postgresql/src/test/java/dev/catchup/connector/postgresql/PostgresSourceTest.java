@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresSourceTest extends SourceConnectorContract {
   private static final String LARGE_TEXT = "x".repeat(5000);
@@ -178,6 +179,40 @@ class PostgresSourceTest extends SourceConnectorContract {
   }
 
   @Test
+  void completesToastValueAfterKeyUpdate() throws Exception {
+    createToastTable();
+    server.executeSql("UPDATE t SET k = 0");
+
+    assertThat(readChanges("UPDATE t SET k = 1"))
+        .containsExactly("0=null", formatToastEntry(1, LARGE_TEXT));
+  }
+
+  @Test
+  void neverCompletesKeyUpdateWithLaterToastValue() throws Exception {
+    createToastTable();
+    server.executeSql("UPDATE t SET k = 0");
+
+    assertThat(readChanges("UPDATE t SET k = 1", "UPDATE t SET body = 'later'"))
+        .containsExactly("0=null", "1=", formatToastEntry(1, "later"));
+  }
+
+  @Test
+  void completesShortToastValueOnlyFromItsOwnCommit() throws Exception {
+    String shortText = "x".repeat(100);
+    // The inline padding forces the short value out of line.
+    server.createTable(
+        "k int PRIMARY KEY, v int, body text STORAGE EXTERNAL, padding text STORAGE PLAIN");
+    server.executeSql("INSERT INTO t VALUES (1, 1, '%s', '%s')".formatted(shortText, LARGE_TEXT));
+
+    assertThat(readChanges("UPDATE t SET v = 2, padding = NULL"))
+        .singleElement()
+        .asString()
+        .contains(shortText);
+    assertThat(readChanges("UPDATE t SET v = 3", "UPDATE t SET body = 'later'"))
+        .containsExactly("1=", "1={\"k\":1,\"v\":3,\"body\":\"later\",\"padding\":null}");
+  }
+
+  @Test
   void takesOverwrittenToastValueFromFullIdentity() throws Exception {
     createToastTable();
     server.executeSql("ALTER TABLE t REPLICA IDENTITY FULL");
@@ -240,6 +275,19 @@ class PostgresSourceTest extends SourceConnectorContract {
     server.executeSql(command);
 
     assertRefusal(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void refusesJoinedView(String relationKind) throws Exception {
+    server.executeSql(
+        "CREATE %s joined AS SELECT k FROM t JOIN t u USING (k)".formatted(relationKind));
+    options.put("table", "joined");
+    try {
+      assertRefusal("not a logged table");
+    } finally {
+      server.executeSql("DROP %s joined".formatted(relationKind));
+    }
   }
 
   @Test
