@@ -2,6 +2,7 @@ package dev.catchup.config;
 
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.Ttl;
 import dev.catchup.spi.InvalidOptionException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,7 +49,8 @@ final class ViewParser {
   }
 
   private static Projection parseProjection(YamlNode node) {
-    YamlMapping projection = node.asMapping("filter", "rows", "fields", "null_equals_absent");
+    YamlMapping projection =
+        node.asMapping("filter", "rows", "fields", "null_equals_absent", "ttl");
     List<FieldDeclaration> fields = new ArrayList<>();
     projection
         .getMappingOrEmpty("fields")
@@ -59,10 +61,20 @@ final class ViewParser {
           projection.findScalar("filter", String::strip).orElse(null),
           projection.findScalar("rows", String::strip).orElse(null),
           fields,
-          projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false));
+          projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false),
+          projection.findValue("ttl").map(ViewParser::parseTtl).orElse(null));
     } catch (InvalidOptionException e) {
       throw projection.createError(e.getOptionName(), String.valueOf(e.getMessage()));
     }
+  }
+
+  private static Ttl parseTtl(YamlNode node) {
+    YamlMapping ttl = node.asMapping("field", "duration", "clock_tolerance");
+    return new Ttl(
+        ttl.getValue("field").parseScalar(String::strip),
+        ttl.getValue("duration").parseScalar(Scalars::parseDuration),
+        ttl.findScalar("clock_tolerance", Scalars::parseDuration)
+            .orElse(Ttl.DEFAULT_CLOCK_TOLERANCE));
   }
 
   /** A single value abbreviates a mapping that has only {@code type}. */

@@ -19,19 +19,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectName;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A Kafka topic, a store that copies it, and the agents that audit that store. */
 final class Pipeline implements AutoCloseable {
-  private static final Projection PROJECTION =
+  static final Projection PROJECTION =
       new Projection(
           null, null, List.of(new FieldDeclaration(CopyFixture.FIELD_NAME, FieldType.STRING)));
 
@@ -40,11 +44,17 @@ final class Pipeline implements AutoCloseable {
 
   private final String topic = UUID.randomUUID().toString();
   private final KafkaProducer<String, String> producer;
+  private final Map<String, Object> settings;
   private int recordsPerShard;
 
-  Pipeline(TestCluster kafka, StoreKind kind, Path directory, UnaryOperator<Copy> decorator)
+  Pipeline(
+      TestCluster kafka,
+      StoreKind kind,
+      Path directory,
+      Projection projection,
+      UnaryOperator<Copy> decorator)
       throws Exception {
-    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.getBootstrapServers());
+    settings = Map.of("bootstrap.servers", kafka.getBootstrapServers());
     try (Admin admin = Admin.create(settings)) {
       admin.createTopics(List.of(new NewTopic(topic, SHARD_COUNT, (short) 1))).all().get();
     }
@@ -55,8 +65,8 @@ final class Pipeline implements AutoCloseable {
                 new MapOptions(
                     Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic)));
     store = kind.createFixture(directory);
-    Copy copy = decorator.apply(store.configureCopy(PROJECTION.getFields()));
-    agents = new AgentGroup(directory, source, copy, PROJECTION);
+    Copy copy = decorator.apply(store.configureCopy(projection.getFields()));
+    agents = new AgentGroup(directory, source, copy, projection);
   }
 
   static StoredRecord createRecord(int shard, long position) {
@@ -69,8 +79,7 @@ final class Pipeline implements AutoCloseable {
       List<StoredRecord> records = new ArrayList<>();
       for (int index = 0; index < recordCount; index++) {
         StoredRecord record = createRecord(shard, recordsPerShard + index);
-        String document = "{\"title\":\"" + record.title() + "\"}";
-        var _ = producer.send(new ProducerRecord<>(topic, shard, record.key(), document));
+        var _ = sendEntry(shard, record.key(), record.title());
         records.add(record);
       }
       producer.flush();
@@ -78,6 +87,27 @@ final class Pipeline implements AutoCloseable {
       store.setWatermark(shard, records.getLast().position());
     }
     recordsPerShard += recordCount;
+  }
+
+  /** Commits a write, or a tombstone if {@code title} is null, without applying it. */
+  StoredRecord commitEntry(int shard, String key, String title) throws Exception {
+    return new StoredRecord(shard, key, sendEntry(shard, key, title).get().offset(), title);
+  }
+
+  /** Removes the entries of a shard below {@code position} from the topic. */
+  void trimLog(int shard, long position) throws Exception {
+    try (Admin admin = Admin.create(settings)) {
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(topic, shard), RecordsToDelete.beforeOffset(position)))
+          .all()
+          .get();
+    }
+  }
+
+  private Future<RecordMetadata> sendEntry(int shard, String key, String title) {
+    String document = title == null ? null : "{\"title\":\"" + title + "\"}";
+    return producer.send(new ProducerRecord<>(topic, shard, key, document));
   }
 
   void waitUntilVerified() {

@@ -1,6 +1,7 @@
 package dev.catchup.integration;
 
 import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.projection.Projection;
 import dev.catchup.spi.Copy;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +33,10 @@ abstract class RealStoreTestBase {
   }
 
   Pipeline createPipeline(StoreKind kind, UnaryOperator<Copy> decorator) throws Exception {
-    return new Pipeline(kafka, kind, directory, decorator);
+    return new Pipeline(kafka, kind, directory, Pipeline.PROJECTION, decorator);
+  }
+
+  Pipeline createPipeline(StoreKind kind, Projection projection) throws Exception {
+    return new Pipeline(kafka, kind, directory, projection, UnaryOperator.identity());
   }
 }

@@ -32,7 +32,9 @@ final class CompiledProjection {
       boolean isRowField = rowsPath != null && names.getFirst().equals(ROW_VARIABLE_NAME);
       MemberPath path = new MemberPath(isRowField ? names.subList(1, names.size()) : names, hasher);
       (isRowField ? rowFields : documentFields)
-          .add(new SourceField(field.name(), path, new FieldHasher(field, hasher, jsonHasher)));
+          .add(
+              new SourceField(
+                  field.name(), path, new FieldHasher(projection, field, hasher, jsonHasher)));
     }
   }
 

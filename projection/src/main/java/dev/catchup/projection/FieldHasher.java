@@ -3,7 +3,9 @@ package dev.catchup.projection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,17 @@ final class FieldHasher {
   private final @Nullable JsonDocument jsonValue;
   private final long nameHash;
   private final boolean isString;
+  private final boolean isTtlField;
+  private final int contentShift;
 
-  FieldHasher(FieldDeclaration field, ValueHasher hasher, JsonHasher jsonHasher) {
+  FieldHasher(
+      Projection projection, FieldDeclaration field, ValueHasher hasher, JsonHasher jsonHasher) {
     this.hasher = hasher;
     this.jsonHasher = jsonHasher;
-    scalarHasher = new ScalarHasher(field, hasher);
+    Duration ttlDuration = projection.findTtlDuration(field);
+    isTtlField = ttlDuration != null;
+    contentShift = projection.getContentShift();
+    scalarHasher = new ScalarHasher(field, hasher, ttlDuration);
     textHasher = field.type() == FieldType.TEXT ? new TextHasher(field, hasher) : null;
     jsonValue = field.type() == FieldType.JSON ? new JsonDocument(hasher) : null;
     nameHash = hasher.hashName(field.name());
@@ -56,11 +64,11 @@ final class FieldHasher {
   }
 
   long hashLong(long value) {
-    return bindName(scalarHasher.hashLong(value));
+    return bindScalar(scalarHasher.hashLong(value));
   }
 
   long hashDouble(double value) {
-    return bindName(scalarHasher.hashDouble(value));
+    return bindScalar(scalarHasher.hashDouble(value));
   }
 
   long hashMalformed() {
@@ -71,9 +79,9 @@ final class FieldHasher {
     return switch (node.kind) {
       case STRING -> isString ? bindName(node.hashString()) : hashNextString(node.getText());
       case LONG -> hashLong(node.longValue);
-      case DECIMAL -> bindName(scalarHasher.hashDecimal(node.getDecimal()));
-      case TRUE -> bindName(scalarHasher.hashBoolean(true));
-      case FALSE -> bindName(scalarHasher.hashBoolean(false));
+      case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
+      case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
+      case FALSE -> bindScalar(scalarHasher.hashBoolean(false));
       case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(hasher.hashNull());
       case ARRAY -> sumElements(node);
       case OBJECT -> throw scalarHasher.createTypeException("an object");
@@ -81,6 +89,9 @@ final class FieldHasher {
   }
 
   private long sumElements(Node array) {
+    if (isTtlField && array.firstChild != null && array.firstChild.nextSibling != null) {
+      throw new InvalidValueException("ttl.field must have one value, but has several");
+    }
     long sum = 0;
     for (Node element = array.firstChild; element != null; element = element.nextSibling) {
       sum += sumValues(element);
@@ -90,8 +101,8 @@ final class FieldHasher {
 
   private long hashNextString(CharSequence text) {
     return textHasher == null
-        ? bindName(scalarHasher.hashText(text))
-        : textHasher.hashText(text.toString());
+        ? bindScalar(scalarHasher.hashText(text))
+        : textHasher.hashText(text.toString()) << contentShift;
   }
 
   private void resetTermPosition() {
@@ -100,7 +111,14 @@ final class FieldHasher {
     }
   }
 
+  private long bindScalar(long valueHash) {
+    return isTtlField
+        ? ExpiringHashes.createHash(
+            hasher.hashPair(nameHash, valueHash), ExpiringHashes.getExpiryCode(valueHash))
+        : bindName(valueHash);
+  }
+
   private long bindName(long valueHash) {
-    return hasher.hashPair(nameHash, valueHash);
+    return hasher.hashPair(nameHash, valueHash) << contentShift;
   }
 }

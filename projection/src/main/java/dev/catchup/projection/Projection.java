@@ -2,8 +2,11 @@ package dev.catchup.projection;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Declares what a view holds for each source document. Each {@link InvalidOptionException} names
- * the offending key: {@code filter}, {@code rows} or {@code fields}.
+ * the offending key: {@code filter}, {@code rows}, {@code fields} or {@code ttl}.
  *
  * @param filter a CEL predicate over {@code doc}; null selects every document
  * @param rows the path of an array that yields one row per element; null yields one row
  * @param fields empty if the view holds whole documents
  * @param nullEqualsAbsent whether a null value equals an absent one
+ * @param ttl null if records never expire
  */
 public record Projection(
     @Nullable String filter,
     @Nullable String rows,
     List<FieldDeclaration> fields,
-    boolean nullEqualsAbsent) {
+    boolean nullEqualsAbsent,
+    @Nullable Ttl ttl) {
   public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
 
   /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
@@ -48,6 +53,17 @@ public record Projection(
             "fields", "field '" + field.name() + "' is declared more than once");
       }
     }
+    if (ttl != null) {
+      checkTtl(ttl, rows, fields);
+    }
+  }
+
+  public Projection(
+      @Nullable String filter,
+      @Nullable String rows,
+      List<FieldDeclaration> fields,
+      boolean nullEqualsAbsent) {
+    this(filter, rows, fields, nullEqualsAbsent, null);
   }
 
   public Projection(@Nullable String filter, @Nullable String rows, List<FieldDeclaration> fields) {
@@ -68,7 +84,20 @@ public record Projection(
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
     }
+    if (ttl != null) {
+      putAttributes(stream, ttl.fieldName(), ttl.duration());
+    }
     return stream.getAsLong();
+  }
+
+  /** Returns the distance by which every content hash is shifted, to make room for an expiry. */
+  int getContentShift() {
+    return ttl == null ? 0 : ExpiringHashes.CONTENT_SHIFT;
+  }
+
+  /** Returns null unless records expire by the timestamp in {@code field}. */
+  @Nullable Duration findTtlDuration(FieldDeclaration field) {
+    return ttl != null && ttl.fieldName().equals(field.name()) ? ttl.duration() : null;
   }
 
   static List<String> splitPath(String optionName, String path) {
@@ -79,6 +108,20 @@ public record Projection(
           "%s must be member names separated by dots, but is '%s'".formatted(optionName, path));
     }
     return segments;
+  }
+
+  private static void checkTtl(Ttl ttl, @Nullable String rows, List<FieldDeclaration> fields) {
+    if (rows != null) {
+      throw new InvalidOptionException("ttl", "ttl cannot be combined with rows");
+    }
+    if (fields.stream()
+        .noneMatch(
+            field -> field.name().equals(ttl.fieldName()) && field.type() == FieldType.TIMESTAMP)) {
+      throw new InvalidOptionException(
+          "ttl",
+          "ttl.field must name an entry of fields with type timestamp, but is '%s'"
+              .formatted(ttl.fieldName()));
+    }
   }
 
   private static void putAttributes(HashStream64 stream, @Nullable Object... attributes) {

@@ -2,10 +2,13 @@ package dev.catchup.projection;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a scalar, in whichever representation a store has, to the declared type of one field and
@@ -14,8 +17,11 @@ import java.util.Locale;
 final class ScalarHasher {
   private final FieldDeclaration field;
   private final ValueHasher hasher;
+  private final @Nullable Duration ttlDuration;
 
-  ScalarHasher(FieldDeclaration field, ValueHasher hasher) {
+  /** With a {@code ttlDuration}, each hash has the layout of {@link ExpiringHashes}. */
+  ScalarHasher(FieldDeclaration field, ValueHasher hasher, @Nullable Duration ttlDuration) {
+    this.ttlDuration = ttlDuration;
     this.field = field;
     this.hasher = hasher;
   }
@@ -92,7 +98,11 @@ final class ScalarHasher {
   }
 
   private long hashTimestamp(Instant value) {
-    return hasher.hashTimestamp(value, requireNonNull(field.precision()));
+    long hash = hasher.hashTimestamp(value, requireNonNull(field.precision()));
+    return ttlDuration == null
+        ? hash
+        : ExpiringHashes.createHash(
+            hash, ExpiringHashes.encodeTime(value.getEpochSecond() + ttlDuration.toSeconds()));
   }
 
   private TimestampUnit getEpochUnit() {

@@ -19,15 +19,17 @@ final class StoredRowHasher implements RowHasher {
   private final JsonDocument document;
   private final List<Field> fields;
   private final FieldHasher[] fieldHashers;
+  private final int contentShift;
 
   StoredRowHasher(Projection projection, long seed) {
     hasher = new ValueHasher(seed);
     jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
     document = new JsonDocument(hasher);
     fields = projection.getFields();
+    contentShift = projection.getContentShift();
     fieldHashers =
         projection.fields().stream()
-            .map(field -> new FieldHasher(field, hasher, jsonHasher))
+            .map(field -> new FieldHasher(projection, field, hasher, jsonHasher))
             .toArray(FieldHasher[]::new);
   }
 
@@ -58,7 +60,7 @@ final class StoredRowHasher implements RowHasher {
 
   @Override
   public long hashPosting(long termHash, int termPosition) {
-    return hasher.hashPosting(termHash, termPosition);
+    return hasher.hashPosting(termHash, termPosition) << contentShift;
   }
 
   @Override
@@ -87,7 +89,7 @@ final class StoredRowHasher implements RowHasher {
                 : sumFields(row, storedFields),
             position);
       } catch (InvalidValueException e) {
-        return new JsonRow(hasher.hashMalformed(), position);
+        return new JsonRow(hasher.hashMalformed() << contentShift, position);
       }
     };
   }

@@ -53,11 +53,11 @@ public final class AuditedShard {
   private boolean isFlooded;
   private long nextRoundNanos;
 
-  public AuditedShard(int number, ShardOutcome outcome, Environment environment) {
+  public AuditedShard(int number, ShardOutcome outcome, boolean hasTtl, Environment environment) {
     this.number = number;
     this.outcome = outcome;
     this.environment = environment;
-    session = new CopySession(environment.generateId());
+    session = new CopySession(environment.generateId(), hasTtl);
     nextRoundNanos = environment.readNanos();
   }
 

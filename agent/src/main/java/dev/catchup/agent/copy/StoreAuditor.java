@@ -84,6 +84,7 @@ final class StoreAuditor implements AutoCloseable {
     this.client = client;
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
+    ViewConfig view = getView(cluster, copy.view());
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
       shards.put(
@@ -91,6 +92,7 @@ final class StoreAuditor implements AutoCloseable {
           new AuditedShard(
               number,
               outcome == null ? new ShardOutcome(copy.view(), number, Environment.SYSTEM) : outcome,
+              view.projection().ttl() != null,
               Environment.SYSTEM));
     }
     requestHeader =
@@ -99,7 +101,6 @@ final class StoreAuditor implements AutoCloseable {
             .setView(copy.view())
             .setProjectionFingerprint(identity.projectionFingerprint())
             .build();
-    ViewConfig view = getView(cluster, copy.view());
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
     checkpoints = new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards);

@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import com.google.common.primitives.Booleans;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.Problem;
@@ -27,6 +28,7 @@ final class EntryIngester implements SourceSink, RowSink {
   private final ChunkPool pool;
   private final DocumentProjector projector;
   private final long[] fingerprints;
+  private final boolean[] hasTtl;
   private final RateLimiter warningLimiter = RateLimiter.create(1);
   private @Nullable String rejectionCause;
   private @Nullable Duration compactionAge;
@@ -37,6 +39,7 @@ final class EntryIngester implements SourceSink, RowSink {
     this.pool = pool;
     projector = new DocumentProjector(projections, seed);
     fingerprints = new long[projections.size()];
+    hasTtl = Booleans.toArray(projections.stream().map(each -> each.ttl() != null).toList());
   }
 
   @Override
@@ -72,7 +75,8 @@ final class EntryIngester implements SourceSink, RowSink {
   @Override
   public void acceptRow(int projectionIndex, long rowHash) {
     if (fingerprints[projectionIndex] != Fingerprints.UNDECODABLE) {
-      fingerprints[projectionIndex] += Fingerprints.computeRowTerm(rowHash);
+      fingerprints[projectionIndex] +=
+          Fingerprints.computeRowTerm(rowHash, hasTtl[projectionIndex]);
     }
   }
 

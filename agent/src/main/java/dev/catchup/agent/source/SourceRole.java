@@ -9,6 +9,7 @@ import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.Ttl;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +52,13 @@ public final class SourceRole {
     }
     Map<String, AuditedView> views = new HashMap<>();
     for (ViewConfig view : cluster.views()) {
+      Ttl ttl = view.projection().ttl();
       ViewPolicy policy =
           new ViewPolicy(
               replica.getDefinition().projections().indexOf(view.projection()),
               view.watermark() == WatermarkMode.CONTIGUOUS,
-              view.gapTimeout());
+              view.gapTimeout(),
+              ttl == null ? null : ttl.clockTolerance());
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
       views.put(view.name(), new AuditedView(replica, policy, fingerprint));
     }

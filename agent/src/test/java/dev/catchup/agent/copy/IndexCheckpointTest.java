@@ -162,7 +162,7 @@ class IndexCheckpointTest {
     Map<Integer, AuditedShard> shards = new TreeMap<>();
     for (int number = 0; number < SHARD_COUNT; number++) {
       ShardOutcome outcome = new ShardOutcome("view", number, Environment.SYSTEM);
-      AuditedShard shard = new AuditedShard(number, outcome, Environment.SYSTEM);
+      AuditedShard shard = new AuditedShard(number, outcome, false, Environment.SYSTEM);
       shard.setSourceAgents(List.of(source));
       shards.put(number, shard);
     }

@@ -46,13 +46,17 @@ final class Assessment {
     model.advanceCursor(watermark);
     model.releaseUnusedMemory();
     List<Deviation> removed = new ArrayList<>();
+    List<Deviation> expired = new ArrayList<>();
     for (Deviation deviation : model.getDeviations()) {
       long validUntil = model.findValidUntil(deviation, tracker.isTracked(deviation.key));
       lowestValidUntil = Math.min(lowestValidUntil, validUntil);
-      if (validUntil < watermark ? !trackGap(deviation) : adoptPosition(deviation)) {
+      if (validUntil >= watermark && deviation.isDueToExpiry()) {
+        expired.add(deviation);
+      } else if (validUntil < watermark ? !trackGap(deviation) : adoptPosition(deviation)) {
         removed.add(deviation);
       }
     }
+    expired.forEach(model::offloadDeviation);
     removed.forEach(model::removeDeviation);
     if (untrackedCount > 0) {
       tracker.observeUntrackedRange(firstUntrackedPosition, lastUntrackedPosition, untrackedCount);

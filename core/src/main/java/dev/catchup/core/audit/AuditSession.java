@@ -38,6 +38,7 @@ public final class AuditSession {
   private final LongSupplier trackerIdSupplier;
   private final LagMeter lagMeter;
   private final WatermarkInference inference;
+  private final ExpiryRule expiry;
   private GapTracker tracker;
   private @Nullable SessionStart start;
   private @Nullable CopyModel model;
@@ -57,6 +58,7 @@ public final class AuditSession {
     this.policy = policy;
     this.limits = limits;
     this.trackerIdSupplier = trackerIdSupplier;
+    expiry = new ExpiryRule(policy.ttlClockTolerance());
     lagMeter = new LagMeter(source);
     inference = new WatermarkInference(source, policy.projection());
     tracker = createTracker();
@@ -82,6 +84,11 @@ public final class AuditSession {
   /** Returns the result of the last round of the present tracker. */
   public Optional<AuditResult> findLastResult() {
     return Optional.ofNullable(lastResult).filter(result -> result.trackerId() == tracker.getId());
+  }
+
+  /** Returns the number of keys that the model holds on the heap. */
+  int getDeviationCount() {
+    return model == null ? 0 : model.getDeviations().size();
   }
 
   public boolean isNarrowing() {
@@ -123,6 +130,7 @@ public final class AuditSession {
       return new Restart();
     }
     sequence = snapshot.sequence();
+    expiry.setTime(context.headTimeMillis());
     if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
       tracker.acceptKnownGaps(snapshot.knownGaps().gaps(), context.arrivalNanos());
     }
@@ -193,7 +201,8 @@ public final class AuditSession {
   }
 
   private CopyModel createModel(SessionStart sessionStart, long position) {
-    return new CopyModel(source, policy.projection(), position, sessionStart.isPositionless());
+    return new CopyModel(
+        source, policy.projection(), position, sessionStart.isPositionless(), expiry);
   }
 
   private Judgement judgeRound(Round current, long nowNanos) {
@@ -203,7 +212,8 @@ public final class AuditSession {
     long watermark = Math.min(claimedWatermark, context.head());
     boolean isModelProven = isModelProven(current);
     CopyModel judged = isModelProven ? current.model() : relocateModel(current, watermark);
-    DeviationJudge judge = new DeviationJudge(source, policy.projection(), watermark, context);
+    DeviationJudge judge =
+        new DeviationJudge(source, policy.projection(), watermark, context, expiry);
     Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
 
     tracker.beginRound(context.arrivalNanos(), watermark, isModelProven);

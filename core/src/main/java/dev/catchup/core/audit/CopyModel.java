@@ -29,6 +29,8 @@ final class CopyModel {
   private final int projection;
   private final boolean isPositionless;
   private final BucketDigests digests = new BucketDigests();
+  private final ExpiryRule expiry;
+  private final ExpiredKeys expiredKeys = new ExpiredKeys();
   private Map<KeyId, Deviation> deviations = new HashMap<>();
   private int peakDeviationCount;
   private long cursor;
@@ -39,7 +41,13 @@ final class CopyModel {
    *
    * @param isPositionless whether the copy's records, and so its digests, lack their positions
    */
-  CopyModel(SourceShard source, int projection, long position, boolean isPositionless) {
+  CopyModel(
+      SourceShard source,
+      int projection,
+      long position,
+      boolean isPositionless,
+      ExpiryRule expiry) {
+    this.expiry = expiry;
     this.isPositionless = isPositionless;
     this.source = source;
     this.projection = projection;
@@ -109,20 +117,26 @@ final class CopyModel {
     setHeldVersion(deviation, version.position(), version.fingerprint());
   }
 
-  /** Returns the deviation of a key, or a detached one that holds the cursor's version. */
+  /** Moves a deviation that is due to expiry off the heap, until either side changes its key. */
+  void offloadDeviation(Deviation deviation) {
+    deviations.remove(deviation.key);
+    expiredKeys.addDeviation(deviation);
+  }
+
+  /** Returns the deviation of a key, or a detached one that is correct as of the cursor. */
   Deviation getState(KeyId key) {
     Deviation deviation = deviations.get(key);
     if (deviation != null) {
       return deviation;
     }
     SourceVersion latest = source.getLatestVersion(key, projection);
-    return new Deviation(key, source.findVersionAsOf(latest, projection, cursor), isPositionless);
+    return createState(key, source.findVersionAsOf(latest, projection, cursor));
   }
 
   /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
   Deviation copyState(KeyId key) {
     Deviation state = getState(key);
-    Deviation copy = new Deviation(key, state.cursorVersion, isPositionless);
+    Deviation copy = new Deviation(key, state.cursorVersion, isPositionless, expiry);
     copy.setHeldVersion(state.heldPosition, state.heldFingerprint);
     // The held version may have left the history since the model found where it ends.
     if (findValidUntil(copy, true) == Positions.NONE) {
@@ -161,17 +175,8 @@ final class CopyModel {
   void scanRecords(RecordVisitor target) {
     RecordVisitor visitor = adaptVisitor(target);
     source.scanRecordsAsOf(cursor, projection, visitor);
-    for (Deviation deviation : deviations.values()) {
-      long high = deviation.key.high();
-      long low = deviation.key.low();
-      SourceVersion version = deviation.cursorVersion;
-      if (version.fingerprint() != ABSENT) {
-        visitor.removeRecord(high, low, version.position(), version.fingerprint());
-      }
-      if (deviation.heldFingerprint != ABSENT) {
-        visitor.addRecord(high, low, deviation.heldPosition, deviation.heldFingerprint);
-      }
-    }
+    deviations.values().forEach(deviation -> visitDeviation(deviation, visitor));
+    expiredKeys.forEachKey(key -> visitDeviation(getState(key), visitor));
   }
 
   /** Replaces the table after a flood: a hash map never shrinks, and iterates over its capacity. */
@@ -181,6 +186,24 @@ final class CopyModel {
       deviations = new HashMap<>(deviations);
       peakDeviationCount = deviations.size();
     }
+  }
+
+  private static void visitDeviation(Deviation deviation, RecordVisitor visitor) {
+    long high = deviation.key.high();
+    long low = deviation.key.low();
+    SourceVersion version = deviation.cursorVersion;
+    if (version.fingerprint() != ABSENT) {
+      visitor.removeRecord(high, low, version.position(), version.fingerprint());
+    }
+    if (deviation.heldFingerprint != ABSENT) {
+      visitor.addRecord(high, low, deviation.heldPosition, deviation.heldFingerprint);
+    }
+  }
+
+  private Deviation createState(KeyId key, SourceVersion cursorVersion) {
+    Deviation state = new Deviation(key, cursorVersion, isPositionless, expiry);
+    expiredKeys.restoreHeldVersion(state);
+    return state;
   }
 
   private boolean hasEntryThrough(long position) {
@@ -196,7 +219,7 @@ final class CopyModel {
     Deviation deviation = deviations.get(key);
     if (deviation == null) {
       SourceVersion replaced = source.getReplacedVersion(entry, projection);
-      if (isHeld) {
+      if (isHeld && !expiredKeys.containsKey(key)) {
         replaceRecord(
             key,
             replaced.position(),
@@ -205,7 +228,8 @@ final class CopyModel {
             version.fingerprint());
         return null;
       }
-      deviation = new Deviation(key, replaced, isPositionless);
+      deviation = createState(key, replaced);
+      expiredKeys.removeKey(key);
       deviations.put(key, deviation);
     }
     deviation.passVersion(version);
@@ -235,6 +259,7 @@ final class CopyModel {
   }
 
   private void setHeldVersion(Deviation deviation, long position, long fingerprint) {
+    expiredKeys.removeKey(deviation.key);
     replaceRecord(
         deviation.key, deviation.heldPosition, deviation.heldFingerprint, position, fingerprint);
     deviation.setHeldVersion(

@@ -16,6 +16,7 @@ final class Deviation {
 
   final KeyId key;
   private final boolean isPositionless;
+  private final ExpiryRule expiry;
   SourceVersion cursorVersion;
   long heldPosition;
   long heldFingerprint;
@@ -36,7 +37,8 @@ final class Deviation {
   private long searchedThrough = Positions.NONE;
 
   /** Creates the deviation of a copy that holds {@code version}. */
-  Deviation(KeyId key, SourceVersion version, boolean isPositionless) {
+  Deviation(KeyId key, SourceVersion version, boolean isPositionless, ExpiryRule expiry) {
+    this.expiry = expiry;
     this.key = key;
     this.isPositionless = isPositionless;
     cursorVersion = version;
@@ -53,6 +55,11 @@ final class Deviation {
     return holdsVersion(cursorVersion.position(), cursorVersion.fingerprint());
   }
 
+  /** Returns whether the copy and the cursor's version differ only by the purge of a record. */
+  boolean isDueToExpiry() {
+    return heldFingerprint != cursorVersion.fingerprint() && matchesContent(cursorVersion);
+  }
+
   void setHeldVersion(long position, long fingerprint) {
     if (fingerprint != heldFingerprint) {
       validUntil = Positions.NONE;
@@ -64,8 +71,7 @@ final class Deviation {
 
   /** Moves the cursor over an entry of this key that the copy is not known to hold. */
   void passVersion(SourceVersion version) {
-    boolean endsValidity =
-        cursorVersion.fingerprint() == heldFingerprint && version.fingerprint() != heldFingerprint;
+    boolean endsValidity = matchesContent(cursorVersion) && !matchesContent(version);
     if (endsValidity && searchedThrough < version.position()) {
       validUntil = version.position() - 1;
       isWrittenVersion = cursorVersion.isWritten();
@@ -85,8 +91,13 @@ final class Deviation {
     SourceVersion version = latest;
     long versionEnd = Positions.MAX;
     boolean hasSkipped = false;
-    for (int stepCount = 0; version.fingerprint() != heldFingerprint; stepCount++) {
-      if (version.position() <= searchedThrough || !source.hasPreviousVersion(version)) {
+    // A version that did not match in an earlier search may have expired since.
+    long searchFloor =
+        expiry.isTimeDependent(heldFingerprint)
+            ? Math.min(validUntil, searchedThrough)
+            : searchedThrough;
+    for (int stepCount = 0; !matchesContent(version); stepCount++) {
+      if (version.position() <= searchFloor || !source.hasPreviousVersion(version)) {
         finishWithoutMatch(source, projection, version, hasSkipped ? cursorVersion : latest);
         return;
       }
@@ -104,6 +115,10 @@ final class Deviation {
     // The end of the latest version, or of the last one before skipped versions, is not final.
     boolean isFinal = versionEnd != Positions.MAX && !hasSkipped;
     searchedThrough = isFinal ? latest.position() : Positions.NONE;
+  }
+
+  private boolean matchesContent(SourceVersion version) {
+    return expiry.areEquivalent(heldFingerprint, version.fingerprint());
   }
 
   private void finishWithoutMatch(

@@ -24,13 +24,16 @@ final class DeviationJudge {
   private final int projection;
   private final long watermark;
   private final long head;
+  private final ExpiryRule expiry;
   private final boolean isReadingCompactedLog;
   private @Nullable Problem problem;
   private long undecidedCount;
   private boolean hasDeferredKey;
 
   /** Creates a judge; {@code watermark} is at most the head. */
-  DeviationJudge(SourceShard source, int projection, long watermark, RoundContext context) {
+  DeviationJudge(
+      SourceShard source, int projection, long watermark, RoundContext context, ExpiryRule expiry) {
+    this.expiry = expiry;
     this.source = source;
     this.projection = projection;
     this.watermark = watermark;
@@ -153,7 +156,7 @@ final class DeviationJudge {
         && deviation.heldPosition < deviation.oldestVersion.position();
   }
 
-  private static GapKind classifyGap(Deviation deviation, SourceVersion expected, boolean isOld) {
+  private GapKind classifyGap(Deviation deviation, SourceVersion expected, boolean isOld) {
     if (deviation.heldFingerprint == ABSENT) {
       return GapKind.ABSENT;
     }
@@ -163,8 +166,7 @@ final class DeviationJudge {
     if (isOld) {
       return GapKind.STALE;
     }
-    return Fingerprints.countRows(deviation.heldFingerprint)
-            > Fingerprints.countRows(expected.fingerprint())
+    return expiry.countRows(deviation.heldFingerprint) > expiry.countRows(expected.fingerprint())
         ? GapKind.DUPLICATE
         : GapKind.CORRUPT;
   }

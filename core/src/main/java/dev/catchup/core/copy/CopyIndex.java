@@ -47,6 +47,7 @@ public final class CopyIndex {
 
   private final KeyTable records = new KeyTable(2);
   private final KeyTable rows = new KeyTable(3);
+  private final boolean hasTtl;
   private BucketDigests digests = new BucketDigests();
   private long[] undoLog = EMPTY_UNDO_LOG;
   private int undoLength;
@@ -54,6 +55,10 @@ public final class CopyIndex {
   private boolean hasStoredPosition;
   private boolean hasRowWithoutPosition;
   private long changeCount;
+
+  CopyIndex(boolean hasTtl) {
+    this.hasTtl = hasTtl;
+  }
 
   /** Returns a number that grows whenever the rows may have changed. */
   public long getChangeCount() {
@@ -72,7 +77,7 @@ public final class CopyIndex {
 
   public void putRecord(KeyId key, long position, long rowHash) {
     long slot = beginChange(key.high(), key.low());
-    finishChange(slot, acceptPosition(position), Fingerprints.computeRowTerm(rowHash));
+    finishChange(slot, acceptPosition(position), Fingerprints.computeRowTerm(rowHash, hasTtl));
   }
 
   public void deleteRecord(KeyId key) {
@@ -84,7 +89,7 @@ public final class CopyIndex {
     subtractRow(slot);
     rows.setColumn(slot, ROW_KEY_HIGH, key.high());
     rows.setColumn(slot, ROW_KEY_LOW, key.low());
-    rows.setColumn(slot, ROW_TERM, Fingerprints.computeRowTerm(rowHash));
+    rows.setColumn(slot, ROW_TERM, Fingerprints.computeRowTerm(rowHash, hasTtl));
     addRow(key, position, rowHash);
   }
 
@@ -99,12 +104,12 @@ public final class CopyIndex {
   /** Adds a row. A record of several rows claims the position of the one written last. */
   public void addRow(KeyId key, long position, long rowHash) {
     long slot = beginChange(key.high(), key.low());
-    long fingerprint = getFingerprint(slot) + Fingerprints.computeRowTerm(rowHash);
+    long fingerprint = getFingerprint(slot) + Fingerprints.computeRowTerm(rowHash, hasTtl);
     finishChange(slot, acceptPosition(position), fingerprint);
   }
 
   public void removeRow(KeyId key, long rowHash) {
-    subtractTerm(key.high(), key.low(), Fingerprints.computeRowTerm(rowHash));
+    subtractTerm(key.high(), key.low(), Fingerprints.computeRowTerm(rowHash, hasTtl));
   }
 
   void prefetchSlots(long rowIdHigh, long keyHigh) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A round that does not end in {@link #acceptJudgement} makes the next one start a new session.
  */
 public final class CopySession {
-  private final CopyIndex index = new CopyIndex();
+  private final CopyIndex index;
   private final long instanceId;
   private long sequence;
   private boolean isJudged;
@@ -40,8 +40,14 @@ public final class CopySession {
   private long historyFloor = Positions.BEFORE_FIRST;
 
   /** Creates a session; {@code instanceId} must differ from that of any earlier one. */
-  public CopySession(long instanceId) {
+  public CopySession(long instanceId, boolean hasTtl) {
+    index = new CopyIndex(hasTtl);
     this.instanceId = instanceId;
+  }
+
+  /** Creates the session of a view without a TTL. */
+  public CopySession(long instanceId) {
+    this(instanceId, false);
   }
 
   public CopyIndex getIndex() {

@@ -1,5 +1,7 @@
 package dev.catchup.core.digest;
 
+import dev.catchup.spi.ExpiringHashes;
+
 /**
  * The 64-bit summary of what a view holds for one key: the sum of one term per row.
  *
@@ -23,8 +25,13 @@ public final class Fingerprints {
     return (Digest.HASHER.hashLongToLong(rowHash) & ~ROW_COUNT_MASK) | 1;
   }
 
-  /** Returns the number of rows, modulo 256. */
-  public static int countRows(long fingerprint) {
-    return (int) (fingerprint & ROW_COUNT_MASK);
+  /** In a view with a TTL, the term keeps the layout of {@link ExpiringHashes}. */
+  public static long computeRowTerm(long rowHash, boolean hasTtl) {
+    return hasTtl ? (rowHash & ~ExpiringHashes.RESERVED_MASK) | 1 : computeRowTerm(rowHash);
+  }
+
+  /** Returns the number of rows, modulo 256, or modulo 4 in a view with a TTL. */
+  public static int countRows(long fingerprint, boolean hasTtl) {
+    return (int) (fingerprint & (hasTtl ? ExpiringHashes.RESERVED_MASK : ROW_COUNT_MASK));
   }
 }

@@ -29,12 +29,13 @@ final class AuditFixture {
   static final String HISTORY_ID = "history";
 
   final SourceShard source;
-  final CopySession copy = new CopySession(1);
+  final CopySession copy;
   private final ViewPolicy policy;
   private final GapLimits limits;
   AuditSession session;
   long head = Positions.BEFORE_FIRST;
   long nowNanos = Long.MAX_VALUE - Duration.ofSeconds(20).toNanos(); // The clock overflows.
+  long wallMillis;
   int queryCount;
   int recordBudget = 100_000;
   int maxQueryCountPerRound = Integer.MAX_VALUE;
@@ -48,6 +49,12 @@ final class AuditFixture {
   }
 
   AuditFixture(boolean isWatermarkContiguous, GapLimits limits) {
+    this(new ViewPolicy(0, isWatermarkContiguous, GAP_TIMEOUT), limits);
+  }
+
+  AuditFixture(ViewPolicy policy, GapLimits limits) {
+    this.policy = policy;
+    copy = new CopySession(1, policy.ttlClockTolerance() != null);
     this.limits = limits;
     long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 16);
     ChunkPool pool =
@@ -55,7 +62,6 @@ final class AuditFixture {
             () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
             chunkByteCount);
     source = new SourceShard(HISTORY_ID, 0, 1, pool);
-    policy = new ViewPolicy(0, isWatermarkContiguous, GAP_TIMEOUT);
     session = createSession();
   }
 
@@ -105,6 +111,7 @@ final class AuditFixture {
 
   void advanceTime(Duration duration) {
     nowNanos += duration.toNanos();
+    wallMillis += duration.toMillis();
   }
 
   /** Runs rounds one second apart, and returns the last result. */
@@ -134,7 +141,7 @@ final class AuditFixture {
   }
 
   SourceMessage sendSnapshot(Snapshot snapshot) {
-    RoundContext context = new RoundContext(head, 0, nowNanos, nowNanos, compactionAge);
+    RoundContext context = new RoundContext(head, wallMillis, nowNanos, nowNanos, compactionAge);
     return session.acceptSnapshot(snapshot, context, nowNanos);
   }
 

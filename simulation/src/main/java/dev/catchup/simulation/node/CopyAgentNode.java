@@ -58,7 +58,7 @@ public final class CopyAgentNode extends Node {
       audit = null;
     } else if (audit == null) {
       AuditedShard shard =
-          new AuditedShard(0, new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, this), this);
+          new AuditedShard(0, new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, this), false, this);
       shard.setSourceAgents(
           cluster.sourceAgents.stream().map(SourceAgentNode::createConfig).toList());
       List<Row> indexedRows =

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +86,43 @@ class SinkVerdictTest extends PipelineTestBase {
 
     cluster.waitForFindings("micros", "corrupt:1");
     cluster.waitUntilVerified("millis", primary);
+  }
+
+  @Test
+  void acceptsPurgeOnEitherSideOnlyAfterTtl() throws Exception {
+    for (TestServer server : List.of(primary, copy)) {
+      server.createTable("id int PRIMARY KEY, a text, time timestamptz");
+      server.executeSql(
+          "INSERT INTO t SELECT i, 'a', '2024-01-01Z' FROM generate_series(1, 3000) i",
+          "INSERT INTO t VALUES (5000, 'a', '2080-01-01Z'), (5001, 'a', '2080-01-01Z'), (5002, 'a', NULL)");
+    }
+    primary.executeSql("DELETE FROM t WHERE id <= 1000"); // No agent ever sees these in the source.
+    startCluster(
+        "inferred",
+        "projection: {fields: {a: string, time: timestamp}, ttl: {field: time, duration: 1h}}");
+    cluster.waitUntilVerified(VIEW, primary);
+    primary.executeSql("DELETE FROM t WHERE id <= 1500");
+    copy.executeSql("DELETE FROM t WHERE id BETWEEN 2000 AND 3000");
+    replicateCommand("INSERT INTO t VALUES (6000)");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
+
+    primary.executeSql("DELETE FROM t WHERE id = 5001");
+    copy.executeSql("DELETE FROM t WHERE id IN (5000, 5002); UPDATE t SET a = 'x' WHERE id = 1700");
+    replicateCommand("INSERT INTO t VALUES (6001)");
+
+    cluster.waitForFindings(VIEW, "absent:5000", "absent:5002", "unexpected:5001", "corrupt:1700");
+  }
+
+  @Test
+  void auditsOnlyDeclaredFieldsOfJoinedRow() throws Exception {
+    copy.executeSql(INSERT_ROWS, "ALTER TABLE t ADD COLUMN joined text DEFAULT 'of another table'");
+    startCluster("inferred", "projection: {fields: {a: string, b: string}}");
+    cluster.waitUntilVerified(VIEW, primary);
+
+    copy.executeSql("UPDATE t SET joined = 'changed'; UPDATE t SET a = 'x' WHERE id = 2");
+
+    cluster.waitForFindings(VIEW, "corrupt:2");
   }
 
   private void startVerifiedCluster() throws Exception {

@@ -1,0 +1,64 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.index.KeyTable.NO_SLOT;
+
+import dev.catchup.core.index.KeyTable;
+import dev.catchup.spi.KeyId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a copy holds for the expired records that only one side has purged. These deviations can be
+ * numerous and permanent, so they are stored off the heap, where no round iterates over them.
+ */
+final class ExpiredKeys {
+  private static final int POSITION = 0;
+  private static final int FINGERPRINT = 1;
+
+  /** Null while empty, which releases the memory of a large purge. */
+  private @Nullable KeyTable table;
+
+  void addDeviation(Deviation deviation) {
+    if (table == null) {
+      table = new KeyTable(2);
+    }
+    long slot = table.findOrInsertSlot(deviation.key.high(), deviation.key.low());
+    table.setColumn(slot, POSITION, deviation.heldPosition);
+    table.setColumn(slot, FINGERPRINT, deviation.heldFingerprint);
+  }
+
+  /** Sets the held version of {@code deviation}, if its key is present. */
+  void restoreHeldVersion(Deviation deviation) {
+    if (table != null) {
+      long slot = table.findSlot(deviation.key.high(), deviation.key.low());
+      if (slot != NO_SLOT) {
+        deviation.setHeldVersion(
+            table.getColumn(slot, POSITION), table.getColumn(slot, FINGERPRINT));
+      }
+    }
+  }
+
+  boolean containsKey(KeyId key) {
+    return table != null && table.findSlot(key.high(), key.low()) != NO_SLOT;
+  }
+
+  void removeKey(KeyId key) {
+    if (table != null && containsKey(key)) {
+      table.removeSlot(table.findSlot(key.high(), key.low()));
+      if (table.getSize() == 0) {
+        table.clear();
+        table = null;
+      }
+    }
+  }
+
+  void forEachKey(Consumer<KeyId> consumer) {
+    if (table != null) {
+      for (long slot = table.findNextSlot(0);
+          slot != NO_SLOT;
+          slot = table.findNextSlot(slot + 1)) {
+        consumer.accept(new KeyId(table.getKeyHigh(slot), table.getKeyLow(slot)));
+      }
+    }
+  }
+}
