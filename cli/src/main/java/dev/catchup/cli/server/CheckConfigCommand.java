@@ -2,6 +2,7 @@ package dev.catchup.cli.server;
 
 import static dev.catchup.cli.terminal.TerminalText.formatCount;
 
+import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
 import dev.catchup.config.ShardSet;
@@ -9,6 +10,9 @@ import dev.catchup.config.ViewConfig;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -17,17 +21,27 @@ import picocli.CommandLine.Spec;
 /** Validates a configuration file with the parser that the servers use. */
 @Command(
     name = "check-config",
-    description = "Validates a configuration file, without contacting any node or store.")
-public final class CheckConfigCommand implements Runnable {
+    description =
+        "Validates a configuration file. It contacts no node, and stores only with --sample.")
+public final class CheckConfigCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Option(names = "--config", paramLabel = "FILE", required = true, description = "The file.")
   Path file = Path.of("");
 
+  @ArgGroup(exclusive = false)
+  @Nullable SampleOptions sample;
+
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
+
     ClusterConfig config = ConfigLoader.load(file);
     PrintWriter writer = spec.commandLine().getOut();
+    printSummary(config, writer);
+    return sample == null ? ExitCodes.SUCCESS : sample.sampleCopies(config, writer);
+  }
+
+  private static void printSummary(ClusterConfig config, PrintWriter writer) {
     writer.printf(
         "Cluster '%s' is valid: %s, %s, %s, %s, %s.%n",
         config.name(),

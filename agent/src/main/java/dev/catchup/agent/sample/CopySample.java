@@ -1,0 +1,88 @@
+package dev.catchup.agent.sample;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one shard of a copy stores for the sampled keys. */
+final class CopySample implements CopySink {
+  /** A stored row; {@code rowId} is null if the store gives it none. */
+  record Row(@Nullable KeyId rowId, long position, long hash) {}
+
+  private final Set<KeyId> sampledKeys;
+  private final ListMultimap<KeyId, Row> rowsByKey = ArrayListMultimap.create();
+  private final Map<KeyId, KeyId> keysByRowId = new HashMap<>();
+  private long watermark = Positions.BEFORE_FIRST;
+
+  CopySample(Set<KeyId> sampledKeys) {
+    this.sampledKeys = sampledKeys;
+  }
+
+  List<Row> listRows(KeyId key) {
+    return rowsByKey.get(key);
+  }
+
+  long getWatermark() {
+    return watermark;
+  }
+
+  @Override
+  public void resetShard(int shard) {
+    rowsByKey.clear();
+    keysByRowId.clear();
+    watermark = Positions.BEFORE_FIRST;
+  }
+
+  @Override
+  public void setWatermark(int shard, long position) {
+    watermark = position;
+  }
+
+  @Override
+  public void putRecord(int shard, KeyId key, long position, long rowHash) {
+    deleteRecord(shard, key);
+    addRow(shard, key, position, rowHash);
+  }
+
+  @Override
+  public void deleteRecord(int shard, KeyId key) {
+    rowsByKey.removeAll(key);
+  }
+
+  @Override
+  public void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash) {
+    deleteRow(shard, rowId);
+    if (sampledKeys.contains(key)) {
+      keysByRowId.put(rowId, key);
+      rowsByKey.put(key, new Row(rowId, position, rowHash));
+    }
+  }
+
+  @Override
+  public void deleteRow(int shard, KeyId rowId) {
+    KeyId key = keysByRowId.remove(rowId);
+    if (key != null) {
+      rowsByKey.get(key).removeIf(row -> rowId.equals(row.rowId()));
+    }
+  }
+
+  @Override
+  public void addRow(int shard, KeyId key, long position, long rowHash) {
+    if (sampledKeys.contains(key)) {
+      rowsByKey.put(key, new Row(null, position, rowHash));
+    }
+  }
+
+  @Override
+  public void removeRow(int shard, KeyId key, long rowHash) {
+    List<Row> rows = rowsByKey.get(key);
+    rows.stream().filter(row -> row.hash() == rowHash).findFirst().ifPresent(rows::remove);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.catchup.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.agent.sample.ProjectionSampler;
+import dev.catchup.agent.sample.SampleResult;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.config.WatermarkMode;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProjectionSamplerTest {
+  private static final String DOCUMENT = "{\"title\": \"confidential\", \"owner\": \"a\"}";
+  private static final String OTHER_OWNER = "{\"title\": \"confidential\", \"owner\": \"b\"}";
+  private static final String ARCHIVED = "{\"title\": \"archived\", \"owner\": \"a\"}";
+
+  private final InMemorySource source = new InMemorySource();
+  private final InMemoryCopy copy = new InMemoryCopy();
+
+  @Test
+  void namesOnlyFieldThatDiffers() throws IOException {
+    applyWrite("correct", DOCUMENT, DOCUMENT);
+    applyWrite("wrong", DOCUMENT, OTHER_OWNER);
+
+    SampleResult result = sampleCopy();
+
+    assertThat(result.recordCount()).isEqualTo(2);
+    assertThat(result.recordCountsByDifference())
+        .isEqualTo(Map.of("field 'owner' differs", 1, "the stored row differs", 1));
+  }
+
+  @Test
+  void reportsFilterAndTypeMistakesWithoutContents() throws IOException {
+    applyWrite("excluded", ARCHIVED, ARCHIVED);
+    applyWrite("absent", DOCUMENT, null);
+    applyWrite("object", "{\"title\": \"a\", \"owner\": {\"confidential\": 1}}", DOCUMENT);
+
+    assertThat(sampleCopy().recordCountsByDifference())
+        .hasSize(3)
+        .asString()
+        .contains("has no row", "the projection excludes", "undefined: field 'owner'")
+        .doesNotContain("confidential");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ignoresWritesAboveWatermark(boolean storesPositions) throws IOException {
+    applyWrite("filtered", ARCHIVED, null);
+    long position = applyWrite("overwritten", DOCUMENT, DOCUMENT);
+    copy.putRecord(0, "overwritten", DOCUMENT, storesPositions ? position : Positions.NONE);
+    source.appendEntry(0, "overwritten", OTHER_OWNER);
+    source.appendEntry(0, "new", DOCUMENT);
+
+    SampleResult result = sampleCopy();
+
+    assertThat(result.recordCount()).isEqualTo(1);
+    assertThat(result.recordCountsByDifference()).isEmpty();
+  }
+
+  private long applyWrite(String key, String document, String storedRow) {
+    long position = source.appendEntry(0, key, document);
+    if (storedRow != null) {
+      copy.putRecord(0, key, storedRow, position);
+    }
+    copy.setWatermark(0, position);
+    return position;
+  }
+
+  private SampleResult sampleCopy() throws IOException {
+    Map<String, String> stringType = Map.of("type", "string");
+    Projection projection =
+        new Projection(
+            "doc.title != 'archived'",
+            null,
+            List.of(
+                FieldDeclaration.parseAttributes("title", stringType),
+                FieldDeclaration.parseAttributes("owner", stringType)));
+    ShardSet shards = ShardSet.ofCount(1);
+    Duration minute = Duration.ofMinutes(1);
+    ViewConfig view =
+        new ViewConfig(
+            "view", shards, projection, WatermarkMode.CONTIGUOUS, minute, minute, minute);
+    SourceConfig sourceConfig = new SourceConfig("memory", 1, 1, source, "memory");
+    return ProjectionSampler.sampleCopy(
+        new ClusterConfig(
+            "test", 1, AuditConfig.DEFAULT, List.of(), sourceConfig, List.of(view), List.of()),
+        new CopyConfig("view", shards, "memory", null, copy, "memory"),
+        0);
+  }
+}

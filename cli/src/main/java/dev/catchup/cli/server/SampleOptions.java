@@ -1,0 +1,111 @@
+package dev.catchup.cli.server;
+
+import static dev.catchup.cli.terminal.TerminalText.escapeControlCharacters;
+import static dev.catchup.cli.terminal.TerminalText.formatCount;
+
+import dev.catchup.agent.sample.ProjectionSampler;
+import dev.catchup.agent.sample.SampleResult;
+import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code check-config --sample}, and the comparison that they select. */
+final class SampleOptions {
+  @Option(
+      names = "--sample",
+      required = true,
+      description = "Compare records of the source with each copy, and name the wrong fields.")
+  boolean isRequested;
+
+  @Option(
+      names = "--node",
+      paramLabel = "NAME",
+      description = "The agent whose copies are on this host. Default: every agent.")
+  @Nullable String agentName;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description = "The shard to sample. Default: the first of each copy.")
+  @Nullable Integer shard;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "The limit for each copy. Default: 1m.")
+  Duration timeout = Duration.ofMinutes(1);
+
+  private boolean isSelected(String name) {
+    return agentName == null || agentName.equals(name);
+  }
+
+  /** Prints the result for each selected copy, and returns the exit code. */
+  int sampleCopies(ClusterConfig config, PrintWriter writer) throws InterruptedException {
+    List<Integer> exitCodes = new ArrayList<>();
+    for (AgentConfig agent : config.agents()) {
+      for (CopyConfig copy : agent.copies()) {
+        if (isSelected(agent.name()) && (shard == null || copy.shards().contains(shard))) {
+          int sampledShard = shard != null ? shard : Collections.min(copy.shards());
+          writer.printf("View '%s', shard %d, on %s: ", copy.view(), sampledShard, agent.name());
+          writer.flush();
+          exitCodes.add(sampleCopy(config, copy, sampledShard, writer));
+        }
+      }
+    }
+    if (exitCodes.isEmpty()) {
+      throw new CommandException("no copy to sample; check copies, --node and --shard");
+    }
+    return exitCodes.contains(ExitCodes.MISSING) ? ExitCodes.MISSING : Collections.max(exitCodes);
+  }
+
+  private int sampleCopy(ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer)
+      throws InterruptedException {
+    FutureTask<SampleResult> task =
+        new FutureTask<>(() -> ProjectionSampler.sampleCopy(config, copy, shard));
+    // A connector's read has no deadline, and must not keep the process alive.
+    Thread.ofPlatform().name("sample").daemon().start(task);
+    try {
+      return printResult(task.get(timeout.toMillis(), TimeUnit.MILLISECONDS), writer);
+    } catch (ExecutionException e) {
+      String cause = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
+      writer.println("cannot be sampled: " + escapeControlCharacters(cause));
+    } catch (TimeoutException e) {
+      task.cancel(true);
+      writer.println("not sampled within --timeout.");
+    }
+    return ExitCodes.ERROR;
+  }
+
+  private static int printResult(SampleResult result, PrintWriter writer) {
+    if (result.recordCount() == 0) {
+      writer.println("no sampled record is in the copy in the same version; try another --shard.");
+      return ExitCodes.ERROR;
+    }
+    boolean isEqual = result.recordCountsByDifference().isEmpty();
+    writer.printf(
+        "compared %s%s.%n",
+        formatCount(result.recordCount(), "record"), isEqual ? ", and found no difference" : "");
+    result
+        .recordCountsByDifference()
+        .forEach(
+            (difference, count) ->
+                writer.printf(
+                    "  %s: %s%n",
+                    formatCount(count, "record"), escapeControlCharacters(difference)));
+    return isEqual ? ExitCodes.SUCCESS : ExitCodes.MISSING;
+  }
+}
