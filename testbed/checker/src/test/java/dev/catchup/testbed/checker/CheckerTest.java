@@ -2,10 +2,12 @@ package dev.catchup.testbed.checker;
 
 import static dev.catchup.testbed.checker.truth.Limits.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.testbed.checker.SimulatedAuditor.Defect;
 import dev.catchup.testbed.common.events.Damage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +86,38 @@ final class CheckerTest {
 
     assertThat(result.violations()).isEmpty();
     assertThat(result.detectionSeconds().get("engine_damage").max()).isGreaterThan(80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 3 5 83 85, ''",
+    "NONE, 3 5 10 12, P2/gap_not_reported",
+    "UNDERSTATES_AGE, 3 5 83 85, P3/unreachable_not_unknown"
+  })
+  void appliesExternalOutages(Defect defect, String times, String expectedRules)
+      throws IOException {
+    SimulatedRun run = new SimulatedRun(directory, defect, true, 1);
+    run.damageKey(Damage.Kind.REMOVED, "cold-3");
+    run.stopCopyHost(80);
+    run.advanceSeconds(5);
+    assertThat(run.checkRun().passed()).isFalse();
+    Path file =
+        Files.writeString(
+            directory.resolve("faults"), "# From 4 s to 84 s.\r\ncopy_host:0 down " + times);
+
+    CheckResult result = Checker.recheck(directory, file);
+
+    assertThat(result.passed()).isEqualTo(expectedRules.isEmpty());
+    assertThat(String.join(" ", result.violationCounts().keySet())).contains(expectedRules);
+  }
+
+  @Test
+  void rejectsExternalOutageWithUnorderedTimes() throws IOException {
+    new SimulatedRun(directory, Defect.NONE, true, 1).checkRun();
+    Path file = Files.writeString(directory.resolve("faults"), "\nmonitor:0 down 1 2 4 3");
+
+    assertThatThrownBy(() -> Checker.recheck(directory, file))
+        .hasMessage(file + ":2: the four times must be in ascending order");
   }
 
   @Test

@@ -122,10 +122,15 @@ final class SimulatedRun {
 
   void killCopyHost(int seconds) {
     events.add(new RunEvent.OutageStarted(time, COPY_HOST, Outage.Kind.DOWN));
+    stopCopyHost(seconds);
+    events.add(new RunEvent.OutageEnded(time, COPY_HOST, Outage.Kind.DOWN));
+  }
+
+  /** Causes an outage that is not in the fault log. */
+  void stopCopyHost(int seconds) {
     isCopyHostDown = true;
     advanceSeconds(seconds);
     isCopyHostDown = false;
-    events.add(new RunEvent.OutageEnded(time, COPY_HOST, Outage.Kind.DOWN));
   }
 
   CheckResult checkRun() throws IOException {
