@@ -92,6 +92,7 @@ final class CopyHostBenchmark {
       try (ProductProcess agent =
           new ProductProcess(
               directory.resolve("agent.log"),
+              "512m",
               "agent",
               "--config",
               configFile.toString(),
@@ -124,7 +125,11 @@ final class CopyHostBenchmark {
       for (ViewShardReport report : collectReports()) {
         AuditResult result = report.result();
         Measurements.checkResult(
-            result != null && result.gaps().isEmpty() && report.scrubProblem() == null, report);
+            result != null
+                && result.gaps().isEmpty()
+                && report.scrubProblem() == null
+                && report.failure() == null,
+            report);
         maxAgeMillis = Math.max(maxAgeMillis, report.resultAgeMillis());
       }
       Thread.sleep(500);

@@ -91,6 +91,7 @@ final class MonitorBenchmark implements AutoCloseable {
       monitors.add(
           new ProductProcess(
               directory.resolve(index + ".log"),
+              "4g",
               "monitor",
               "--config",
               configFile.toString(),

@@ -14,15 +14,15 @@ final class ProductProcess implements AutoCloseable {
   private final Process process;
   private final Thread shutdownHook;
 
-  /** Starts the command; its output goes to {@code logFile}. */
-  ProductProcess(Path logFile, String... arguments) throws IOException {
+  /**
+   * Starts the command with a heap of at most {@code maxHeap}; its output goes to {@code logFile}.
+   */
+  ProductProcess(Path logFile, String maxHeap, String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(Path.of(System.getProperty("catchup.home"), "catchup").toString());
-    process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("CATCHUP_JAVA_OPTIONS", "-Xmx" + maxHeap);
+    process = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
     shutdownHook = new Thread(process::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }

@@ -36,7 +36,13 @@ final class SourceBenchmark {
     Path logFile = directory.resolve("testbed.log");
     try (ProductProcess testbed =
         new ProductProcess(
-            logFile, "testbed", "run", scenario.toString(), "--report", reportFile.toString())) {
+            logFile,
+            "16g",
+            "testbed",
+            "run",
+            scenario.toString(),
+            "--report",
+            reportFile.toString())) {
       int exitCode = testbed.waitForExit();
       Measurements.checkResult(exitCode == 0, Files.readString(logFile));
     }
