@@ -8,6 +8,9 @@ import dev.catchup.monitor.state.Backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -83,6 +86,34 @@ class StorageTest extends ClusterFixture {
     waitForStatus(0, 1, "MISSING");
     assertThat(cluster.getVerdict(0, 1).get("findings")).isEqualTo(findings);
     assertThat(cluster.getVerdict(0, 2).get("findings")).isEqualTo(laterFindings);
+  }
+
+  @Test
+  void recoversFromATornLogEntryOnEveryMonitor() throws Exception {
+    startCluster(3);
+    JsonNode findings = openFinding(0, 1);
+    cluster.getAgent().setReporting(false);
+    cluster.stopMonitors(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      // A length, the start of an entry, and the zeros with which Ratis preallocates a segment.
+      byte[] tornEntry = Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096);
+      Files.write(findOpenSegment(index), tornEntry, StandardOpenOption.APPEND);
+    }
+
+    cluster.startMonitors(0, 1, 2);
+
+    for (int index = 0; index < 3; index++) {
+      assertFindingsAfterRestart(index, 1, findings);
+    }
+  }
+
+  private Path findOpenSegment(int index) throws IOException {
+    try (Stream<Path> paths = Files.walk(cluster.getNode(index).dataDirectory())) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith("log_inprogress_"))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   private String fetchBackup() throws Exception {

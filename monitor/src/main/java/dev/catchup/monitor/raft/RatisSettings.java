@@ -51,6 +51,9 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(getStorageDirectory(node).toFile()));
     // Without metadata entries, the index that a leader announces to the witnesses is exact.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    // A power loss can tear the last entry. Dropping it is safe: every start assumes an old disk.
+    RaftServerConfigKeys.Log.setCorruptionPolicy(
+        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     configureTimeouts(properties);
     configureCompaction(properties);
     return properties;
