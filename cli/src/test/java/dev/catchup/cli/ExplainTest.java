@@ -58,6 +58,7 @@ class ExplainTest extends ClusterTestBase {
     cluster.replica.isUnreadable = true;
     cluster.waitForOutput("copy_unreadable", "status");
     assertStates("--key=first-0", 3, "unknown", "present");
+    assertStates("--key=unheard-of", 3, "unknown", "never_committed");
     assertThat(cluster.runCommand("explain", "--key=first-0").output())
         .containsPattern("Unknown for .* s: .*permission denied");
     assertThat(

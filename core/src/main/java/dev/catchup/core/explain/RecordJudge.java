@@ -42,12 +42,18 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     if (gap != null) {
       return judgeUncommittedGap(gap);
     }
-    Problem proofProblem = verdict.findProofProblem().orElse(null);
-    if (proofProblem != null) {
-      return ViewAnswer.createUnknown(
-          proofProblem, proofProblem.equals(problem) ? verdict.problemAgeMillis() : -1);
-    }
-    return inspection == null ? judgePosition() : judgeInspection(inspection);
+    return judgeUnusableEvidence(verdict)
+        .orElseGet(() -> inspection == null ? judgePosition() : judgeInspection(inspection));
+  }
+
+  /** Returns an UNKNOWN answer if the evidence of {@code verdict} proves no key correct. */
+  public static Optional<ViewAnswer> judgeUnusableEvidence(Verdict verdict) {
+    return verdict
+        .findProofProblem()
+        .map(
+            problem ->
+                ViewAnswer.createUnknown(
+                    problem, problem.equals(verdict.problem()) ? verdict.problemAgeMillis() : -1));
   }
 
   private Optional<Finding> findFinding(@Nullable KeyInspection inspection) {

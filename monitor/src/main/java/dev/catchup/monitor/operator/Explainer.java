@@ -28,11 +28,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Explains one record: finds it in the source, then asks each verdict's source agent about it. */
@@ -74,7 +76,7 @@ public final class Explainer {
               null,
               null,
               search.getHeadAgeMillis(),
-              views.stream().map(this::explainAbsence).toList()));
+              views.stream().map(view -> explainAbsence(view, target)).toList()));
     }
     List<List<PendingView>> pending = records.stream().map(this::startInspections).toList();
     List<Explanation> explanations = new ArrayList<>();
@@ -113,14 +115,28 @@ public final class Explainer {
     return recordsByShard.values().stream().limit(RecordLocator.MAX_RECORD_COUNT).toList();
   }
 
-  private Explanation.View explainAbsence(String view) {
+  /** A copy may hold a key that the source never had, so each shard's evidence must exclude it. */
+  private Explanation.View explainAbsence(String view, LocateRequest target) {
+    IntStream shards =
+        target.hasShard()
+            ? IntStream.of(target.getShard())
+            : IntStream.range(0, context.config().get().source().shardCount());
     ViewAnswer answer =
-        noQuorumSinceNanos.isEmpty()
-            ? ViewAnswer.createCorrect(RecordState.NEVER_COMMITTED)
-            : ViewAnswer.createUnknown(
-                ReadTime.NO_QUORUM,
-                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - noQuorumSinceNanos.getAsLong()));
+        shards
+            .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
+            .flatMap(Optional::stream)
+            .flatMap(verdict -> RecordJudge.judgeUnusableEvidence(verdict).stream())
+            .findFirst()
+            .orElseGet(this::confirmAbsence);
     return new Explanation.View(view, null, answer);
+  }
+
+  private ViewAnswer confirmAbsence() {
+    return noQuorumSinceNanos.isEmpty()
+        ? ViewAnswer.createCorrect(RecordState.NEVER_COMMITTED)
+        : ViewAnswer.createUnknown(
+            ReadTime.NO_QUORUM,
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - noQuorumSinceNanos.getAsLong()));
   }
 
   /**
