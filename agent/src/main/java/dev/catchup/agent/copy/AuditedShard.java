@@ -173,6 +173,11 @@ public final class AuditedShard {
     isInRound = false;
   }
 
+  /** Treats the rounds as flooded until one has a result. */
+  synchronized void expectFlood() {
+    isFlooded = true;
+  }
+
   /** Ends the round without a result; the next one starts a new session. */
   public synchronized void abandonRound() {
     isInRound = false;

@@ -2,9 +2,11 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.agent.copy.AuditedShard.Round;
 import dev.catchup.config.AgentConfig;
+import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage;
+import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
@@ -12,6 +14,7 @@ import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,8 @@ final class RoundBatch {
   private static final int RECORD_BUDGET = 131_072;
 
   private static final int MIN_RECORD_BUDGET = 256;
+  private static final int LARGE_ANSWER_ITEM_COUNT = 4_096;
+
   private static final long MAX_REQUEST_BYTE_COUNT = 4 << 20;
   private static final long OVERRIDE_BYTE_COUNT = 32;
 
@@ -87,9 +92,13 @@ final class RoundBatch {
         boolean mayContinue = step < GUARANTEED_STEP_COUNT || System.nanoTime() - deadlineNanos < 0;
         answerQueries(
             queries, mayContinue ? Math.max(MIN_RECORD_BUDGET, RECORD_BUDGET / queries.size()) : 0);
-        queries = exchangeMessages(client, header, readTime, true);
+        queries = exchangeMessages(client, header, readTime, isFlooded() || hasLargeAnswers());
       }
     } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED && isNarrowing()) {
+        // A small answer can reveal a flood, as for an emptied copy.
+        pendingMessages.keySet().forEach(AuditedShard::expectFlood);
+      }
       failPendingRounds(Reason.SOURCE_AGENT_UNREACHABLE, "the call failed with " + e.getMessage());
     } catch (RuntimeException e) {
       LOGGER.error("The rounds of view {} failed", header.getView(), e);
@@ -125,6 +134,21 @@ final class RoundBatch {
       }
     }
     return queries;
+  }
+
+  private boolean isNarrowing() {
+    return pendingMessages.values().stream().anyMatch(Answer.class::isInstance);
+  }
+
+  /** Few records are judged quickly, so a long wait for them would only delay the failover. */
+  private boolean hasLargeAnswers() {
+    int itemCount = 0;
+    for (CopyMessage message : pendingMessages.values()) {
+      if (message instanceof Answer answer) {
+        itemCount += answer.records().size() + answer.digests().size() * RecordRange.BUCKET_COUNT;
+      }
+    }
+    return itemCount > LARGE_ANSWER_ITEM_COUNT;
   }
 
   private void answerQueries(Map<AuditedShard, Query> queries, int recordBudget) {
