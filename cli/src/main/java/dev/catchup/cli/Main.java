@@ -52,6 +52,7 @@ public final class Main extends RootCommand {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler());
     int exitCode = ExitCodes.ERROR;
     try {
       exitCode = createCommandLine(arguments).execute(arguments);

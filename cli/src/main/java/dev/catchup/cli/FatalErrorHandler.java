@@ -1,0 +1,24 @@
+package dev.catchup.cli;
+
+import dev.catchup.cli.terminal.ExitCodes;
+
+/**
+ * Stops a node that has lost a thread to an {@link Error}, so that its supervisor restarts it.
+ *
+ * <p>{@code -XX:+ExitOnOutOfMemoryError} would also stop it for a failed allocation that is caught.
+ * A damaged length in a Lucene file causes one, and would do so again after each restart.
+ */
+final class FatalErrorHandler implements Thread.UncaughtExceptionHandler {
+  @Override
+  public void uncaughtException(Thread thread, Throwable error) {
+    try {
+      System.err.print("catchup: internal error in thread " + thread.getName() + ": ");
+      error.printStackTrace(System.err);
+    } finally {
+      if (error instanceof Error) {
+        // Shutdown hooks would write checkpoints of state that the thread left half changed.
+        Runtime.getRuntime().halt(ExitCodes.ERROR);
+      }
+    }
+  }
+}
