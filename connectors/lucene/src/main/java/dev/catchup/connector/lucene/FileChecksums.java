@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,14 @@ final class FileChecksums {
    */
   private static final long MAX_SEARCH_LENGTH = 16L << 20;
 
-  private static final int REFLECTED_POLYNOMIAL = 0xEDB88320;
+  private static final int CRC32_POLYNOMIAL = 0xEDB88320;
+  private static final int CRC32C_POLYNOMIAL = 0x82F63B78;
 
   private final long length;
-  private final int[] blockChecksums;
+
+  /** CRC32 in the high half and CRC32C in the low half, so that each confirms the other. */
+  private final long[] blockChecksums;
+
   private int bodyChecksum;
 
   /** The last 8 bytes of the file, which hold the expected {@link #bodyChecksum}. */
@@ -31,7 +36,7 @@ final class FileChecksums {
 
   private FileChecksums(long length) {
     this.length = length;
-    this.blockChecksums = new int[Math.toIntExact(Math.ceilDiv(length, BLOCK_SIZE))];
+    this.blockChecksums = new long[Math.toIntExact(Math.ceilDiv(length, BLOCK_SIZE))];
   }
 
   /** Computes the checksums of a file that is passed in sequential blocks. */
@@ -61,8 +66,11 @@ final class FileChecksums {
         checksums.footerChecksum = checksums.footerChecksum << 8 | Byte.toUnsignedInt(block.get(i));
       }
       CRC32 blockCrc = new CRC32();
-      blockCrc.update(block);
-      checksums.blockChecksums[(int) (offset / BLOCK_SIZE)] = (int) blockCrc.getValue();
+      blockCrc.update(block.duplicate());
+      CRC32C blockCrcC = new CRC32C();
+      blockCrcC.update(block);
+      checksums.blockChecksums[(int) (offset / BLOCK_SIZE)] =
+          blockCrc.getValue() << Integer.SIZE | blockCrcC.getValue();
       offset += size;
     }
 
@@ -87,7 +95,7 @@ final class FileChecksums {
     checksums.bodyChecksum = input.readInt();
     checksums.footerChecksum = input.readLong();
     for (int i = 0; i < checksums.blockChecksums.length; i++) {
-      checksums.blockChecksums[i] = input.readInt();
+      checksums.blockChecksums[i] = input.readLong();
     }
     return checksums;
   }
@@ -96,8 +104,8 @@ final class FileChecksums {
     output.writeLong(length);
     output.writeInt(bodyChecksum);
     output.writeLong(footerChecksum);
-    for (int blockChecksum : blockChecksums) {
-      output.writeInt(blockChecksum);
+    for (long blockChecksum : blockChecksums) {
+      output.writeLong(blockChecksum);
     }
   }
 
@@ -120,7 +128,8 @@ final class FileChecksums {
     if (baseline == null) {
       return length > MAX_SEARCH_LENGTH
           ? OptionalLong.empty()
-          : searchBit(bodyChecksum ^ (int) footerChecksum, 0, length - Long.BYTES);
+          : searchBit(
+              CRC32_POLYNOMIAL, bodyChecksum ^ (int) footerChecksum, 0, length - Long.BYTES);
     }
     if (baseline.length != length) {
       return OptionalLong.empty();
@@ -134,15 +143,21 @@ final class FileChecksums {
     }
     int block = changedBlocks[0];
     long startOffset = (long) block * BLOCK_SIZE;
-    int syndrome = blockChecksums[block] ^ baseline.blockChecksums[block];
-    return searchBit(syndrome, startOffset, Math.min(length, startOffset + BLOCK_SIZE));
+    long syndromes = blockChecksums[block] ^ baseline.blockChecksums[block];
+    long endOffset = Math.min(length, startOffset + BLOCK_SIZE);
+    OptionalLong bit =
+        searchBit(CRC32_POLYNOMIAL, (int) (syndromes >>> Integer.SIZE), startOffset, endOffset);
+    return bit.equals(searchBit(CRC32C_POLYNOMIAL, (int) syndromes, startOffset, endOffset))
+        ? bit
+        : OptionalLong.empty();
   }
 
-  /** CRC32 is linear: run backward from the syndrome, its register is 1 at the flipped bit. */
-  private static OptionalLong searchBit(int syndrome, long startOffset, long endOffset) {
+  /** A CRC is linear: run backward from the syndrome, its register is 1 at the flipped bit. */
+  private static OptionalLong searchBit(
+      int reflectedPolynomial, int syndrome, long startOffset, long endOffset) {
     int register = syndrome;
     for (long bit = endOffset * Byte.SIZE - 1; bit >= startOffset * Byte.SIZE; bit--) {
-      register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
+      register = register < 0 ? ((register ^ reflectedPolynomial) << 1) | 1 : register << 1;
       if (register == 1) {
         return OptionalLong.of(bit);
       }

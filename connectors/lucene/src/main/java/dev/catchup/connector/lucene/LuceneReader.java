@@ -25,7 +25,7 @@ import org.apache.lucene.util.IOUtils;
 
 /** Follows the latest commit of an index. It takes no lock and writes nothing. */
 final class LuceneReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 1;
+  private static final int CHECKPOINT_VERSION = 2;
   private static final int MAX_PIN_ATTEMPTS = 20;
 
   /** A commit and its segments by ID. */

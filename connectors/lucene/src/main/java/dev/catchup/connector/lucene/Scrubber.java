@@ -99,17 +99,22 @@ final class Scrubber implements Closeable {
     try {
       if (!file.isClosed()) {
         FileChecksums.Builder checksums = new FileChecksums.Builder(Files.size(path));
-        cursor = new Cursor(file, FileChannel.open(path, openOptions), checksums);
+        cursor = new Cursor(file, openChannel(path), checksums);
       }
     } catch (NoSuchFileException e) {
       // The next read fails if the latest commit still needs the file.
       file.requestReopen();
-    } catch (IOException | UnsupportedOperationException e) {
-      throw new IOException(
-          "cannot open %s with %s (see option scrub_direct_io): %s".formatted(path, openOptions, e),
-          e);
     }
     pendingFiles.remove();
+  }
+
+  /** Java has no query for the support of direct I/O. Any other failure occurs again without it. */
+  FileChannel openChannel(Path path) throws IOException {
+    try {
+      return FileChannel.open(path, openOptions);
+    } catch (IOException | UnsupportedOperationException _) {
+      return FileChannel.open(path);
+    }
   }
 
   private int readBlocks(Cursor current, long maxByteCount) throws IOException {

@@ -1,0 +1,30 @@
+package dev.catchup.connector.lucene;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.junit.jupiter.api.Test;
+
+class FileChecksumsTest {
+  /** The generator polynomial of CRC32 in file order; adding it leaves the CRC32 unchanged. */
+  private static final long CRC32_GENERATOR = 0x1DB710641L;
+
+  @Test
+  void doesNotTakeSeveralBitsWithTheSameCrc32ForOneBit() {
+    ByteBuffer file = ByteBuffer.allocate(1000).order(ByteOrder.LITTLE_ENDIAN);
+    FileChecksums baseline = computeChecksums(file);
+    FileChecksums oneBit = computeChecksums(file.put(10, (byte) 1));
+    FileChecksums severalBits = computeChecksums(file.putLong(500, CRC32_GENERATOR));
+
+    assertThat(severalBits.getSignature()).isEqualTo(oneBit.getSignature());
+    assertThat(oneBit.locateFlippedBit(baseline)).hasValue(80);
+    assertThat(severalBits.locateFlippedBit(baseline)).isEmpty();
+  }
+
+  private static FileChecksums computeChecksums(ByteBuffer file) {
+    FileChecksums.Builder builder = new FileChecksums.Builder(file.capacity());
+    builder.addBlock(file.duplicate());
+    return builder.build();
+  }
+}
