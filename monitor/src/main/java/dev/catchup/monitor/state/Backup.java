@@ -62,7 +62,7 @@ public final class Backup {
       snapshot = readSnapshot(input);
       findingCount =
           StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(snapshot)).openFindings().size();
-    } catch (IOException | JacksonException e) {
+    } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new IOException("cannot read the backup " + file + ": " + e, e);
     }
     RatisStorage.createFromSnapshot(config, node, snapshot);

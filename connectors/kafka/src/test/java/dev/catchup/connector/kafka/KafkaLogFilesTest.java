@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.Fuzzer;
 import dev.catchup.connector.contract.RecordingCopySink.Row;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
@@ -168,6 +169,30 @@ class KafkaLogFilesTest {
   void refusesToScanDuringSegmentSwap() throws IOException {
     Files.createFile(Path.of(logs.getSegment(0, 0) + ".swap"));
     assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("cleaner");
+  }
+
+  @Test
+  void survivesMutatedSegment() throws IOException {
+    logs.appendBatches(
+        0,
+        0,
+        createBatch(0, "a", "b"),
+        createTransaction(2, 1, "c"),
+        createMarker(3, 1, ControlRecordType.COMMIT),
+        MemoryRecords.withRecords(4L, Compression.gzip().build(), createRecord("d", "d")),
+        createBatch(5, "e"));
+    logs.setHighWatermark(0, 6);
+    Path segment = logs.getSegment(0, 0);
+
+    Fuzzer.fuzzDecoder(
+        Files.readAllBytes(segment),
+        5_000,
+        input -> {
+          Files.write(segment, input);
+          follower.close();
+          follower.readChanges();
+          follower.completeScrubPass();
+        });
   }
 
   private void assertState(long expectedWatermark, Row... expectedRows) throws IOException {

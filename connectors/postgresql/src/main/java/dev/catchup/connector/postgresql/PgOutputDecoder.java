@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Decodes the row messages of version 1 of the pgoutput protocol, for one table. */
 final class PgOutputDecoder {
@@ -21,6 +22,15 @@ final class PgOutputDecoder {
 
   /** Adds the changes of one message, whose {@code type} has been read, to {@code changes}. */
   void decodeMessage(byte type, ByteBuffer message, Change.Commit commit, List<Change> changes)
+      throws IOException {
+    try {
+      decodeBody(type, message, commit, changes);
+    } catch (RuntimeException e) {
+      throw new IOException("malformed pgoutput message of type " + (char) type + ": " + e, e);
+    }
+  }
+
+  private void decodeBody(byte type, ByteBuffer message, Change.Commit commit, List<Change> changes)
       throws IOException {
     if (type == 'T') {
       decodeTruncate(message, commit, changes);
@@ -103,7 +113,9 @@ final class PgOutputDecoder {
       byte kind = message.get();
       byte[] value = null;
       if (kind == 't') {
-        value = new byte[message.getInt()];
+        int length = message.getInt();
+        Objects.checkFromIndexSize(message.position(), length, message.limit());
+        value = new byte[length];
         message.get(value);
       }
       if (index >= 0 && kind == 'u') {

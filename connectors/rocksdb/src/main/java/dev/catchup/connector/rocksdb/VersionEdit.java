@@ -97,6 +97,9 @@ final class VersionEdit {
 
   private static byte[] decodeUserKey(ByteDecoder decoder) throws IOException {
     Bytes internalKey = decoder.readLengthPrefixed();
+    if (internalKey.length() < INTERNAL_KEY_SUFFIX_LENGTH) {
+      throw new IOException("MANIFEST has an internal key of length " + internalKey.length());
+    }
     return internalKey.slice(0, internalKey.length() - INTERNAL_KEY_SUFFIX_LENGTH).toArray();
   }
 }

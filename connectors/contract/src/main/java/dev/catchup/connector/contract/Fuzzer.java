@@ -1,0 +1,68 @@
+package dev.catchup.connector.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+
+/** Feeds seeded mutations of a valid input to a decoder, under a cap on time and allocation. */
+public final class Fuzzer {
+  /** May reject its input with an {@link IOException} only. */
+  public interface Decoder {
+    void decodeInput(byte[] input) throws IOException;
+  }
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final long MAX_ALLOCATED_BYTE_COUNT = 128L << 20;
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  private Fuzzer() {}
+
+  public static void fuzzDecoder(byte[] validInput, int seedCount, Decoder decoder) {
+    assertTimeoutPreemptively(
+        TIMEOUT,
+        () -> {
+          decoder.decodeInput(validInput);
+          for (int seed = 0; seed < seedCount; seed++) {
+            runSeed(seed, validInput, decoder);
+          }
+        });
+  }
+
+  private static void runSeed(int seed, byte[] validInput, Decoder decoder) {
+    byte[] input = mutateBytes(validInput, new Random(seed));
+    long startByteCount = THREADS.getCurrentThreadAllocatedBytes();
+    try {
+      decoder.decodeInput(input);
+    } catch (IOException _) {
+      // The input was rejected.
+    } catch (RuntimeException | OutOfMemoryError e) {
+      throw new AssertionError("the decoder failed: seed=" + seed, e);
+    }
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - startByteCount)
+        .as("allocated bytes, seed=%d", seed)
+        .isLessThan(MAX_ALLOCATED_BYTE_COUNT);
+  }
+
+  private static byte[] mutateBytes(byte[] original, Random random) {
+    byte[] bytes = original.clone();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      int index = random.nextInt(bytes.length);
+      int endIndex = Math.min(bytes.length, index + random.nextInt(1, 12));
+      switch (random.nextInt(6)) {
+        case 0 -> Arrays.fill(bytes, index, endIndex, (byte) 0);
+        case 1 -> Arrays.fill(bytes, index, endIndex, (byte) 0xff);
+        case 2 -> bytes[index] = (byte) random.nextInt();
+        case 3 -> bytes = Arrays.copyOf(bytes, index + 1);
+        default -> bytes[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.catchup.connector.postgresql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.connector.contract.Fuzzer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PgOutputFuzzTest {
+  private static final int TABLE_OID = 16_384;
+  private static final int TEXT_OID = 25;
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          TABLE_OID,
+          "t",
+          List.of(new Column("id", "id", TEXT_OID, -1, "textout", "")),
+          List.of(0),
+          "publication",
+          null);
+
+  @Test
+  void survivesMutatedRelationAndUpdate() {
+    ByteBuffer messages = ByteBuffer.allocate(100);
+    messages.putInt(TABLE_OID).put("public\0t\0d".getBytes(UTF_8)).putShort((short) 1);
+    messages.put("\1id\0".getBytes(UTF_8)).putInt(TEXT_OID).putInt(-1);
+    messages.putInt(TABLE_OID);
+    for (byte tupleKind : "KN".getBytes(UTF_8)) {
+      messages.put(tupleKind).putShort((short) 1).put((byte) 't').putInt(1).put(tupleKind);
+    }
+
+    Fuzzer.fuzzDecoder(
+        Arrays.copyOf(messages.array(), messages.position()),
+        20_000,
+        PgOutputFuzzTest::decodeMessages);
+  }
+
+  private static void decodeMessages(byte[] input) throws IOException {
+    PgOutputDecoder decoder = new PgOutputDecoder(SCHEMA);
+    ByteBuffer messages = ByteBuffer.wrap(input);
+    for (byte type : "RU".getBytes(UTF_8)) {
+      decoder.decodeMessage(type, messages, new Change.Commit(0), new ArrayList<>());
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.catchup.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.audit.RoundContext;
+import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.copy.CopySession;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.round.CopyMessage;
+import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage;
+import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.protocol.v1.CopyMessageProto;
+import dev.catchup.protocol.v1.SourceMessageProto;
+import dev.catchup.spi.KeyId;
+import java.lang.foreign.Arena;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Mutates the messages between real sessions. A round may fail, but the next ones must be right.
+ */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AuditRoundFuzzTest {
+  private static final String HISTORY_ID = "history";
+  private static final int MAX_STEP_COUNT = 100;
+
+  private final SourceShard source = createSource();
+  private final CopySession copy = new CopySession(1);
+  private Random random;
+  private AuditSession session;
+  private KnownGaps knownGaps;
+  private boolean isMutating = true;
+  private long head = -1;
+  private long skippedCount;
+  private long nowNanos;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("fuzz.seeds", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recoversFromMutatedMessages(int seed) {
+    random = new Random(seed);
+    replaceSession();
+    for (int round = 0; round < 100; round++) {
+      commitEntries();
+      try {
+        runRound();
+      } catch (RuntimeException _) {
+        replaceSession(); // As both agents do.
+      }
+      if (random.nextInt(5) == 0) {
+        replaceSession();
+      }
+    }
+
+    isMutating = false;
+    knownGaps = null;
+    replaceSession();
+    runRound();
+    assertThat(runRound().orElseThrow().gaps().stream().mapToLong(GapGroup::recordCount).sum())
+        .isEqualTo(skippedCount);
+  }
+
+  private void commitEntries() {
+    for (int count = 0; count < 10; count++) {
+      KeyId key = new KeyId(random.nextLong(), random.nextLong());
+      long[] fingerprints = {Fingerprints.computeRowTerm(++head)};
+      source.appendEntry(head, key, ("key-" + head).getBytes(UTF_8), fingerprints, nowNanos);
+      if (random.nextInt(20) == 0) {
+        skippedCount++;
+      } else {
+        copy.getIndex().putRecord(key, head, head);
+      }
+    }
+    copy.setWatermark(head);
+  }
+
+  private Optional<AuditResult> runRound() {
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    SourceMessage reply = sendMessage(copy.takeSnapshot(copy.isStarting() ? knownGaps : null));
+    for (int step = 0; reply instanceof Query query; step++) {
+      assertThat(step).isLessThan(MAX_STEP_COUNT);
+      reply = sendMessage(copy.answerQuery(query, 100_000).orElseThrow());
+    }
+    if (!(reply instanceof Judgement judgement)) {
+      return Optional.empty();
+    }
+    copy.acceptJudgement(judgement);
+    knownGaps = new KnownGaps(HISTORY_ID, judgement.result().gaps());
+    return Optional.of(judgement.result());
+  }
+
+  private SourceMessage sendMessage(CopyMessage message) {
+    Message request = mutateAtRandom(AuditCodec.encodeCopyMessage(0, message));
+    SourceMessage reply =
+        switch (AuditCodec.decodeCopyMessage((CopyMessageProto) request)) {
+          case Snapshot snapshot ->
+              session.acceptSnapshot(
+                  snapshot, new RoundContext(head, 0, nowNanos, nowNanos, null), nowNanos);
+          case Answer answer -> session.acceptAnswer(answer, nowNanos);
+        };
+    return AuditCodec.decodeSourceMessage(
+        (SourceMessageProto) mutateAtRandom(AuditCodec.encodeSourceMessage(reply)));
+  }
+
+  private Message mutateAtRandom(Message message) {
+    return isMutating && random.nextInt(4) == 0
+        ? new MessageMutator(random).mutateMessage(message)
+        : message;
+  }
+
+  private void replaceSession() {
+    ViewPolicy policy = new ViewPolicy(0, true, Duration.ofSeconds(45));
+    session =
+        new AuditSession(source, policy, GapLimits.createForMemory(1L << 30), random::nextLong);
+    copy.endSession();
+  }
+
+  private static SourceShard createSource() {
+    long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 16);
+    ChunkPool pool =
+        new ChunkPool(
+            () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
+            chunkByteCount);
+    return new SourceShard(HISTORY_ID, 0, 1, pool);
+  }
+}
