@@ -67,9 +67,7 @@ final class RocksDbReader implements CopyReader {
 
   @Override
   public void close() throws IOException {
-    try (scrubber) {
-      follower.close();
-    }
+    follower.close();
   }
 
   private static final class KeyCollector implements EntryListener {

@@ -2,7 +2,6 @@ package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.rocksdb.DamageLog.WalExtent;
 import dev.catchup.spi.CopyReader.ScrubStep;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -23,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Verifies live SST files and unflushed WAL files against the engine's checksums, file by file. */
-final class Scrubber implements Closeable {
+final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
   /**
@@ -38,9 +37,6 @@ final class Scrubber implements Closeable {
   private final Deque<TableFile> pendingTables = new ArrayDeque<>();
   private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
   private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
-
-  /** Separate from the reader's, so that a pass covers files that the reader has not yet seen. */
-  private @Nullable ManifestTailer manifest;
 
   private long passByteCount;
 
@@ -72,23 +68,18 @@ final class Scrubber implements Closeable {
     return new ScrubStep(readByteCount, passByteCount, isPassComplete());
   }
 
-  @Override
-  public void close() throws IOException {
-    if (manifest != null) {
-      manifest.close();
-      manifest = null;
-    }
-  }
-
   private boolean isPassComplete() {
     return pendingTables.isEmpty() && pendingWalExtents.isEmpty();
   }
 
   private void beginPass() throws IOException {
-    ManifestTailer current = refreshManifest();
-    damageByFileNumber.values().removeIf(damage -> !current.isLive(damage.file));
+    List<TableFile> liveFiles = readLiveFiles();
+    damageByFileNumber
+        .values()
+        .removeIf(
+            damage -> liveFiles.stream().noneMatch(file -> file.number() == damage.file.number()));
     // A fixed order keeps the interval between two checks of a file close to the pass duration.
-    current.getLiveFiles().stream()
+    liveFiles.stream()
         .sorted(Comparator.comparingLong(TableFile::number))
         .forEach(pendingTables::add);
     pendingWalExtents.addAll(damageLog.getWalExtents());
@@ -97,18 +88,12 @@ final class Scrubber implements Closeable {
             + pendingWalExtents.stream().mapToLong(extent -> extent.end().offset()).sum();
   }
 
-  private ManifestTailer refreshManifest() throws IOException {
-    if (manifest != null) {
-      try {
-        manifest.readChanges(change -> {});
-        return manifest;
-      } catch (StoreChangedException e) {
-        close();
-      }
+  /** Reads the whole MANIFEST, which also verifies it. */
+  private List<TableFile> readLiveFiles() throws IOException {
+    try (ManifestTailer manifest = new ManifestTailer(directory)) {
+      manifest.readChanges(change -> {});
+      return manifest.getLiveFiles();
     }
-    manifest = new ManifestTailer(directory);
-    manifest.readChanges(change -> {});
-    return manifest;
   }
 
   private long scrubWal(WalExtent extent) throws IOException {
@@ -125,8 +110,7 @@ final class Scrubber implements Closeable {
   private long scrubTable(TableFile file) throws IOException {
     Path path = directory.resolve(file.getName());
     try {
-      // The store serves cached pages from memory. Direct I/O keeps the rest out of the cache.
-      if (TableReader.isIntact(path, !isInPageCache(path))) {
+      if (isIntact(path)) {
         updateDamage(file, null);
       } else {
         locateDamage(file, path);
@@ -157,6 +141,16 @@ final class Scrubber implements Closeable {
     if (damage != null) {
       damageByFileNumber.put(file.number(), damage);
       damageLog.addChangedRanges(damage.unreadableRanges);
+    }
+  }
+
+  /** The store serves cached pages from memory. Direct I/O keeps the rest out of the cache. */
+  private static boolean isIntact(Path path) throws IOException {
+    try {
+      return TableReader.isIntact(path, !isInPageCache(path));
+    } catch (IOException _) {
+      // The file system may lack direct I/O. Any other failure occurs again without it.
+      return TableReader.isIntact(path, false);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.catchup.connector.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,20 @@ class ScrubTest extends StoreTestBase {
           .hasSizeLessThan(previousCount)
           .isEqualTo(store.readServableEntries(keys));
     }
+  }
+
+  @Test
+  void failsOnManifestThatIsDamagedAfterItWasRead() throws Exception {
+    openStore();
+    putEntries(0, 10, "initial");
+    store.flush();
+    mirror.readEntries();
+    mirror.completeScrubPass();
+
+    TestStore.flipBit(
+        store.directory.resolve(StoreFiles.readManifestName(store.directory)), "d/0/key-00000");
+
+    assertThatIOException().isThrownBy(mirror::completeScrubPass).withMessageContaining("MANIFEST");
   }
 
   @Test

@@ -89,7 +89,6 @@ final class StoreMirror implements EntryListener, Closeable {
   @Override
   public void close() throws IOException {
     follower.close();
-    scrubber.close();
   }
 
   private void open(@Nullable ReaderCheckpoint checkpoint) throws IOException {
