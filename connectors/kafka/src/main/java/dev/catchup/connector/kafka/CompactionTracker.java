@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * consumer sees the same offset hole for a compacted entry and for a transaction marker.
  */
 final class CompactionTracker {
-  /** The cleaner skips the active segment, so a reader this close to the head is ahead of it. */
+  /** The cleaner skips the active segment. Unless segments are short, it holds this much time. */
   private static final Duration LIVE_WINDOW = Duration.ofSeconds(5);
 
   private @Nullable Long atHeadNanos;
@@ -29,7 +29,7 @@ final class CompactionTracker {
     // The skipped offsets are newer than both the last entry and the last head that was reached.
     if (policy.isCompacted()
         && System.currentTimeMillis() - lastRecordTimeMillis >= minLag.toMillis()
-        && (atHeadNanos == null || isBehindHead(atHeadNanos, minLag))) {
+        && (atHeadNanos == null || isBehindHead(atHeadNanos, minLag, policy))) {
       holeSeenNanos = System.nanoTime();
     }
   }
@@ -37,7 +37,7 @@ final class CompactionTracker {
   boolean canTombstonesHaveExpired(CleanupPolicy policy) {
     return policy.isCompacted()
         && atHeadNanos != null
-        && isBehindHead(atHeadNanos, policy.deleteRetention());
+        && isBehindHead(atHeadNanos, policy.deleteRetention(), policy);
   }
 
   /** Returns whether the entry that overwrote a removed one may lie above {@code head}. */
@@ -52,8 +52,9 @@ final class CompactionTracker {
     return hasHole;
   }
 
-  private static boolean isBehindHead(long atHeadNanos, Duration minAge) {
+  private static boolean isBehindHead(long atHeadNanos, Duration minAge, CleanupPolicy policy) {
     Duration age = Duration.ofNanos(System.nanoTime() - atHeadNanos);
-    return age.compareTo(LIVE_WINDOW) > 0 && age.compareTo(minAge) >= 0;
+    return (policy.hasShortSegments() || age.compareTo(LIVE_WINDOW) > 0)
+        && age.compareTo(minAge) >= 0;
   }
 }

@@ -19,6 +19,7 @@ final class PartitionLog {
   private final String topicId;
   private final Consumer<byte[], byte[]> consumer;
   private final RecordFormat format;
+  private final BaseOffsetGuard baseOffsetGuard = new BaseOffsetGuard();
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
   private boolean hasHistory;
@@ -34,6 +35,7 @@ final class PartitionLog {
   private int lastEpoch = NO_EPOCH;
 
   private int headEpoch = NO_EPOCH;
+  private boolean hasTableTruncation;
   private boolean isRereadingLastEntry;
   private @Nullable Head target;
   private long lastReadNanos;
@@ -56,6 +58,11 @@ final class PartitionLog {
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns whether an entry that deletes every record has been delivered. */
+  boolean hasTableTruncation() {
+    return hasTableTruncation;
   }
 
   boolean needsStartOffset() {
@@ -86,6 +93,7 @@ final class PartitionLog {
 
   /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
   void acceptHead(Head head, long offsetAtRequest, CleanupPolicy policy, SourceSink sink) {
+    baseOffsetGuard.acceptHead(head);
     if (hasHistory && head.endOffset() < offsetAtRequest) {
       recordTruncation();
       return;
@@ -120,6 +128,10 @@ final class PartitionLog {
       CleanupPolicy policy,
       SourceSink sink) {
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (target != null && !baseOffsetGuard.acceptJump(nextOffset, record.offset(), target)) {
+        stopAtJump(record.offset(), sink);
+        return;
+      }
       if (record.offset() >= nextOffset) {
         deliverRecord(record, policy, sink);
       } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
@@ -206,11 +218,22 @@ final class PartitionLog {
     isPositioned = true;
   }
 
+  private void stopAtJump(long recordOffset, SourceSink sink) {
+    resetPosition();
+    if (baseOffsetGuard.isDamaged(nextOffset, recordOffset)) {
+      sink.markUnavailable(
+          partition.partition(),
+          "partition %s: the batch at offset %d has the corrupt base offset %d"
+              .formatted(partition, nextOffset, recordOffset));
+    }
+  }
+
   private void deliverRecord(
       ConsumerRecord<byte[], byte[]> record, CleanupPolicy policy, SourceSink sink) {
     advanceTo(record.offset(), policy);
     Change change = format.decodeRecord(record.key(), record.value());
     if (change.isTruncation()) {
+      hasTableTruncation = true;
       sink.deleteAllRecords(partition.partition(), record.offset(), record.timestamp());
     } else {
       sink.appendEntry(

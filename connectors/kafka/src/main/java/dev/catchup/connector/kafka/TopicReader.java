@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka;
 import dev.catchup.connector.kafka.TopicWatcher.Snapshot;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceSink;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -60,13 +61,14 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns once each responsive shard is synchronized, at the deadline, or if the ID changes. */
   void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceSink sink)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     headRequests.sendRequests(logs, initialSnapshot.description(), sink);
     long nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     Snapshot snapshot = initialSnapshot;
     while (snapshot != null && isReaderOf(snapshot)) {
       headRequests.applyResponses(snapshot.policy(), sink);
       boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot.policy(), sink);
+      checkTableTruncations(snapshot);
       boolean isReading = isFetching || headRequests.isAwaitingResponses();
       boolean needsCheck = reportHeads(snapshot, sink);
       long nowNanos = System.nanoTime();
@@ -90,6 +92,22 @@ final class TopicReader implements AutoCloseable {
   public void close() {
     headRequests.close();
     fetcher.close();
+  }
+
+  /**
+   * A table's truncation is in one partition only, and has no position in the others. No head is
+   * reported after it, so that a restarted reader reads it again.
+   */
+  private void checkTableTruncations(Snapshot snapshot) throws IOException {
+    int partitionCount = snapshot.description().partitions().size();
+    for (PartitionLog log : logs) {
+      if (partitionCount > 1 && log.hasTableTruncation()) {
+        watcher.requestSnapshot();
+        throw new IOException(
+            "partition %s truncates the table, which has no order among %d partitions; re-create the topic"
+                .formatted(log.getPartition(), partitionCount));
+      }
+    }
   }
 
   /** Returns whether a shard is at its head, but needs a newer check of the topic ID. */

@@ -194,6 +194,44 @@ class KafkaSourceTest extends SourceConnectorContract {
   }
 
   @Test
+  void stopsAtBatchWhoseBaseOffsetLiesPastTheHead() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+    commitEntry(0, "b", DOCUMENT);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    LogDirectory.flipBit(segment, Long.BYTES - 1, 4);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      assertThat(sink.getShard(0).unavailableDetail).contains("corrupt base offset 16");
+      assertThat(sink.getShard(0).entries).isEmpty();
+
+      LogDirectory.flipBit(segment, Long.BYTES - 1, 4);
+      assertThat(sink.readToHead(reader, 0).entries)
+          .containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+    }
+  }
+
+  @Test
+  void failsEveryShardAfterTableTruncationInOneOfSeveralPartitions() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, null, "{\"op\":\"t\"}");
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getBootstrapServers(),
+            "topic",
+            topic,
+            "format",
+            "debezium");
+    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+      assertThatThrownBy(() -> reader.readEntries(sink, TIMEOUT))
+          .hasMessageContaining("truncates the table");
+    }
+    assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+  }
+
+  @Test
   void reportsRejectedPassword() throws Exception {
     Map<String, String> properties = new HashMap<>(cluster.createSecureProperties());
     properties.compute("sasl.jaas.config", (_, login) -> login.replace("test-", "wrong-"));
