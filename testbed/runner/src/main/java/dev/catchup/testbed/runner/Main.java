@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner;
 
 import dev.catchup.testbed.common.scenario.ScenarioException;
 import dev.catchup.testbed.runner.demo.DemoCommand;
+import dev.catchup.testbed.runner.generate.GenerateCommand;
 import dev.catchup.testbed.runner.latency.LatencyCommand;
 import dev.catchup.testbed.runner.run.RecheckCommand;
 import dev.catchup.testbed.runner.run.RunCommand;
@@ -35,7 +36,12 @@ public final class Main {
   @Command(
       name = "testbed",
       description = "Tests the auditor on real stores, under load and faults.",
-      subcommands = {RunCommand.class, LatencyCommand.class, RecheckCommand.class})
+      subcommands = {
+        RunCommand.class,
+        LatencyCommand.class,
+        RecheckCommand.class,
+        GenerateCommand.class
+      })
   static final class TestbedCommand {}
 
   private Main() {}
