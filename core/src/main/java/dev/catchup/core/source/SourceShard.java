@@ -40,6 +40,9 @@ public final class SourceShard {
   private long historyFloor = Positions.BEFORE_FIRST;
   private long floorCommitNanos;
 
+  /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
+  private @Nullable Long retainedDeleteNanos;
+
   /**
    * Creates an empty shard.
    *
@@ -116,9 +119,17 @@ public final class SourceShard {
     }
   }
 
-  /** Gives up the history through {@code position}, where entries may have been compacted away. */
+  /**
+   * Gives up the history through {@code position}, where entries may have been compacted away.
+   * Deleted keys stay until {@link #trimHistory}, so that a skipped delete is named by its
+   * position.
+   */
   public void markCompacted(long position) {
-    dropHistoryBefore(history.findIndexAbove(position));
+    long end = history.findIndexAbove(position);
+    if (end > history.getFirstIndex()) {
+      dropEntriesBefore(end);
+      retainedDeleteNanos = floorCommitNanos;
+    }
     historyFloor = Math.max(historyFloor, position);
   }
 
@@ -131,6 +142,10 @@ public final class SourceShard {
       end++;
     }
     dropHistoryBefore(end);
+    if (retainedDeleteNanos != null && retainedDeleteNanos - cutoffNanos < 0) {
+      purgeDeletedKeys(Long.MAX_VALUE);
+      retainedDeleteNanos = null;
+    }
   }
 
   /** Returns all pooled memory. The shard must not be used afterwards. */
@@ -258,7 +273,10 @@ public final class SourceShard {
     }
     history.dropEntriesFrom(endIndex);
     lastPosition = position;
-    purgeDeletedKeys();
+    validateIndex();
+    // Undoing an insert leaves a key that was never written.
+    purgeDeletedKeys(Positions.BEFORE_FIRST);
+    retainedDeleteNanos = floorCommitNanos;
   }
 
   private void undoEntry(long entry) throws IOException {
@@ -275,15 +293,25 @@ public final class SourceShard {
     index.setColumn(slot, NAME, getNameOffset(slot) << 1 | (isAbsent ? 1 : 0));
   }
 
-  /** Forgets the deleted keys whose last entry a checkpoint left out. */
-  private void purgeDeletedKeys() throws IOException {
-    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
+  private void validateIndex() throws IOException {
+    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot + 1)) {
       long entry = getEntryIndex(slot);
       CheckpointInput.checkValue(entry < history.getEndIndex(), "entry index", entry);
-      if (isDeleted(slot) && entry < history.getFirstIndex()) {
-        long offset = getNameOffset(slot);
-        CheckpointInput.checkValue(keyNames.isValidOffset(offset), "name offset", offset);
-        keyNames.releaseKey(offset);
+      long offset = getNameOffset(slot);
+      CheckpointInput.checkValue(
+          !isDeleted(slot) || keyNames.isValidOffset(offset), "name offset", offset);
+    }
+  }
+
+  /**
+   * Forgets the keys that were deleted through {@code maxPosition} by an entry that was dropped.
+   */
+  private void purgeDeletedKeys(long maxPosition) {
+    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
+      if (isDeleted(slot)
+          && getEntryIndex(slot) < history.getFirstIndex()
+          && index.getColumn(slot, POSITION) <= maxPosition) {
+        keyNames.releaseKey(getNameOffset(slot));
         index.removeSlot(slot);
       } else {
         slot++;
@@ -336,6 +364,10 @@ public final class SourceShard {
         purgeIfDeleted(entry);
       }
     }
+    dropEntriesBefore(end);
+  }
+
+  private void dropEntriesBefore(long end) {
     historyFloor = Math.max(historyFloor, history.getPosition(end - 1));
     floorCommitNanos = history.getCommitNanos(end - 1);
     history.dropEntriesBefore(end);

@@ -207,9 +207,22 @@ class GapConfirmationTest {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, null);
     fixture.source.markCompacted(fixture.head);
+    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
+    assertThat(fixture.source.listKeysAt(fixture.head, 1)).isEmpty();
 
     assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
     assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
+  }
+
+  @Test
+  void namesPositionOfSkippedDeleteInCompactedLog() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.skipWrite(5, null);
+    fixture.source.markCompacted(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRounds(5)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.UNEXPECTED, 100L));
   }
 
   @Test
