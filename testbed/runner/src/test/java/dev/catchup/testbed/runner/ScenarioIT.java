@@ -12,12 +12,20 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the packaged testbed against the packaged product. */
+@Execution(ExecutionMode.CONCURRENT)
 class ScenarioIT {
   private static final Path PROJECT_DIRECTORY = Path.of("../..").toAbsolutePath().normalize();
+
+  /** One run's share of the machine, for which the testbed chooses its light JVM settings. */
+  private static final int CORE_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
   @TempDir private Path directory;
 
@@ -33,6 +41,24 @@ class ScenarioIT {
     assertThat(report.at("/detection_seconds/skip_contiguous/count").asInt()).isEqualTo(1);
     assertThat(report.at("/detection_seconds/engine_damage/count").asInt()).isEqualTo(1);
     assertThat(report.path("auditor_cpu_seconds").asDouble()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node-faults",
+        "network-faults",
+        "data-faults",
+        "source-replicas",
+        "auditor-disks",
+        "single-nodes",
+        "floods"
+      })
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
+  void passesScenario(String name) throws IOException, InterruptedException {
+    int exitCode = runScenario(PROJECT_DIRECTORY.resolve("scenarios/" + name + ".yaml"));
+
+    assertThat(exitCode).as(readOutput()).isZero();
   }
 
   @Test
@@ -107,6 +133,7 @@ class ScenarioIT {
         new ArrayList<>(
             List.of(
                 "@" + PROJECT_DIRECTORY.resolve("cli/jvm.options"),
+                "-XX:ActiveProcessorCount=" + CORE_COUNT,
                 "-Dcatchup.home=" + PROJECT_DIRECTORY,
                 "-cp",
                 "target/lib/*",
