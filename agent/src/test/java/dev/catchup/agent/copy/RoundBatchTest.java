@@ -50,7 +50,8 @@ class RoundBatchTest {
     SourceAgentClient client = new SourceAgentClient(Transport.PLAINTEXT);
     Address address = Address.parse("127.0.0.1:" + server.getPort());
     AuditedShard shard =
-        new AuditedShard(0, new ShardOutcome("view", 0, Environment.SYSTEM), Environment.SYSTEM);
+        new AuditedShard(
+            0, new ShardOutcome("view", 0, Environment.SYSTEM), false, Environment.SYSTEM);
     shard.setSourceAgents(
         List.of(new AgentConfig("source", address, address, Path.of(""), true, 1, List.of())));
     try {
