@@ -5,6 +5,7 @@ import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.checker.rules.RunCheck;
 import dev.catchup.testbed.checker.truth.FaultLog;
 import dev.catchup.testbed.checker.truth.GroundTruthCollector;
+import dev.catchup.testbed.common.MonitorAccess;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.RunEvent;
 import java.io.IOException;
@@ -31,16 +32,16 @@ public final class Checker implements AutoCloseable {
 
   private volatile long recordingEndTime;
 
-  private Checker(RunSpec spec) throws IOException {
+  private Checker(RunSpec spec, MonitorAccess access) throws IOException {
     this.spec = spec;
     collector = new GroundTruthCollector(spec, origin);
-    clients = RecordingClients.start(spec, origin);
+    clients = RecordingClients.start(spec, origin, access);
   }
 
   /** Starts recording. Call when the initial records are committed, and before the timed load. */
-  public static Checker start(RunSpec spec) throws IOException {
+  public static Checker start(RunSpec spec, MonitorAccess access) throws IOException {
     Files.createDirectories(spec.directory());
-    return new Checker(spec);
+    return new Checker(spec, access);
   }
 
   /** Checks the files that {@link #finish} left in {@code directory}; needs no running node. */

@@ -15,6 +15,7 @@ import dev.catchup.testbed.checker.recording.Sample;
 import dev.catchup.testbed.checker.recording.Status;
 import dev.catchup.testbed.checker.recording.Verdict;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
+import dev.catchup.testbed.common.MonitorAccess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -73,7 +74,8 @@ final class RecordingClientsTest {
             2,
             50);
 
-    try (RecordingClients clients = RecordingClients.start(spec, new WallClockOrigin(0, 0))) {
+    try (RecordingClients clients =
+        RecordingClients.start(spec, new WallClockOrigin(0, 0), MonitorAccess.PLAINTEXT)) {
       await().until(() -> statusCount.get() > 1 && findingsCount.get() > 1 && queryCount.get() > 0);
       assertThat(clients.getFirstError()).isEmpty();
     } finally {

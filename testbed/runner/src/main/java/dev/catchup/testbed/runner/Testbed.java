@@ -29,13 +29,15 @@ public final class Testbed implements AutoCloseable {
   private final LoadGenerator load;
   private @Nullable FaultScheduler faults;
 
-  public Testbed(Scenario scenario, ClusterOptions options) throws IOException {
+  public Testbed(Scenario scenario, ClusterOptions options)
+      throws IOException, InterruptedException {
     // Broker CPU time follows the request rate, not the record rate.
     this(scenario, options, Duration.ofMillis(Machine.detectMachine().isSmall() ? 250 : 20));
   }
 
   /** Creates a testbed whose producers have {@code linger} as their {@code linger.ms}. */
-  public Testbed(Scenario scenario, ClusterOptions options, Duration linger) throws IOException {
+  public Testbed(Scenario scenario, ClusterOptions options, Duration linger)
+      throws IOException, InterruptedException {
     cluster = new Cluster(scenario, options, new LocalLauncher());
     schedule = new FaultSchedule(scenario);
     load =

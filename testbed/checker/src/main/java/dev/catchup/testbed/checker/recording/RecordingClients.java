@@ -1,6 +1,7 @@
 package dev.catchup.testbed.checker.recording;
 
 import dev.catchup.testbed.checker.RunSpec;
+import dev.catchup.testbed.common.MonitorAccess;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -39,8 +40,8 @@ public final class RecordingClients implements AutoCloseable {
   private final ReplyParser parser;
   private final RecordingWriter writer;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final HttpClient httpClient =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final MonitorAccess access;
+  private final HttpClient httpClient;
   private final Map<Integer, Semaphore> queryPermits = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
   private volatile boolean isStopping;
@@ -49,14 +50,18 @@ public final class RecordingClients implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared; a copy would cost 8 MB.
   private record Reply(Exchange exchange, byte @Nullable [] body) {}
 
-  private RecordingClients(RunSpec spec, WallClockOrigin origin) throws IOException {
+  private RecordingClients(RunSpec spec, WallClockOrigin origin, MonitorAccess access)
+      throws IOException {
+    this.access = access;
+    httpClient = access.createClient();
     this.spec = spec;
     parser = new ReplyParser(spec, origin);
     writer = new RecordingWriter(spec.directory());
   }
 
-  public static RecordingClients start(RunSpec spec, WallClockOrigin origin) throws IOException {
-    var clients = new RecordingClients(spec, origin);
+  public static RecordingClients start(RunSpec spec, WallClockOrigin origin, MonitorAccess access)
+      throws IOException {
+    var clients = new RecordingClients(spec, origin, access);
     int monitorCount = spec.monitorUrls().size();
     clients.startPolling(STATUS_INTERVAL.toNanos(), clients::pollStatus);
     clients.startPolling(FINDINGS_INTERVAL.toNanos() * monitorCount, clients::pollFindings);
@@ -161,7 +166,7 @@ public final class RecordingClients implements AutoCloseable {
 
   private Reply sendRequest(int monitor, String path) {
     HttpRequest request =
-        HttpRequest.newBuilder(spec.monitorUrls().get(monitor).resolve(path)).build();
+        access.createRequest(spec.monitorUrls().get(monitor).resolve(path)).build();
     long sendTime = MonotonicClock.getNanos();
     // The request's own timeout would not cover a monitor that is paused in the middle of a body.
     Future<HttpResponse<byte[]>> future =

@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.cluster;
 
+import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.copyhost.View;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
@@ -8,10 +9,15 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.network.Endpoint;
 import dev.catchup.testbed.runner.support.AtomicFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -29,6 +35,10 @@ record AuditorConfigWriter(
     config.put("cluster", "testbed");
     config.put(
         "monitors", layout.listNodes(Role.MONITOR).stream().map(this::declareMonitor).toList());
+    Optional<SecurityDirectory> securityDirectory = layout.findSecurityDirectory();
+    if (securityDirectory.isPresent()) {
+      config.put("security", declareSecurity(securityDirectory.get()));
+    }
     config.put("source", declareSource());
     config.put("views", declareViews());
     config.put(
@@ -37,6 +47,25 @@ record AuditorConfigWriter(
             .map(this::declareAgent)
             .toList());
     AtomicFiles.replaceFile(layout.getAuditorConfigFile(), YAML.writeValueAsString(config));
+  }
+
+  private static Map<String, Object> declareSecurity(SecurityDirectory directory)
+      throws IOException {
+    byte[] hash = hashBytes(Files.readAllBytes(directory.getTokenFile()));
+    return Map.of(
+        "certificate_directory",
+        directory.path().toString(),
+        "tokens",
+        List.of(
+            Map.of("name", "testbed", "role", "read", "sha256", HexFormat.of().formatHex(hash))));
+  }
+
+  private static byte[] hashBytes(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
   }
 
   private Map<String, Object> declareSource() {

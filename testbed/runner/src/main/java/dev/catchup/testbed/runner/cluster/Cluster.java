@@ -2,6 +2,8 @@ package dev.catchup.testbed.runner.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.MonitorAccess;
+import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Scenario;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one testbed and what they share. Closing it kills every node. */
@@ -34,26 +37,37 @@ public final class Cluster implements AutoCloseable {
   private final Placement placement;
   private final AuditorConfigWriter auditorConfigWriter;
   private final SourceTopic topic;
+  private final MonitorClient monitorClient;
   private final @Nullable RemoteMachines remoteMachines;
 
   /**
    * Allocates ports and writes the auditor's configuration; {@link ClusterStartup} starts nodes.
    */
   public Cluster(Scenario scenario, ClusterOptions options, NodeLauncher launcher)
-      throws IOException {
+      throws IOException, InterruptedException {
     this.scenario = scenario;
     this.launcher = launcher;
     layout = new ClusterLayout(scenario, options, ports);
     placement = new Placement(scenario.topology());
     auditorConfigWriter =
         new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard());
-    auditorConfigWriter.writeConfig();
+    NodePrograms localPrograms = new NodePrograms(scenario, options, layout, placement, launcher);
     HostList hosts = options.hosts();
-    remoteMachines = hosts == null ? null : new RemoteMachines(hosts);
-    NodeStarter programs =
-        remoteMachines != null
-            ? remoteMachines
-            : new NodePrograms(scenario, options, layout, placement, launcher);
+    MonitorAccess access = MonitorAccess.PLAINTEXT;
+    if (hosts == null) {
+      auditorConfigWriter.writeConfig();
+      remoteMachines = null;
+    } else {
+      SecurityDirectory directory = layout.findSecurityDirectory().orElseThrow();
+      Credentials.writePrivateFile(directory.getTokenFile(), UUID.randomUUID().toString());
+      auditorConfigWriter.writeConfig();
+      localPrograms.issueCertificates();
+      access = MonitorAccess.readDirectory(directory);
+      remoteMachines = new RemoteMachines(hosts, directory);
+    }
+    monitorClient =
+        new MonitorClient(layout.listHttpUrls(Role.MONITOR), access, access.createClient());
+    NodeStarter programs = remoteMachines != null ? remoteMachines : localPrograms;
     for (Node node : layout.listNodes(Role.values())) {
       nodes.put(node, new ManagedNode(node, programs, layout));
     }
@@ -103,8 +117,12 @@ public final class Cluster implements AutoCloseable {
     return requireNonNull(nodes.get(node));
   }
 
-  public MonitorClient createMonitorClient() {
-    return new MonitorClient(layout.listHttpUrls(Role.MONITOR));
+  public MonitorClient getMonitorClient() {
+    return monitorClient;
+  }
+
+  public MonitorAccess getMonitorAccess() {
+    return monitorClient.access();
   }
 
   public Map<Long, Node> getNodesByPid() {

@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.copyhost.CopyHostClient;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
@@ -20,14 +21,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
 public final class ClusterLayout {
   private final Topology topology;
   private final Path workDirectory;
+  private final @Nullable SecurityDirectory securityDirectory;
   private final Map<Node, List<Endpoint>> endpoints = new LinkedHashMap<>();
 
   /** Takes the addresses from the host list of {@code options}, or else from {@code ports}. */
@@ -36,6 +40,8 @@ public final class ClusterLayout {
     this.workDirectory = options.workDirectory().toAbsolutePath();
     Integer apiPort = options.apiPort();
     HostList hosts = options.hosts();
+    securityDirectory =
+        hosts == null ? null : new SecurityDirectory(workDirectory.resolve("security"));
     for (Node node : listNodes(Role.values())) {
       if (hosts != null) {
         endpoints.put(node, hosts.getEndpoints(node));
@@ -96,12 +102,18 @@ public final class ClusterLayout {
 
   /** Returns the base URL of each monitor or copy host, by node index. */
   public List<URI> listHttpUrls(Role role) {
-    return listNodes(role).stream().map(node -> getServiceEndpoint(node).getHttpUrl()).toList();
+    String scheme = role == Role.MONITOR && securityDirectory != null ? "https" : "http";
+    return listNodes(role).stream().map(node -> getServiceEndpoint(node).getUrl(scheme)).toList();
   }
 
   public CopyHostClient createCopyHostClient(Node copyHost) {
     Endpoint endpoint = getServiceEndpoint(copyHost);
     return new CopyHostClient(endpoint.host(), endpoint.listenPort());
+  }
+
+  /** Returns the directory on several machines, where the auditor requires TLS and a token. */
+  Optional<SecurityDirectory> findSecurityDirectory() {
+    return Optional.ofNullable(securityDirectory);
   }
 
   public Path getWorkDirectory() {

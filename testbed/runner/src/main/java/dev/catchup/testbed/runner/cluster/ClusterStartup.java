@@ -87,7 +87,7 @@ public final class ClusterStartup {
   public void startAuditor() throws IOException, InterruptedException {
     LOGGER.info("Starting the agents and monitors");
     startNodes(Role.SOURCE_AGENT, Role.COPY_AGENT, Role.MONITOR);
-    MonitorClient monitors = cluster.createMonitorClient();
+    MonitorClient monitors = cluster.getMonitorClient();
     for (Node monitor : cluster.getLayout().listNodes(Role.MONITOR)) {
       if (!Concurrency.pollUntil(
           timeout, () -> isCaughtUp(monitors.fetchSummary(monitor.index())))) {

@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.cluster;
 
+import dev.catchup.testbed.common.MonitorAccess;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Names;
@@ -22,20 +23,19 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /** Reads the public API of the monitors, for start-up, leader faults and the demo. */
-public record MonitorClient(List<URI> monitorUrls) {
+public record MonitorClient(List<URI> monitorUrls, MonitorAccess access, HttpClient httpClient) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
-  private static final HttpClient HTTP_CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** Returns the response body, or a missing node if the monitor gave no successful response. */
   public JsonNode fetchJson(int monitorIndex, String path) throws InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(monitorUrls.get(monitorIndex).resolve(path))
+        access
+            .createRequest(monitorUrls.get(monitorIndex).resolve(path))
             .timeout(REQUEST_TIMEOUT)
             .build();
     try {
       HttpResponse<byte[]> response =
-          HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
+          httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
       return response.statusCode() == 200
           ? JsonMapper.shared().readTree(response.body())
           : MissingNode.getInstance();

@@ -27,6 +27,7 @@ import org.apache.kafka.common.Uuid;
 
 /** Prepares the files of a node and starts the program of its role. */
 public final class NodePrograms implements NodeStarter {
+  private static final String PRODUCT_MAIN_CLASS = "dev.catchup.cli.Main";
   private static final String BROKER_LOGGING = "-Dlogback.configurationFile=logback-broker.xml";
 
   /** A constant, because brokers on separate machines must agree on it. */
@@ -64,9 +65,31 @@ public final class NodePrograms implements NodeStarter {
       Scenario scenario, ClusterOptions options, NodeLauncher launcher) throws IOException {
     try (PortAllocator unusedPorts = new PortAllocator()) {
       ClusterLayout layout = new ClusterLayout(scenario, options, unusedPorts);
-      Placement placement = new Placement(scenario.topology());
-      new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard()).writeConfig();
-      return new NodePrograms(scenario, options, layout, placement, launcher);
+      return new NodePrograms(
+          scenario, options, layout, new Placement(scenario.topology()), launcher);
+    }
+  }
+
+  /** Stores the coordinator's files for {@code node}, and the configuration that refers to them. */
+  public void installCredentials(Node node, Credentials credentials) throws IOException {
+    credentials.writeFiles(layout.findSecurityDirectory().orElseThrow(), node);
+    new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard()).writeConfig();
+  }
+
+  /** Has the product issue a CA and the certificates of all nodes in the configuration. */
+  void issueCertificates() throws IOException, InterruptedException {
+    Node monitor = new Node(Role.MONITOR, 0);
+    LocalProcess process =
+        launchJvm(
+            monitor,
+            "cli",
+            PRODUCT_MAIN_CLASS,
+            "init",
+            "certificates",
+            "--config",
+            layout.getAuditorConfigFile().toString());
+    if (process.waitForExit() != 0) {
+      throw new TestbedException("catchup init certificates " + process.describeExit());
     }
   }
 
@@ -132,7 +155,7 @@ public final class NodePrograms implements NodeStarter {
     return launchJvm(
         node,
         "cli",
-        "dev.catchup.cli.Main",
+        PRODUCT_MAIN_CLASS,
         command,
         "--config",
         layout.getAuditorConfigFile().toString(),

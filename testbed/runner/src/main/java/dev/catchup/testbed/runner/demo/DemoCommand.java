@@ -93,7 +93,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   private static void showAnswers(Testbed testbed, Duration duration)
       throws IOException, InterruptedException {
-    MonitorClient monitors = testbed.getCluster().createMonitorClient();
+    MonitorClient monitors = testbed.getCluster().getMonitorClient();
     int shardCount = testbed.getCluster().getScenario().topology().shardCount();
     List<StagedFault> unanswered = new ArrayList<>(StagedFault.listStagedFaults(shardCount));
     printCommands(testbed.getCluster(), DemoScenario.chooseMissingShard(shardCount));

@@ -134,7 +134,7 @@ final class NodeFaults {
     if (firing.fault().target() != Target.Monitors.LEADER) {
       return listPossibleTargets(firing);
     }
-    MonitorClient monitors = cluster.createMonitorClient();
+    MonitorClient monitors = cluster.getMonitorClient();
     List<Node> leader = new ArrayList<>();
     if (!context
         .tasks()

@@ -68,7 +68,7 @@ final class LatencyExperiment {
 
   /** An auditor that is not at work in its windows would make the comparison meaningless. */
   private void recordVerdicts() throws InterruptedException {
-    JsonNode summary = cluster.createMonitorClient().fetchSummary(0).path("summary");
+    JsonNode summary = cluster.getMonitorClient().fetchSummary(0).path("summary");
     double totalCount = summary.valueStream().mapToInt(JsonNode::asInt).sum();
     knownFractions.accept(totalCount == 0 ? 0 : 1 - summary.path("UNKNOWN").asInt(0) / totalCount);
     missingCount = summary.path("MISSING").asInt(0);

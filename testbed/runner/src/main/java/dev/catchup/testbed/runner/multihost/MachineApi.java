@@ -1,8 +1,10 @@
 package dev.catchup.testbed.runner.multihost;
 
 import dev.catchup.testbed.common.events.Node;
+import dev.catchup.testbed.runner.cluster.Credentials;
 import dev.catchup.testbed.runner.usage.RoleUsage;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP API between the coordinator and the other machines. It can only signal the nodes that
@@ -32,7 +34,8 @@ final class MachineApi {
     DUMP_THREADS
   }
 
-  record NodeRequest(Node node, Action action) {}
+  /** {@code credentials} accompany the start of an agent or a monitor. */
+  record NodeRequest(Node node, Action action, @Nullable Credentials credentials) {}
 
   /**
    * The state of one machine.

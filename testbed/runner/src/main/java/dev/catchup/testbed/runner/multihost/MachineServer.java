@@ -124,6 +124,9 @@ public final class MachineServer {
     NodeProcess process = processes.get(node);
     if (process == null) {
       if (request.action() == MachineApi.Action.START) {
+        if (request.credentials() != null) {
+          programs.installCredentials(node, request.credentials());
+        }
         processes.put(node, programs.startProgram(node));
       }
     } else if (request.action() == MachineApi.Action.KILL) {

@@ -1,9 +1,11 @@
 package dev.catchup.testbed.runner.multihost;
 
+import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.StoreJournal;
 import dev.catchup.testbed.common.scenario.Names;
+import dev.catchup.testbed.runner.cluster.Credentials;
 import dev.catchup.testbed.runner.multihost.MachineApi.Action;
 import dev.catchup.testbed.runner.process.NodeProcess;
 import dev.catchup.testbed.runner.support.Concurrency;
@@ -37,6 +39,7 @@ final class RemoteMachine {
   private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMinutes(5);
 
   private final MachineClient client;
+  private final SecurityDirectory securityDirectory;
   private final Set<Node> startedNodes = ConcurrentHashMap.newKeySet();
 
   /** The last state of each process of the machine's server, by its ID. */
@@ -46,7 +49,8 @@ final class RemoteMachine {
   private volatile ClockOffset monotonicOffset = new ClockOffset();
   private volatile MachineApi.@Nullable State state;
 
-  RemoteMachine(MachineClient client) {
+  RemoteMachine(MachineClient client, SecurityDirectory securityDirectory) {
+    this.securityDirectory = securityDirectory;
     this.client = client;
   }
 
@@ -76,7 +80,7 @@ final class RemoteMachine {
     if (state != null && !lastStates.containsKey(newState.processId())) {
       LOGGER.info("{} has restarted; starting its nodes again", client.baseUrl());
       for (Node node : startedNodes) {
-        client.controlNode(new MachineApi.NodeRequest(node, Action.START));
+        client.controlNode(createRequest(node, Action.START));
       }
       // A reboot resets the monotonic clock.
       monotonicOffset = new ClockOffset();
@@ -97,18 +101,27 @@ final class RemoteMachine {
   }
 
   private void sendAction(Node node, Action action) throws IOException, InterruptedException {
+    MachineApi.NodeRequest request = createRequest(node, action);
     Concurrency.waitUntil(
         client.baseUrl() + " is reachable",
         UNREACHABLE_TIMEOUT,
         () -> {
           try {
-            client.controlNode(new MachineApi.NodeRequest(node, action));
+            client.controlNode(request);
             return true;
           } catch (IOException e) {
             LOGGER.debug("{} is unreachable", client.baseUrl(), e);
             return false;
           }
         });
+  }
+
+  private MachineApi.NodeRequest createRequest(Node node, Action action) throws IOException {
+    boolean isStore = node.role() == Node.Role.SOURCE || node.role() == Node.Role.COPY_HOST;
+    return new MachineApi.NodeRequest(
+        node,
+        action,
+        action == Action.START && !isStore ? Credentials.readFiles(securityDirectory, node) : null);
   }
 
   List<Map<String, RoleUsage>> listUsage() {

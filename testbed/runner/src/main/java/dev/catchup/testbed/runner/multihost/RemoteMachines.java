@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.multihost;
 
+import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.RunEvent;
@@ -25,14 +26,15 @@ public final class RemoteMachines implements NodeStarter, AutoCloseable {
   private final List<RemoteMachine> machines;
   private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
 
-  public RemoteMachines(HostList hosts) {
+  public RemoteMachines(HostList hosts, SecurityDirectory securityDirectory) {
     this.hosts = hosts;
     machines =
         IntStream.range(1, hosts.hosts().size())
             .mapToObj(
                 index ->
                     new RemoteMachine(
-                        new MachineClient(hosts.getControlEndpoint(index).getHttpUrl())))
+                        new MachineClient(hosts.getControlEndpoint(index).getHttpUrl()),
+                        securityDirectory))
             .toList();
     machines.forEach(machine -> pollers.execute(machine::pollState));
   }

@@ -31,7 +31,11 @@ public record Endpoint(String host, int listenPort, int advertisedPort) {
 
   /** Returns the base URL of an HTTP listener, which bypasses its proxy. */
   public URI getHttpUrl() {
-    return URI.create("http://" + host + ":" + listenPort);
+    return getUrl("http");
+  }
+
+  public URI getUrl(String scheme) {
+    return URI.create(scheme + "://" + host + ":" + listenPort);
   }
 
   public boolean isListening() {

@@ -49,7 +49,7 @@ final class ScenarioRun {
   RunReport runScenario() throws IOException, InterruptedException {
     testbed.startStores();
     testbed.startAuditor();
-    try (Checker checker = Checker.start(createRunSpec())) {
+    try (Checker checker = Checker.start(createRunSpec(), cluster.getMonitorAccess())) {
       for (View view : View.values()) {
         for (int shard = 0; shard < scenario.topology().shardCount(); shard++) {
           checker.recordEvent(cluster.getPlacement().createOwnerEvent(view, shard));
@@ -134,7 +134,7 @@ final class ScenarioRun {
             "  {} s: {} writes, monitor-0 reports {}",
             getElapsedTime().toSeconds(),
             testbed.getLoad().getAcknowledgedCount(),
-            cluster.createMonitorClient().describeSummary(0));
+            cluster.getMonitorClient().describeSummary(0));
       }
     }
     Thread.sleep(endTime.minus(getElapsedTime()));
