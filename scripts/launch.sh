@@ -25,7 +25,9 @@ exec_java() {
 # Usage: exec_product OPTIONS_FILE LIBRARY_DIRECTORY ARGUMENT...
 exec_product() {
   case "${3:-}" in
-    run | monitor | agent) ;;
+    run | agent) ;;
+    # It decodes no foreign files, and its executors would hide the error from FatalErrorHandler.
+    monitor) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
     *)
       # A client is short-lived. The JVM would report an unusable archive on standard output.
       java_options+=(-XX:TieredStopAtLevel=1 "-XX:SharedArchiveFile=$2/client.jsa" -Xlog:disable)
