@@ -58,6 +58,15 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     gapsByShard.put(shard, Arrays.stream(positions).mapToObj(FakeCopyAgent::createGap).toList());
   }
 
+  /** Pads the key names of the shard's present gaps to {@code length}. */
+  synchronized void padKeyNames(int shard, int length) {
+    gapsByShard.put(
+        shard,
+        gapsByShard.get(shard).stream()
+            .map(gap -> gap.withKeyName(("%-" + length + "s").formatted(gap.firstKey().name())))
+            .toList());
+  }
+
   /** While false, responses have no reports; the agent remains a witness. */
   synchronized void setReporting(boolean newIsReporting) {
     isReporting = newIsReporting;

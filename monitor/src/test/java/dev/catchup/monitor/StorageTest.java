@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -105,6 +106,20 @@ class StorageTest extends ClusterFixture {
     for (int index = 0; index < 3; index++) {
       assertFindingsAfterRestart(index, 1, findings);
     }
+  }
+
+  @Test
+  void commitsFindingsWhoseKeysExceedOneLogEntry() throws Exception {
+    startCluster(1);
+    synchronized (cluster.getAgent()) {
+      cluster.getAgent().setGaps(1, LongStream.rangeClosed(1, 10).toArray());
+      cluster.getAgent().padKeyNames(1, 500_000);
+    }
+
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.get(0, "/api/v1/findings?state=open").body().get("findings").size())
+                .isEqualTo(10));
   }
 
   private Path findOpenSegment(int index) throws IOException {
