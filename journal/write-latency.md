@@ -1,0 +1,26 @@
+# Measuring what auditing costs the source (P5)
+
+**Problem.** The promise is under 5% at p99, and p99 drifts by far more than that on shared machines: in these
+runs, the p99 of a 3 s window without auditing ranged from 24 ms to 103 ms.
+
+**Method.** Blocks of three windows in random order (on, off, and off as a control), the ratio of each arm's p99
+over all its writes, and a bootstrap over blocks. The statistic was fixed before the first run. Agents are stopped
+with SIGSTOP, which needs no hook in the product. The testbed's usual `linger.ms` of 20 would have made up much
+of the latency, so the experiment uses Kafka's default of 5.
+
+**Runs.** All four are in `docs/performance.md`; none was dropped.
+
+| Runs | Circumstances | Two agents per shard | One agent |
+|---|---|---|---|
+| 36 blocks | 540 other virtual machines were starting on the same farm | 1.055 (0.951 to 1.200) | 1.020 (0.975 to 1.059) |
+| 63 blocks, started because the first were undecided | Other experiments, with up to 600 machines, ran at times | 0.987 (0.910 to 1.079) | 0.955 (0.915 to 0.993) |
+
+The auditor was at work: 99.99% of the verdicts were other than `UNKNOWN` at the end of the on windows.
+
+**Wrong guess.** We expected 75% more blocks to decide the case of two agents. One on window with a p99 of 207 ms
+and the drift between windows kept the interval 17% wide. The one-agent interval excludes 1 from below, although
+auditing cannot plausibly speed up writes; treat that run's pass with caution.
+
+**Not done.** The Kafka reader was not changed, because no run shows a cost to remove. Its head requests and topic
+descriptions, twice a second, remain the first suspects, and grow with the partition count, which was only 256
+here. A decision needs quieter machines or a run of hours. PostgreSQL was not measured.
