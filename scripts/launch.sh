@@ -19,7 +19,7 @@ exec_java() {
   set -f
   # shellcheck disable=SC2086
   exec "$JAVA_HOME/bin/java" "@$options_file" ${java_options[@]+"${java_options[@]}"} \
-    ${CATCHUP_JAVA_OPTIONS:-} -cp "$library_directory/*" "$@"
+    ${CATCHUP_JAVA_OPTIONS:-} -cp "$library_directory/*${CATCHUP_CLASSPATH:+:$CATCHUP_CLASSPATH}" "$@"
 }
 
 # Usage: exec_product OPTIONS_FILE LIBRARY_DIRECTORY ARGUMENT...
