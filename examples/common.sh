@@ -62,9 +62,11 @@ wait_until() {
   echo "After $((SECONDS - start_seconds)) s: $1"
 }
 
-# Arguments: the view, the status.
+# Arguments: the view, the worst status of its shards: CAUGHT_UP or LAGGING.
 has_status() {
-  [[ $(query_monitor status --json --view "$1" 2>/dev/null | tr -d ' ') == *"\"status\":\"$2\""* ]]
+  local exit_code=0
+  query_monitor status --view "$1" &>/dev/null || exit_code=$?
+  [[ $2:$exit_code == CAUGHT_UP:0 || $2:$exit_code == LAGGING:1 ]]
 }
 
 # Arguments: the view, then pairs of a finding's kind and key, as KIND:KEY.

@@ -39,6 +39,7 @@ listeners=PLAINTEXT://$KAFKA_ADDRESS,CONTROLLER://127.0.0.1:$controller_port
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@127.0.0.1:$controller_port
 log.dirs=kafka
+num.partitions=3
 offsets.topic.replication.factor=1
 offsets.topic.num.partitions=1
 group.initial.rebalance.delay.ms=0
@@ -75,7 +76,8 @@ PROPERTIES
 }
 
 create_index() {
-  send_index_request PUT '' '{"mappings": {"properties": {"amount": {"type": "double"}}}}' >/dev/null
+  send_index_request PUT '' '{"settings": {"number_of_shards": 2},
+    "mappings": {"properties": {"amount": {"type": "double"}}}}' >/dev/null
 }
 
 # Arguments: the ID.

@@ -19,7 +19,8 @@ record DocumentFormat(
     Set<String> comparedFields,
     Set<String> storedOnlyFields,
     String positionField,
-    @Nullable String shardField) {
+    @Nullable String shardField,
+    @Nullable KafkaPartitioner partitioner) {
   /** Stands for an unset position_field: OpenSearch refuses this member in a document. */
   private static final String NO_POSITION_FIELD = "_seq_no";
 
@@ -30,18 +31,18 @@ record DocumentFormat(
         fields.stream().map(Field::name).collect(Collectors.toUnmodifiableSet()),
         Set.copyOf(options.getStringList("stored_only_fields")),
         options.findString("position_field").orElse(NO_POSITION_FIELD),
-        options.findString("shard_field").orElse(null));
+        options.findString("shard_field").orElse(null),
+        KafkaPartitioner.parseOptions(options));
   }
 
   Document parseHit(JsonNode hit, Mapping mapping) {
     ObjectNode source = (ObjectNode) hit.required("_source");
-    // A document without a valid shard is reported in shard 0.
-    int sourceShard = shardField == null ? 0 : Math.max(0, source.path(shardField).asInt(0));
+    String id = hit.required("_id").asString();
+    int sourceShard = findSourceShard(id, source);
     if (shardField != null && !comparedFields.contains(shardField)) {
       source.remove(shardField);
     }
-    Set<String> ignoredPaths =
-        hit.path("_ignored").valueStream().map(JsonNode::asString).collect(Collectors.toSet());
+    Set<String> ignoredPaths = mapping.findIgnoredPaths(hit);
     String unsearchableField =
         source.propertyNames().stream()
             .filter(this::isCompared)
@@ -53,10 +54,18 @@ record DocumentFormat(
     }
     return new Document(
         hit.required("_seq_no").asLong(),
-        hit.required("_id").asString(),
+        id,
         sourceShard,
         RestClient.JSON.writeValueAsBytes(source),
         unsearchableField);
+  }
+
+  private int findSourceShard(String id, JsonNode source) {
+    if (partitioner != null) {
+      return partitioner.computePartition(id);
+    }
+    // A document without a valid shard is reported in shard 0.
+    return shardField == null ? 0 : Math.max(0, source.path(shardField).asInt(0));
   }
 
   private boolean isCompared(String name) {

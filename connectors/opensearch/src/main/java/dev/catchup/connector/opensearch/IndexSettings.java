@@ -12,7 +12,12 @@ import tools.jackson.databind.JsonNode;
  *
  * @param refreshInterval negative if the index has no scheduled refresh
  */
-record IndexSettings(String name, String uuid, int shardCount, Duration refreshInterval) {
+record IndexSettings(
+    String name,
+    String uuid,
+    int shardCount,
+    Duration refreshInterval,
+    boolean hasSegmentReplication) {
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
           "nanos", ChronoUnit.NANOS,
@@ -26,7 +31,8 @@ record IndexSettings(String name, String uuid, int shardCount, Duration refreshI
   static IndexSettings fetchSettings(RestClient client, String indexOrAlias) throws IOException {
     JsonNode indexes =
         client.fetchJson(
-            "/%s/_settings/index.uuid,index.number_of_shards,index.refresh_interval?include_defaults"
+            ("/%s/_settings/index.uuid,index.number_of_shards,index.refresh_interval,"
+                    + "index.replication.type?include_defaults")
                 .formatted(RestClient.encodeComponent(indexOrAlias)));
     if (indexes.size() != 1) {
       throw new IOException(
@@ -41,7 +47,8 @@ record IndexSettings(String name, String uuid, int shardCount, Duration refreshI
         name,
         settings.required("uuid").asString(),
         settings.required("number_of_shards").asInt(),
-        parseInterval(settings.path("refresh_interval").asString(defaultInterval)));
+        parseInterval(settings.path("refresh_interval").asString(defaultInterval)),
+        settings.at("/replication/type").asString("").equalsIgnoreCase("SEGMENT"));
   }
 
   private static Duration parseInterval(String text) {

@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -10,13 +11,23 @@ import tools.jackson.databind.JsonNode;
 
 /** Decides from the mapping of an index which stored values are also indexed. */
 final class Mapping {
+  /** The types for which an exists query matches exactly the documents with an indexed value. */
+  private static final Set<String> PROBED_TYPES =
+      Set.of(
+          "keyword", "text", "long", "integer", "short", "byte", "double", "float", "date",
+          "boolean", "ip");
+
+  /** Leaves room for the ranges of a query below the default limit of 1,024 clauses. */
+  private static final int MAX_PROBE_COUNT = 500;
+
+  private final Set<String> probedPaths = new HashSet<>();
   private final Map<String, JsonNode> fieldsByPath = new HashMap<>();
   private final Set<String> storedOnlyFields;
 
   /** Fails if {@code _source} omits a compared field, which would look like damage. */
   Mapping(JsonNode mappings, DocumentFormat format) throws IOException {
     storedOnlyFields = format.storedOnlyFields();
-    addFields("", mappings);
+    addFields("", mappings, false);
     JsonNode source = mappings.path("_source");
     JsonNode includes = source.path("includes");
     Predicate<String> isOmitted =
@@ -30,8 +41,25 @@ final class Mapping {
   }
 
   /**
-   * Returns whether all of {@code value} is indexed; {@code ignoredPaths} is its hit's _ignored.
+   * Returns a JSON array of named exists queries. They reveal a value that was written under an
+   * earlier mapping, which did not index it.
    */
+  String formatProbes() {
+    return RestClient.JSON.writeValueAsString(
+        probedPaths.stream()
+            .map(path -> Map.of("exists", Map.of("field", path, "_name", path)))
+            .toList());
+  }
+
+  /** Returns the paths that {@code hit} lists as ignored, or whose probe it does not match. */
+  Set<String> findIgnoredPaths(JsonNode hit) {
+    Set<String> paths = new HashSet<>(probedPaths);
+    hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
+    hit.path("_ignored").forEach(path -> paths.add(path.asString()));
+    return paths;
+  }
+
+  /** Returns whether all of {@code value} is indexed. */
   boolean isSearchable(String path, JsonNode value, Set<String> ignoredPaths) {
     if (value.isNull() || storedOnlyFields.contains(path)) {
       return true;
@@ -55,11 +83,17 @@ final class Mapping {
         && value.asString("").length() <= field.path("ignore_above").asInt(Integer.MAX_VALUE);
   }
 
-  private void addFields(String prefix, JsonNode parent) {
+  private void addFields(String prefix, JsonNode parent, boolean isNested) {
     for (Map.Entry<String, JsonNode> field : parent.path("properties").properties()) {
-      fieldsByPath.put(prefix + field.getKey(), field.getValue());
+      String path = prefix + field.getKey();
+      String type = field.getValue().path("type").asString("object");
+      fieldsByPath.put(path, field.getValue());
+      // The values of a nested object are indexed in hidden documents of their own.
+      if (!isNested && PROBED_TYPES.contains(type) && probedPaths.size() < MAX_PROBE_COUNT) {
+        probedPaths.add(path);
+      }
       if (field.getValue().path("enabled").asBoolean(true)) {
-        addFields(prefix + field.getKey() + ".", field.getValue());
+        addFields(path + ".", field.getValue(), isNested || type.equals("nested"));
       }
     }
   }

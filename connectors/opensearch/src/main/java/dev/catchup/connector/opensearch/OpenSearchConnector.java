@@ -46,8 +46,11 @@ public final class OpenSearchConnector implements CopyConnector {
 
     @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-      if (format.shardField() == null && !shards.equals(Set.of(0))) {
-        throw new IOException("option shard_field is required to audit the shards " + shards);
+      if (format.shardField() == null
+          && format.partitioner() == null
+          && !shards.equals(Set.of(0))) {
+        throw new IOException(
+            "partition_count or shard_field is required to audit the shards " + shards);
       }
       return new IndexReader(this, shards, hasher);
     }

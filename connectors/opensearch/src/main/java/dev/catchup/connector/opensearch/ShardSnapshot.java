@@ -45,11 +45,16 @@ final class ShardSnapshot implements Closeable {
       // The filter, unlike search_after, lets the server skip the earlier pages by its index.
       String request =
           """
-          "query": {"bool": {"filter": [%s, {"range": {"_seq_no": {"gt": %s}}}]}}, "size": %s,
+          "query": {"bool": {"filter": [%s, {"range": {"_seq_no": {"gt": %s}}}],
+            "should": %s}}, "size": %s,
           "sort": {"_seq_no": {"unmapped_type": "long"}},
           "seq_no_primary_term": true, "version": true, "track_total_hits": false
           """
-              .formatted(SeqNoRange.formatQuery(ranges), lastSeqNo, PAGE_SIZE);
+              .formatted(
+                  SeqNoRange.formatQuery(ranges),
+                  lastSeqNo,
+                  getMapping().formatProbes(),
+                  PAGE_SIZE);
       hits = sendSearch(request).requiredAt("/hits/hits");
       for (JsonNode hit : hits) {
         Document document = format.parseHit(hit, getMapping());

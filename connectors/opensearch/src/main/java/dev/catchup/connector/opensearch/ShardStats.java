@@ -43,6 +43,11 @@ record ShardStats(
   /** Returns replica {@code replicaNumber} of each shard: 0 is the primary, then by node ID. */
   static List<ShardStats> fetchAll(RestClient client, IndexSettings settings, long replicaNumber)
       throws IOException {
+    if (replicaNumber > 0 && settings.hasSegmentReplication()) {
+      // The checkpoint of such a replica runs ahead of the segments that it searches.
+      throw new IOException(
+          "replica must be 0, because index " + settings.name() + " uses segment replication");
+    }
     JsonNode shards =
         client
             .fetchJson(

@@ -192,6 +192,29 @@ class IndexFaultTest {
   }
 
   @Test
+  void reportsValueWrittenBeforeItsFieldWasMapped() throws Exception {
+    index = cluster.createIndex("{\"mappings\": {\"dynamic\": false}}");
+    String json = "{\"f\": \"\"}";
+    sendRequest("PUT", "/_doc/before?refresh", json);
+    sendRequest("PUT", "/_mapping", "{\"properties\": {\"f\": {\"type\": \"text\"}}}");
+    sendRequest("PUT", "/_doc/after?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .hasSize(2)
+        .contains(createRow("after", json))
+        .doesNotContain(createRow("before", json));
+  }
+
+  @Test
+  void refusesReplicaUnderSegmentReplication() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"replication.type\": \"SEGMENT\"}}");
+
+    assertThatIOException()
+        .isThrownBy(() -> followIndex(index, Map.of("replica", 1)))
+        .withMessageContaining("segment replication");
+  }
+
+  @Test
   void refusesIndexWithoutSource() throws Exception {
     index = cluster.createIndex("{\"mappings\": {\"_source\": {\"enabled\": false}}}");
     sendRequest("PUT", "/_doc/1?refresh", "{}");
