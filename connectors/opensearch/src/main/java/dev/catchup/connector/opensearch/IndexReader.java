@@ -68,7 +68,7 @@ final class IndexReader implements CopyReader {
     for (ShardFollower follower : followers) {
       try (ShardSnapshot snapshot = openSnapshot(follower)) {
         snapshot.scanDocuments(
-            List.of(new SeqNoRange(0, Long.MAX_VALUE)),
+            List.of(SeqNoRange.ALL),
             document -> {
               if (document.sourceShard() == shard) {
                 consumer.accept(document.id().getBytes(UTF_8));

@@ -5,6 +5,8 @@ import java.util.stream.Collectors;
 
 /** The sequence numbers from {@code start} up to, and excluding, {@code end}. */
 record SeqNoRange(long start, long end) {
+  static final SeqNoRange ALL = new SeqNoRange(0, Long.MAX_VALUE);
+
   /** The number of live documents in a range, and the sum of their sequence numbers. */
   record Summary(long documentCount, long seqNoSum) {
     static final Summary EMPTY = new Summary(0, 0);

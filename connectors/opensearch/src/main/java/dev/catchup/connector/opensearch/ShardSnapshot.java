@@ -39,31 +39,24 @@ final class ShardSnapshot implements Closeable {
 
   /** Visits the documents in {@code ranges} by ascending sequence number. */
   void scanDocuments(List<SeqNoRange> ranges, DocumentVisitor visitor) throws IOException {
-    long lastSeqNo = -1;
-    JsonNode hits;
-    do {
-      // The filter, unlike search_after, lets the server skip the earlier pages by its index.
-      String request =
-          """
-          "query": {"bool": {"filter": [%s, {"range": {"_seq_no": {"gt": %s}}}],
-            "should": %s}}, "size": %s,
-          "sort": {"_seq_no": {"unmapped_type": "long"}},
-          "seq_no_primary_term": true, "version": true, "track_total_hits": false
-          """
-              .formatted(
-                  SeqNoRange.formatQuery(ranges),
-                  lastSeqNo,
-                  getMapping().formatProbes(),
-                  PAGE_SIZE);
-      hits = sendSearch(request).requiredAt("/hits/hits");
-      for (JsonNode hit : hits) {
-        Document document = format.parseHit(hit, getMapping());
+    SeqNoRange window = SeqNoRange.ALL;
+    while (true) {
+      List<Document> page = fetchPage(ranges, window);
+      for (Document document : page) {
         if (!visitor.visitDocument(document)) {
           return;
         }
-        lastSeqNo = document.seqNo();
       }
-    } while (hits.size() == PAGE_SIZE);
+      if (page.size() == PAGE_SIZE) {
+        // Without an upper bound, the server would sort all remaining documents for every page.
+        long start = page.getLast().seqNo() + 1;
+        window = new SeqNoRange(start, start + 2 * (start - page.getFirst().seqNo()));
+      } else if (window.end() < Long.MAX_VALUE) {
+        window = new SeqNoRange(window.end(), Long.MAX_VALUE);
+      } else {
+        return;
+      }
+    }
   }
 
   /** Returns the nonempty buckets of {@code ranges} by their start, a multiple of {@code width}. */
@@ -90,6 +83,26 @@ final class ShardSnapshot implements Closeable {
   @Override
   public void close() throws IOException {
     client.sendRequest("DELETE", "/_search/point_in_time", "{\"pit_id\": [\"" + pitId + "\"]}");
+  }
+
+  private List<Document> fetchPage(List<SeqNoRange> ranges, SeqNoRange window) throws IOException {
+    Mapping currentMapping = getMapping();
+    String request =
+        """
+        "query": {"bool": {"filter": [%s, %s], "should": %s}}, "size": %s,
+        "sort": {"_seq_no": {"unmapped_type": "long"}},
+        "seq_no_primary_term": true, "version": true, "track_total_hits": false
+        """
+            .formatted(
+                SeqNoRange.formatQuery(ranges),
+                SeqNoRange.formatQuery(List.of(window)),
+                currentMapping.formatProbes(),
+                PAGE_SIZE);
+    return sendSearch(request)
+        .requiredAt("/hits/hits")
+        .valueStream()
+        .map(hit -> format.parseHit(hit, currentMapping))
+        .toList();
   }
 
   /** Read after the point in time, so that it has every dynamically mapped field of the hits. */
