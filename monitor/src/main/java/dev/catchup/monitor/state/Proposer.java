@@ -22,9 +22,6 @@ public final class Proposer implements AutoCloseable {
 
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Ratis refuses an entry above 4 MiB. */
-  private static final int MAX_ENTRY_BYTE_COUNT = 3 << 20;
-
   private final SharedState state;
   private final ReplicatedLog log;
   private final Thread thread =
@@ -71,7 +68,7 @@ public final class Proposer implements AutoCloseable {
     try {
       Optional<Batch> batch = planBatch();
       if (batch.isPresent()) {
-        log.appendEntry(encodeEntry(batch.get()))
+        log.appendEntry(StateCodec.encodeBatch(batch.get()).toByteArray())
             .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }
       return batch.isPresent();
@@ -82,19 +79,6 @@ public final class Proposer implements AutoCloseable {
     }
     Thread.sleep(POLL_INTERVAL);
     return false;
-  }
-
-  /** Keys have no length limit. The commands that do not fit are planned again. */
-  private static byte[] encodeEntry(Batch batch) {
-    byte[] entry = StateCodec.encodeBatch(batch).toByteArray();
-    int commandCount = batch.commands().size();
-    return entry.length <= MAX_ENTRY_BYTE_COUNT || commandCount == 1
-        ? entry
-        : encodeEntry(
-            new Batch(
-                batch.baseVersion(),
-                batch.timeMillis(),
-                batch.commands().subList(0, commandCount / 2)));
   }
 
   /** An outdated configuration file on the leader alone must not change the inventory. */
