@@ -146,6 +146,11 @@ public final class FaultScheduler implements AutoCloseable {
     return new Statistics(firedCount.get(), maxDelayNanos.get() / 1e9);
   }
 
+  /** Undoes the bit flips in broker logs, without an entry in the fault log. */
+  public void restoreSourceReplicas() throws IOException {
+    sourceFaults.restoreAllBits();
+  }
+
   @Override
   public void close() {
     tasks.close();

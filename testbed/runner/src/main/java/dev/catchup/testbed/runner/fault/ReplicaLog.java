@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
@@ -78,6 +79,16 @@ final class ReplicaLog {
 
   static void flipBit(StoredRecord storedRecord) throws IOException {
     writeByte(storedRecord, (byte) (storedRecord.originalByte() ^ 1));
+  }
+
+  static boolean isBitFlipped(StoredRecord storedRecord) throws IOException {
+    try (FileChannel channel = FileChannel.open(storedRecord.file())) {
+      ByteBuffer buffer = ByteBuffer.allocate(1);
+      return channel.read(buffer, storedRecord.fileOffset()) == 1
+          && buffer.get(0) == (byte) (storedRecord.originalByte() ^ 1);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Undoes {@link #flipBit}, unless a disk fault or compaction has removed the record since. */

@@ -14,6 +14,7 @@ import dev.catchup.testbed.common.scenario.Target;
 import dev.catchup.testbed.runner.cluster.SourceTopic;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Changes the leaders of source partitions, and damages their replicas. */
 final class SourceFaults {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceFaults.class);
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
 
   private final FaultContext context;
   private final DataFaults dataFaults;
@@ -85,7 +87,9 @@ final class SourceFaults {
           candidates.subList(0, Math.min(firing.fault().getCountOrOne(), candidates.size()))) {
         long time = MonotonicClock.getNanos();
         ReplicaLog.flipBit(storedRecord);
-        flippedBits.add(new FlippedBit(broker, shard, storedRecord));
+        FlippedBit bit = new FlippedBit(broker, shard, storedRecord);
+        flippedBits.add(bit);
+        context.tasks().startTask(firing.describeFiring(), () -> watchBit(bit));
         context
             .events()
             .accept(
@@ -93,6 +97,29 @@ final class SourceFaults {
                     time, firing.id(), broker.index(), shard, storedRecord.position()));
       }
     }
+  }
+
+  /** A killed broker truncates its log at a damaged batch and copies it again, which is a repair. */
+  private void watchBit(FlippedBit bit) throws IOException, InterruptedException {
+    long lastFlippedTime = MonotonicClock.getNanos();
+    while (context.tasks().sleepWhileRunning(WATCH_INTERVAL)) {
+      long time = MonotonicClock.getNanos();
+      if (!ReplicaLog.isBitFlipped(bit.storedRecord())) {
+        if (flippedBits.remove(bit)) {
+          recordRepair(bit, lastFlippedTime);
+        }
+        return;
+      }
+      lastFlippedTime = time;
+    }
+  }
+
+  private void recordRepair(FlippedBit bit, long time) {
+    context
+        .events()
+        .accept(
+            new RunEvent.SourceReplicaRepaired(
+                time, bit.broker().index(), bit.shard(), bit.storedRecord().position()));
   }
 
   private void recordRequest(Firing firing, Node broker, int shard) {
@@ -137,6 +164,13 @@ final class SourceFaults {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  synchronized void restoreAllBits() throws IOException {
+    for (FlippedBit bit : flippedBits) {
+      ReplicaLog.restoreBit(bit.storedRecord());
+    }
+    flippedBits.clear();
+  }
+
   synchronized void repairReplicas(Firing firing) throws IOException {
     Fault fault = firing.fault();
     for (int shard : firing.shards()) {
@@ -150,14 +184,7 @@ final class SourceFaults {
               .limit(requireNonNullElse(fault.count(), Integer.MAX_VALUE))
               .toList();
       for (FlippedBit bit : bits) {
-        context
-            .events()
-            .accept(
-                new RunEvent.SourceReplicaRepaired(
-                    MonotonicClock.getNanos(),
-                    bit.broker().index(),
-                    shard,
-                    bit.storedRecord().position()));
+        recordRepair(bit, MonotonicClock.getNanos());
         ReplicaLog.restoreBit(bit.storedRecord());
         flippedBits.remove(bit);
       }

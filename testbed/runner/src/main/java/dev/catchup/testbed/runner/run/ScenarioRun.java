@@ -72,6 +72,10 @@ final class ScenarioRun {
       Map<String, RoleUsage> totalUsage = UsageSampler.subtractTotals(sampleUsage(), Map.of());
       FaultScheduler.Statistics faultStatistics = faults.finishSchedule();
       LoadResult load = testbed.getLoad().stopLoad();
+      // The recording ends first: the journals must cover it, and it must not see the next step.
+      checker.close();
+      // The checker reads the log from the leaders, and a damaged replica may have become one.
+      faults.restoreSourceReplicas();
       collectRemoteJournals(checker);
       LOGGER.info("Checking the recorded verdicts");
       return new RunReport(checker.finish(), load, faultStatistics, loadUsage, totalUsage);
@@ -87,8 +91,6 @@ final class ScenarioRun {
   private void collectRemoteJournals(Checker checker) throws IOException, InterruptedException {
     Optional<RemoteMachines> machines = cluster.findRemoteMachines();
     if (machines.isPresent()) {
-      // The journals must cover the whole recording.
-      checker.close();
       machines.get().fetchJournals(cluster.getLayout().getJournalDirectory());
       machines.get().listClockSkews().forEach(checker::recordEvent);
     }
