@@ -231,8 +231,9 @@ public final class AuditSession {
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
     List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
-    // A gap refutes the watermark, so the lag behind the watermark would understate the true one.
-    boolean isLagKnown = verified != Positions.NONE || gaps.isEmpty();
+    // An incorrect key refutes the watermark, so the lag behind it would understate the true one.
+    boolean isWatermarkRefuted = !gaps.isEmpty() || judge.hasDeferredKey();
+    boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || !isWatermarkRefuted);
     AuditResult result =
         new AuditResult(
             source.getHistoryId(),

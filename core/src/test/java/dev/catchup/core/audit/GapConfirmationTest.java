@@ -374,6 +374,16 @@ class GapConfirmationTest {
     assertThat(result.lagEntryCount()).isEqualTo(-1);
   }
 
+  @Test
+  void statesNoLagForCopyBehindHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitEntry(100, 5, 77);
+    fixture.commitEntry(101, 5, 78);
+    fixture.source.markCompacted(101);
+
+    assertThat(fixture.runRound().lagMillis()).isEqualTo(-1);
+  }
+
   static List<GapGroup> listConfirmed(AuditResult result) {
     return result.gaps().stream().filter(GapGroup::isConfirmed).toList();
   }
