@@ -42,7 +42,7 @@ class PgOutputFuzzTest {
     PgOutputDecoder decoder = new PgOutputDecoder(SCHEMA);
     ByteBuffer messages = ByteBuffer.wrap(input);
     for (byte type : "RU".getBytes(UTF_8)) {
-      decoder.decodeMessage(type, messages, new Change.Commit(0), new ArrayList<>());
+      decoder.decodeMessage(type, messages, new Change.Commit(1, 0), new ArrayList<>());
     }
   }
 }
