@@ -52,7 +52,10 @@ class ScenarioIT {
         "source-replicas",
         "auditor-disks",
         "single-nodes",
-        "floods"
+        "floods",
+        "bit-flips",
+        "compaction",
+        "source-failures"
       })
   @Timeout(value = 15, unit = TimeUnit.MINUTES)
   void passesScenario(String name) throws IOException, InterruptedException {

@@ -99,7 +99,9 @@ final class SourceFaults {
     }
   }
 
-  /** A killed broker truncates its log at a damaged batch and copies it again, which is a repair. */
+  /**
+   * A killed broker truncates its log at a damaged batch and copies it again, which is a repair.
+   */
   private void watchBit(FlippedBit bit) throws IOException, InterruptedException {
     long lastFlippedTime = MonotonicClock.getNanos();
     while (context.tasks().sleepWhileRunning(WATCH_INTERVAL)) {
