@@ -3,7 +3,7 @@ audit: {round_interval: 500ms, history_max_size: 1.5GiB}
 monitors:
   - name: monitor-0
     http_address: 127.0.0.1:7420
-    http_listen_address: 0.0.0.0:8420
+    http_listen_address: 127.0.0.2:8420
     raft_address: "[::1]:7421"
 source:
   connector: log

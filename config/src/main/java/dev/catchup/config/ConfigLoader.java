@@ -71,7 +71,7 @@ public final class ConfigLoader {
     // An empty section is an error, not the absence of security.
     Optional<SecurityConfig> security =
         Optional.ofNullable(root.entries().get("security")).map(SecurityParser::parseSecurity);
-    NodeParser nodeParser = new NodeParser(parseDataDirectory());
+    NodeParser nodeParser = new NodeParser(parseDataDirectory(), security.isPresent());
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
     CopyParser copyParser = new CopyParser(views, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Parses monitors and agents, and rejects a name or an address that two nodes share. */
+/** Parses monitors and agents. Rejects a shared name or address, and an unprotected address. */
 final class NodeParser {
   private static final String DEFAULT_MONITOR_NAME = "monitor";
   private static final Address DEFAULT_HTTP_ADDRESS = new Address("127.0.0.1", 7420);
@@ -17,10 +17,12 @@ final class NodeParser {
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
 
   private final Path dataDirectory;
+  private final boolean isSecure;
   private final Map<String, String> usersByName = new HashMap<>();
   private final Map<String, String> usersByAddress = new HashMap<>();
 
-  NodeParser(Path dataDirectory) {
+  NodeParser(Path dataDirectory, boolean isSecure) {
+    this.isSecure = isSecure;
     this.dataDirectory = dataDirectory;
   }
 
@@ -73,9 +75,9 @@ final class NodeParser {
     return new MonitorConfig(
         name,
         httpAddress,
-        monitor.findScalar("http_listen_address", Address::parse).orElse(httpAddress),
+        monitor.findScalar("http_listen_address", this::parseAddress).orElse(httpAddress),
         raftAddress,
-        monitor.findScalar("raft_listen_address", Address::parse).orElse(raftAddress),
+        monitor.findScalar("raft_listen_address", this::parseAddress).orElse(raftAddress),
         resolveDataDirectory(monitor, name));
   }
 
@@ -95,7 +97,7 @@ final class NodeParser {
     return new AgentConfig(
         name,
         address,
-        agent.findScalar("listen_address", Address::parse).orElse(address),
+        agent.findScalar("listen_address", this::parseAddress).orElse(address),
         resolveDataDirectory(agent, name),
         agent.findScalar("source", Scalars::parseBoolean).orElse(false),
         agent
@@ -125,6 +127,16 @@ final class NodeParser {
           "other nodes cannot connect to " + address + "; it is valid only as a listen address");
     }
     registerValue(usersByAddress, address.toString(), node);
+    return node.parseScalar(this::parseAddress);
+  }
+
+  private Address parseAddress(String text) {
+    Address address = Address.parse(text);
+    if (!isSecure && !Address.isLoopbackHost(address.host())) {
+      throw new IllegalArgumentException(
+          address
+              + " is not a loopback address, so it needs a 'security' section; see 'catchup init'");
+    }
     return address;
   }
 

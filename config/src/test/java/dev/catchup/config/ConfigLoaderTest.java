@@ -46,7 +46,7 @@ class ConfigLoaderTest {
             new MonitorConfig(
                 "monitor-0",
                 new Address("127.0.0.1", 7420),
-                new Address("0.0.0.0", 8420),
+                new Address("127.0.0.2", 8420),
                 new Address("::1", 7421),
                 new Address("::1", 7421),
                 directory.resolve("data/monitor-0")));
@@ -161,6 +161,8 @@ class ConfigLoaderTest {
       }
       text.append("]}\n");
     }
+
+    text.append("security: {certificate_directory: tls, tokens: []}\n");
 
     ClusterConfig config = loadText(text.toString());
 

@@ -33,14 +33,13 @@ final class AccessControl implements DecoratingHttpServiceFunction {
 
   private final Supplier<ClusterConfig> config;
   private final boolean isSecure;
-  private final String ownHost;
+
   private final RateLimits rateLimits = new RateLimits();
 
   /** {@code isSecure} is fixed at startup, so that no reload can turn authentication off. */
-  AccessControl(Supplier<ClusterConfig> config, boolean isSecure, String ownHost) {
+  AccessControl(Supplier<ClusterConfig> config, boolean isSecure) {
     this.config = config;
     this.isSecure = isSecure;
-    this.ownHost = ownHost;
   }
 
   @Override
@@ -90,9 +89,9 @@ final class AccessControl implements DecoratingHttpServiceFunction {
   }
 
   /** Stops DNS rebinding, in which another site's name resolves to loopback in a browser. */
-  private void requireLoopbackHost(RequestHeaders headers) {
+  private static void requireLoopbackHost(RequestHeaders headers) {
     String host = String.valueOf(headers.authority()).replaceAll(":\\d*$|[\\[\\]]", "");
-    if (!Address.isLoopbackHost(host) && !host.equalsIgnoreCase(ownHost)) {
+    if (!Address.isLoopbackHost(host)) {
       throw new ApiException(
           HttpStatus.FORBIDDEN,
           "without a security section, the Host header must be localhost or a loopback address");

@@ -70,8 +70,7 @@ public final class ApiServer implements AutoCloseable {
             .errorHandler(new JsonErrorHandler());
     Optional<NodeCredentials> credentials = operator.transport().findCredentials();
     addPort(builder, node.httpListenAddress().toSocketAddress(), credentials);
-    builder.decorator(
-        new AccessControl(config, credentials.isPresent(), node.httpAddress().host()));
+    builder.decorator(new AccessControl(config, credentials.isPresent()));
     addRoutes(builder, new ApiContext(node.name(), config, state, log, lagRecorder, listExecutor));
     WebUi.addRoutes(builder);
     OperatorRoutes.addRoutes(builder, operator);
