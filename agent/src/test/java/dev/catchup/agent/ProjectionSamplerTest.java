@@ -38,8 +38,7 @@ class ProjectionSamplerTest {
     SampleResult result = sampleCopy();
 
     assertThat(result.recordCount()).isEqualTo(2);
-    assertThat(result.recordCountsByDifference())
-        .isEqualTo(Map.of("field 'owner' differs", 1, "the stored row differs", 1));
+    assertThat(result.recordCountsByDifference()).isEqualTo(Map.of("field 'owner' differs", 1));
   }
 
   @Test

@@ -76,7 +76,11 @@ public final class ProjectionSampler {
       SampleResult result = sampler.compareRecords(projection);
       SortedMap<String, Integer> counts = result.recordCountsByDifference();
       if (counts.containsKey(VALUE_DIFFERENCE)) {
-        counts.putAll(sampler.compareFields(projection));
+        Map<String, Integer> fieldCounts = sampler.compareFields(projection);
+        if (!fieldCounts.isEmpty()) {
+          counts.remove(VALUE_DIFFERENCE);
+        }
+        counts.putAll(fieldCounts);
       }
       return result;
     }

@@ -60,7 +60,7 @@ final class SampleOptions {
       for (CopyConfig copy : agent.copies()) {
         if (isSelected(agent.name()) && (shard == null || copy.shards().contains(shard))) {
           int sampledShard = shard != null ? shard : Collections.min(copy.shards());
-          writer.printf("View '%s', shard %d, on %s: ", copy.view(), sampledShard, agent.name());
+          writer.printf("View '%s', shard %d, on %s:%n", copy.view(), sampledShard, agent.name());
           writer.flush();
           exitCodes.add(sampleCopy(config, copy, sampledShard, writer));
         }
@@ -82,22 +82,23 @@ final class SampleOptions {
       return printResult(task.get(timeout.toMillis(), TimeUnit.MILLISECONDS), writer);
     } catch (ExecutionException e) {
       String cause = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
-      writer.println("cannot be sampled: " + escapeControlCharacters(cause));
+      writer.println("  Cannot be sampled: " + escapeControlCharacters(cause));
     } catch (TimeoutException e) {
       task.cancel(true);
-      writer.println("not sampled within --timeout.");
+      writer.println("  Not sampled within --timeout.");
     }
     return ExitCodes.ERROR;
   }
 
   private static int printResult(SampleResult result, PrintWriter writer) {
     if (result.recordCount() == 0) {
-      writer.println("no sampled record is in the copy in the same version; try another --shard.");
+      writer.println(
+          "  No sampled record is in the copy in the same version; try another --shard.");
       return ExitCodes.ERROR;
     }
     boolean isEqual = result.recordCountsByDifference().isEmpty();
     writer.printf(
-        "compared %s%s.%n",
+        "  Compared %s%s.%n",
         formatCount(result.recordCount(), "record"), isEqual ? ", and found no difference" : "");
     result
         .recordCountsByDifference()
