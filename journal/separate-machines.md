@@ -48,9 +48,11 @@ copy hosts 4. All damage was detected, and P1 to P4 held in each run.
 | Scenario | Writes/s | Fresh verdicts | p99 of skips, engine damage | Result |
 |---|---|---|---|---|
 | `ledgerfield.yaml` | 100,000 | 99.891% | 5.0 s, 5.8 s | Failed the 99.9% limit; nearly all old verdicts were in the first 30 s |
+| `ledgerfield.yaml`, later build with TLS | 97,188 | 99.562% | 6.1 s, 6.6 s | Failed that limit; the source fell behind the load (write p99 25 s) |
 | `ledgerfield-failures.yaml` | 99,227 | 96.9% | 8.2 s, 9.8 s | Failed that limit, and 86 times `wrong_lag` |
 
-In the run with failures the machines were overloaded (write p99 17 s). The `wrong_lag` verdicts were all for the restarted
+The cause of the old verdicts was not isolated. In the run with failures the source was overloaded too (write p99 17 s).
+The `wrong_lag` verdicts were all for the restarted
 broker's replica of the hot shard, which was reported 30 s behind more than 30 s after its return. The checker
 assumes that a broker has caught up by then; whether it had was not established. After a source agent's restart,
 about 4,000 view-shards, the number of its broker's replicas, stayed `UNKNOWN` for two minutes.
