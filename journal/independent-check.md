@@ -49,6 +49,7 @@ exactly as many missing records as the tables differed by.
   wall clock.
 - **`explain`, partly open.** For a key that no shard has, a view with a left-over row was `CAUGHT_UP`, with no age, even
   on expired evidence. `8f0d4d8` requires usable evidence. Seed 201 still got that answer under `history_unavailable`.
+  Every `UNKNOWN` view-shard now prevents it; the check has not been repeated since.
 - **Positions.** A new snapshot of the source moves open findings to its own position.
 
 The setup worked at the first attempt. The manual lacked an example with three monitors and these three behaviors, and

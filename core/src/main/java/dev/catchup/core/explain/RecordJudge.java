@@ -46,8 +46,19 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
         .orElseGet(() -> inspection == null ? judgePosition() : judgeInspection(inspection));
   }
 
+  /**
+   * Returns an UNKNOWN answer if the copy may hold a key that the source lacks. No inspection backs
+   * this answer, so a problem that concerns only some keys prevents it too.
+   */
+  public static Optional<ViewAnswer> judgeAbsentKey(Verdict verdict) {
+    Problem problem = verdict.problem();
+    return problem == null
+        ? judgeUnusableEvidence(verdict)
+        : Optional.of(ViewAnswer.createUnknown(problem, verdict.problemAgeMillis()));
+  }
+
   /** Returns an UNKNOWN answer if the evidence of {@code verdict} proves no key correct. */
-  public static Optional<ViewAnswer> judgeUnusableEvidence(Verdict verdict) {
+  private static Optional<ViewAnswer> judgeUnusableEvidence(Verdict verdict) {
     return verdict
         .findProofProblem()
         .map(

@@ -125,7 +125,7 @@ public final class Explainer {
         shards
             .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
             .flatMap(Optional::stream)
-            .flatMap(verdict -> RecordJudge.judgeUnusableEvidence(verdict).stream())
+            .flatMap(verdict -> RecordJudge.judgeAbsentKey(verdict).stream())
             .findFirst()
             .orElseGet(this::confirmAbsence);
     return new Explanation.View(view, null, answer);
