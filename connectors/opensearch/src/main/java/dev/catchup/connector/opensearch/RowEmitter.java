@@ -37,8 +37,8 @@ final class RowEmitter {
       long rowHash = row.hash();
       if (document.unsearchableField() != null) {
         logUnsearchableField(document);
-        // The complement matches no source version, so the row is reported as corrupt.
-        rowHash = ~rowHash;
+        // With a content bit flipped, the row is reported as corrupt and keeps its expiry code.
+        rowHash ^= Long.MIN_VALUE;
       }
       sink.putRow(document.sourceShard(), rowId, hashText(document.id()), row.position(), rowHash);
     }
