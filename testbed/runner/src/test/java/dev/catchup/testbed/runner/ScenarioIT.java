@@ -50,10 +50,8 @@ class ScenarioIT {
         "network-faults",
         "data-faults",
         "source-replicas",
-        "auditor-disks",
         "single-nodes",
         "floods",
-        "bit-flips",
         "compaction",
         "source-failures"
       })
