@@ -4,7 +4,8 @@ package dev.catchup.spi;
  * The layout of the row hashes of a view with a TTL: 32 bits of content, a 30-bit expiry code, and
  * two zero bits. Either side can therefore date a record that the other has purged.
  *
- * <p>A connector needs none of this, because the layout survives the addition of field hashes.
+ * <p>The layout survives the addition of field hashes, so a connector needs only {@link
+ * #alterContent}.
  */
 public final class ExpiringHashes {
   /** The code of a row that never expires. It is below every other code. */
@@ -32,6 +33,11 @@ public final class ExpiringHashes {
 
   public static long createHash(long contentHash, int expiryCode) {
     return contentHash << CONTENT_SHIFT | (long) expiryCode << CODE_SHIFT;
+  }
+
+  /** Returns a hash with other content and the same expiry code. Valid without a TTL too. */
+  public static long alterContent(long hash) {
+    return hash ^ Long.MIN_VALUE;
   }
 
   public static int getExpiryCode(long hash) {

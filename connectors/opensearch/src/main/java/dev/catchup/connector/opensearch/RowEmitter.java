@@ -3,6 +3,7 @@ package dev.catchup.connector.opensearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.util.BitSet;
@@ -37,8 +38,7 @@ final class RowEmitter {
       long rowHash = row.hash();
       if (document.unsearchableField() != null) {
         logUnsearchableField(document);
-        // With a content bit flipped, the row is reported as corrupt and keeps its expiry code.
-        rowHash ^= Long.MIN_VALUE;
+        rowHash = ExpiringHashes.alterContent(rowHash); // The row is reported as corrupt.
       }
       sink.putRow(document.sourceShard(), rowId, hashText(document.id()), row.position(), rowHash);
     }
