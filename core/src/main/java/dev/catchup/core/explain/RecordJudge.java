@@ -24,16 +24,8 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
    */
   public ViewAnswer judgeRecord(@Nullable KeyInspection inspection) {
     Finding finding = findFinding(inspection).orElse(null);
-    Problem problem = verdict.problem();
-    if (problem != null && !verdict.hasCurrentEvidence()) {
-      return new ViewAnswer(
-          RecordState.UNKNOWN,
-          Status.UNKNOWN,
-          finding,
-          null,
-          -1,
-          problem,
-          verdict.problemAgeMillis());
+    if (!verdict.hasCurrentEvidence()) {
+      return ViewAnswer.createUnknown(verdict).withFinding(finding);
     }
     GapGroup gap = inspection == null ? null : inspection.gap();
     if (finding != null) {
@@ -42,29 +34,10 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     if (gap != null) {
       return judgeUncommittedGap(gap);
     }
-    return judgeUnusableEvidence(verdict)
-        .orElseGet(() -> inspection == null ? judgePosition() : judgeInspection(inspection));
-  }
-
-  /**
-   * Returns an UNKNOWN answer if the copy may hold a key that the source lacks. No inspection backs
-   * this answer, so a problem that concerns only some keys prevents it too.
-   */
-  public static Optional<ViewAnswer> judgeAbsentKey(Verdict verdict) {
-    Problem problem = verdict.problem();
-    return problem == null
-        ? judgeUnusableEvidence(verdict)
-        : Optional.of(ViewAnswer.createUnknown(problem, verdict.problemAgeMillis()));
-  }
-
-  /** Returns an UNKNOWN answer if the evidence of {@code verdict} proves no key correct. */
-  private static Optional<ViewAnswer> judgeUnusableEvidence(Verdict verdict) {
-    return verdict
-        .findProofProblem()
-        .map(
-            problem ->
-                ViewAnswer.createUnknown(
-                    problem, problem.equals(verdict.problem()) ? verdict.problemAgeMillis() : -1));
+    if (!verdict.canProveKeys()) {
+      return ViewAnswer.createUnknown(verdict);
+    }
+    return inspection == null ? judgePosition() : judgeInspection(inspection);
   }
 
   private Optional<Finding> findFinding(@Nullable KeyInspection inspection) {
@@ -109,7 +82,7 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
           && record.position() <= range.toPosition()) {
         Problem problem =
             new Problem(Reason.UNVERIFIED, "a finding of another source agent covers the position");
-        return new ViewAnswer(RecordState.UNKNOWN, Status.UNKNOWN, finding, null, -1, problem, -1);
+        return ViewAnswer.createUnknown(problem, -1).withFinding(finding);
       }
     }
     return ViewAnswer.createCorrect(inspection.state());

@@ -2,8 +2,11 @@ package dev.catchup.core.explain;
 
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.verdict.EvidenceProblem;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
+import dev.catchup.core.verdict.Verdict;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ public record ViewAnswer(
     return new ViewAnswer(RecordState.UNKNOWN, Status.UNKNOWN, null, null, -1, problem, ageMillis);
   }
 
+  /** Returns the UNKNOWN answer for a {@code verdict} that has an evidence problem. */
+  public static ViewAnswer createUnknown(Verdict verdict) {
+    EvidenceProblem cause = Objects.requireNonNull(verdict.evidenceProblem());
+    return createUnknown(cause.problem(), cause.ageMillis());
+  }
+
   static ViewAnswer createBehind(long lagMillis) {
     return new ViewAnswer(RecordState.BEHIND, Status.LAGGING, null, null, lagMillis, null, -1);
   }
@@ -39,5 +48,9 @@ public record ViewAnswer(
   static ViewAnswer createMissing(Finding finding, GapKey gapKey) {
     return new ViewAnswer(
         RecordState.fromGapKind(gapKey.kind()), Status.MISSING, finding, gapKey, -1, null, -1);
+  }
+
+  ViewAnswer withFinding(@Nullable Finding newFinding) {
+    return new ViewAnswer(state, status, newFinding, gapKey, lagMillis, problem, problemAgeMillis);
   }
 }

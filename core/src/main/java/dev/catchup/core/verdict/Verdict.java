@@ -6,7 +6,6 @@ import dev.catchup.core.report.Reason;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param measurement null if no result ever arrived at this monitor
  * @param unconfirmedGaps the groups that are over two seconds old or confirmed, and not yet
  *     findings
- * @param scrubProblem set while the scrub is overdue, also if another cause decides the status
+ * @param evidenceProblem whatever the status, the problem that affects the most keys; never null if
+ *     {@code problem} is set
  * @param throttle the strictest one that applies to the view
  */
 public record Verdict(
@@ -31,7 +31,7 @@ public record Verdict(
     @Nullable Measurement measurement,
     List<Finding> findings,
     List<GapGroup> unconfirmedGaps,
-    @Nullable Problem scrubProblem,
+    @Nullable EvidenceProblem evidenceProblem,
     @Nullable Throttle throttle) {
 
   /** A younger gap is taken for an entry in flight. */
@@ -62,16 +62,13 @@ public record Verdict(
         || problem.reason() == Reason.WATERMARK_AHEAD_OF_SOURCE;
   }
 
-  /** Returns why the evidence proves no key correct. */
-  public Optional<Problem> findProofProblem() {
-    return Optional.ofNullable(
-        problem == null || KEY_REASONS.contains(problem.reason()) ? scrubProblem : problem);
+  /** Returns whether the evidence can prove any key correct. */
+  public boolean canProveKeys() {
+    return evidenceProblem == null || KEY_REASONS.contains(evidenceProblem.problem().reason());
   }
 
   /** Returns whether current evidence proves every key correct through {@code position}. */
   public boolean isVerifiedThrough(long position) {
-    return findProofProblem().isEmpty()
-        && measurement != null
-        && measurement.verifiedPosition() >= position;
+    return canProveKeys() && measurement != null && measurement.verifiedPosition() >= position;
   }
 }

@@ -60,13 +60,17 @@ final class VerdictEvaluator {
     if (failure == null) {
       failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
     }
-    Failure scrubFailure = observation == null ? null : observation.scrubFailure();
+    Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
-    if (failure == null && !findings.isEmpty()) {
-      status = Status.MISSING;
-    } else if (failure == null && observation != null && evidence != null) {
-      failure = findAuditFailure(viewShard, observation, evidence, gaps);
-      if (failure == null) {
+    if (failure == null && observation != null && evidence != null) {
+      Failure gapFailure = findGapFailure(evidence, gaps);
+      Failure auditFailure = findAuditFailure(viewShard, observation, evidence.result(), findings);
+      evidenceFailure = auditFailure != null ? auditFailure : gapFailure;
+      if (!findings.isEmpty()) {
+        status = Status.MISSING;
+      } else if (evidenceFailure != null) {
+        failure = gapFailure != null ? gapFailure : auditFailure;
+      } else {
         status = isLagging(viewShard, evidence.result()) ? Status.LAGGING : Status.CAUGHT_UP;
       }
     }
@@ -81,7 +85,10 @@ final class VerdictEvaluator {
             : createMeasurement(evidence, isFromOwner, findings),
         findings,
         gaps,
-        scrubFailure == null ? null : scrubFailure.problem(),
+        evidenceFailure == null
+            ? null
+            : new EvidenceProblem(
+                evidenceFailure.problem(), computeAgeMillis(evidenceFailure.sinceNanos())),
         throttleTable.findThrottle(viewShard.view()));
   }
 
@@ -132,18 +139,22 @@ final class VerdictEvaluator {
     return null;
   }
 
-  /** Returns why current evidence does not show a healthy copy; a finding takes precedence. */
-  private @Nullable Failure findAuditFailure(
-      ViewShard viewShard, Observation observation, Evidence evidence, List<GapGroup> gaps) {
-    if (!gaps.isEmpty()) {
-      GapGroup oldest = Collections.max(gaps, Comparator.comparingLong(GapGroup::ageMillis));
-      return createFailure(
-          Reason.GAP_UNCONFIRMED,
-          "a gap at position "
-              + oldest.fromPosition()
-              + " is below the watermark, but not yet a finding",
-          evidence.earliestNanos() - MILLISECONDS.toNanos(oldest.ageMillis()));
+  private static @Nullable Failure findGapFailure(Evidence evidence, List<GapGroup> gaps) {
+    if (gaps.isEmpty()) {
+      return null;
     }
+    GapGroup oldest = Collections.max(gaps, Comparator.comparingLong(GapGroup::ageMillis));
+    return createFailure(
+        Reason.GAP_UNCONFIRMED,
+        "a gap at position "
+            + oldest.fromPosition()
+            + " is below the watermark, but not yet a finding",
+        evidence.earliestNanos() - MILLISECONDS.toNanos(oldest.ageMillis()));
+  }
+
+  /** Returns why current evidence may not account for the keys outside its gaps. */
+  private @Nullable Failure findAuditFailure(
+      ViewShard viewShard, Observation observation, AuditResult result, List<Finding> findings) {
     if (observation.scrubFailure() != null) {
       return observation.scrubFailure();
     }
@@ -155,7 +166,14 @@ final class VerdictEvaluator {
               + " is in the inventory, but not in this monitor's configuration",
           observation.requestNanos());
     }
-    return observation.resultFailure();
+    Failure failure = observation.resultFailure();
+    // A corrupt record leaves no verified position, yet a complete result accounts for every key.
+    boolean isExplained =
+        failure != null
+            && failure.problem().reason() == Reason.UNVERIFIED
+            && result.isComplete()
+            && !findings.isEmpty();
+    return isExplained ? null : failure;
   }
 
   private boolean isLagging(ViewShard viewShard, AuditResult result) {

@@ -4,6 +4,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -99,6 +100,7 @@ final class MonitorFixture {
     private long watermark = HEAD;
     private long lagMillis;
     private boolean isComplete = true;
+    private Problem problem;
 
     ResultBuilder(Round round, List<GapGroup> gaps) {
       this.round = round;
@@ -125,6 +127,11 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withProblem(Problem value) {
+      problem = value;
+      return this;
+    }
+
     AuditResult build() {
       long verifiedPosition =
           isComplete
@@ -145,7 +152,7 @@ final class MonitorFixture {
           round.number(),
           gaps,
           0,
-          null);
+          problem);
     }
   }
 }

@@ -84,6 +84,42 @@ class VerdictTest {
   }
 
   @Test
+  void keepsEvidenceProblemWhileMissing() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+    assertThat(monitor.getVerdict().evidenceProblem()).isNull();
+
+    Problem problem = new Problem(Reason.HISTORY_UNAVAILABLE, "detail");
+    monitor.commitResult(buildResult(1, 2, createGap(1, 41)).withProblem(problem));
+    monitor.advanceMillis(300);
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+    assertThat(monitor.getVerdict().evidenceProblem()).isEqualTo(new EvidenceProblem(problem, 300));
+
+    monitor.commitResult(buildResult(1, 3, createGap(1, 41), createGroup(0, 50, 50, false, 3_000)));
+    assertThat(monitor.getVerdict().evidenceProblem().problem().reason())
+        .isEqualTo(Reason.GAP_UNCONFIRMED);
+  }
+
+  @Test
+  void acceptsMissingVerifiedPositionThatAFindingExplains() {
+    GapGroup gapWithoutValidPosition = createGap(1, Positions.NONE + 1);
+    monitor.commitResult(buildResult(1, 1, gapWithoutValidPosition));
+    assertThat(monitor.getVerdict().evidenceProblem()).isNull();
+
+    monitor.commitResult(buildResult(1, 2, gapWithoutValidPosition).withComplete(false));
+    assertThat(monitor.getVerdict().evidenceProblem().problem().reason())
+        .isEqualTo(Reason.UNVERIFIED);
+  }
+
+  @Test
+  void provesNoKeyIfUnconfirmedGapHidesWatermarkAheadOfSource() {
+    monitor.recordResult(
+        buildResult(1, 1, createGroup(0, 50, 50, false, 3_000)).withWatermark(HEAD + 1));
+
+    assertUnknown(Reason.GAP_UNCONFIRMED);
+    assertThat(monitor.getVerdict().canProveKeys()).isFalse();
+  }
+
+  @Test
   void neverCallsAnUnprovenCopyHealthy() {
     monitor.recordResult(buildResult(1, 1).withComplete(false));
     assertUnknown(Reason.UNVERIFIED);

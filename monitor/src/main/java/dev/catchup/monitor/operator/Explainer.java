@@ -27,7 +27,6 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -115,7 +114,10 @@ public final class Explainer {
     return recordsByShard.values().stream().limit(RecordLocator.MAX_RECORD_COUNT).toList();
   }
 
-  /** A copy may hold a key that the source never had, so each shard's evidence must exclude it. */
+  /**
+   * A copy may hold a key that the source never had, so each shard's evidence must exclude it. No
+   * inspection backs this answer, so a problem that concerns only some keys prevents it too.
+   */
   private Explanation.View explainAbsence(String view, LocateRequest target) {
     IntStream shards =
         target.hasShard()
@@ -125,7 +127,8 @@ public final class Explainer {
         shards
             .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
             .flatMap(Optional::stream)
-            .flatMap(verdict -> RecordJudge.judgeAbsentKey(verdict).stream())
+            .filter(verdict -> verdict.evidenceProblem() != null)
+            .map(ViewAnswer::createUnknown)
             .findFirst()
             .orElseGet(this::confirmAbsence);
     return new Explanation.View(view, null, answer);
@@ -147,10 +150,7 @@ public final class Explainer {
         context
             .findVerdict(new ViewShard(view, search.findUnsearchedShard()), noQuorumSinceNanos)
             .filter(verdict -> !verdict.hasCurrentEvidence())
-            .map(
-                verdict ->
-                    ViewAnswer.createUnknown(
-                        Objects.requireNonNull(verdict.problem()), verdict.problemAgeMillis()))
+            .map(ViewAnswer::createUnknown)
             .orElseGet(
                 () -> ViewAnswer.createUnknown(search.getProblem(), search.getProblemAgeMillis()));
     return new Explanation.View(view, null, answer);
