@@ -24,3 +24,11 @@ auditing cannot plausibly speed up writes; treat that run's pass with caution.
 **Not done.** The Kafka reader was not changed, because no run shows a cost to remove. Its head requests and topic
 descriptions, twice a second, remain the first suspects, and grow with the partition count, which was only 256
 here. A decision needs quieter machines or a run of hours. PostgreSQL was not measured.
+
+## Pooled Kafka runs
+
+**Rule, fixed before the runs.** Two sets of 11 machines each run `scenarios/write-latency.yaml` five times, with the
+seeds 100 to 104 and 110 to 114. The agents per shard are 2, 1, 2, 1, 2 on the first set and 2, 2, 1, 2, 1 on the second.
+For each agent count, `testbed pool-latency` concatenates the blocks of all runs that finish, and computes the same
+ratio and bootstrap as for one run. The four earlier runs kept no histograms and are not pooled. One long run was no
+option: at 10,000 writes/s a broker's log fills its disk in under two hours.

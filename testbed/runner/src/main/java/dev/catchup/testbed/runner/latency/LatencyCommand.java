@@ -22,25 +22,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /** {@code catchup testbed latency}. */
 @Command(
     name = "latency",
     description =
         "Compares the source's write latency with auditing on and off, and prints the result as JSON.",
-    footer =
-        "%nExits with 0 if auditing is shown to add under 5%% at p99, 1 if not, and 3 on an error.")
+    footer = LatencyReport.EXIT_CODE_HELP)
 public final class LatencyCommand implements Callable<Integer> {
   /** Kafka's default; a longer delay in the producer would hide the brokers' latency. */
   private static final Duration LINGER = Duration.ofMillis(5);
 
   /** With fewer blocks, the bootstrap's interval is far too narrow. */
   private static final int MIN_BLOCK_COUNT = 10;
-
-  private static final JsonMapper JSON =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   @Parameters(paramLabel = "SCENARIO", description = "The scenario file; see docs/testbed.md.")
   private @Nullable Path scenarioFile;
@@ -52,6 +46,12 @@ public final class LatencyCommand implements Callable<Integer> {
       description = "The source agents that read each shard. Default: ${DEFAULT-VALUE}.")
   private int agentsPerShard;
 
+  @Option(
+      names = "--histograms",
+      paramLabel = "FILE",
+      description = "Receives the latencies of each window, for `testbed pool-latency`.")
+  private @Nullable Path histogramFile;
+
   @Mixin private final TestbedOptions options = new TestbedOptions();
 
   @ArgGroup(exclusive = false)
@@ -61,7 +61,7 @@ public final class LatencyCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.parseFile(requireNonNull(scenarioFile));
     WindowPlan plan = new WindowPlan(scenario.duration(), scenario.seed());
-    int blockCount = plan.listHistograms(WindowPlan.Arm.ON).size();
+    int blockCount = plan.getHistograms().selectArm(WindowPlan.Arm.ON).size();
     if (blockCount < MIN_BLOCK_COUNT) {
       throw new TestbedException(
           "%s: duration allows %d windows per arm; expected at least %d"
@@ -80,12 +80,13 @@ public final class LatencyCommand implements Callable<Integer> {
         return 0;
       }
       try (Testbed testbed = new Testbed(scenario, clusterOptions, LINGER)) {
-        LatencyReport report = new LatencyExperiment(testbed, plan).runExperiment();
-        System.out.println(JSON.valueToTree(report).toPrettyString());
-        return report.outcome() == LatencyReport.Outcome.WITHIN_LIMIT
-                && report.load().hasReachedRate()
-            ? 0
-            : 1;
+        LatencyReport.Run run = new LatencyExperiment(testbed, plan).runExperiment();
+        LatencyReport report = new LatencyReport(plan.getHistograms(), run);
+        System.out.println(report.formatJson());
+        if (histogramFile != null) {
+          plan.getHistograms().writeFile(histogramFile);
+        }
+        return report.chooseExitCode();
       } catch (IOException | RuntimeException e) {
         workDirectory.keepAfterFailure();
         throw e;

@@ -34,7 +34,7 @@ final class LatencyExperiment {
     cluster = testbed.getCluster();
   }
 
-  LatencyReport runExperiment() throws IOException, InterruptedException {
+  LatencyReport.Run runExperiment() throws IOException, InterruptedException {
     testbed.startStores();
     testbed.startAuditor();
     testbed.getLoad().setLatencyListener(plan::recordLatency);
@@ -52,8 +52,8 @@ final class LatencyExperiment {
       testbed.requireNoFailure();
     }
     sleepUntil(startNanos, cluster.getScenario().duration());
-    return LatencyReport.create(
-        plan, knownFractions.getAverage(), missingCount, testbed.getLoad().stopLoad());
+    return new LatencyReport.Run(
+        knownFractions.getAverage(), missingCount, testbed.getLoad().stopLoad());
   }
 
   private void setAuditing(boolean shouldAudit) throws IOException, InterruptedException {

@@ -1,74 +1,49 @@
 package dev.catchup.testbed.runner.latency;
 
-import dev.catchup.testbed.runner.latency.WindowPlan.Arm;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.catchup.testbed.runner.load.LoadResult;
-import java.util.List;
-import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The result of {@code catchup testbed latency}.
+ * The output of the latency commands.
  *
- * @param knownVerdictFraction the mean fraction of verdicts other than UNKNOWN at the end of a
- *     window with auditing on
- * @param missingCount the MISSING verdicts at the end of the last such window, each of which took
- *     narrowing
+ * @param run null if several runs were pooled
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record LatencyReport(
-    int formatVersion,
-    Outcome outcome,
-    P99Ratio onToOff,
-    P99Ratio controlToOff,
-    ArmSummary on,
-    ArmSummary off,
-    ArmSummary control,
-    double knownVerdictFraction,
-    int missingCount,
-    LoadResult load) {
+    int formatVersion, @JsonUnwrapped ArmComparison comparison, @JsonUnwrapped @Nullable Run run) {
+  static final String EXIT_CODE_HELP =
+      "%nExits with 0 if auditing is shown to add under 5%% at p99, 1 if not, and 3 on an error.";
+
   private static final int FORMAT_VERSION = 1;
-  private static final double MAX_RATIO = 1.05;
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
-  /** Where the confidence interval lies relative to the promised 5%. */
-  enum Outcome {
-    WITHIN_LIMIT,
-    OVER_LIMIT,
-    UNDECIDED
+  /**
+   * Shows that the auditor and the load were at work.
+   *
+   * @param knownVerdictFraction the mean fraction of verdicts other than UNKNOWN at the end of a
+   *     window with auditing on
+   * @param missingCount the MISSING verdicts at the end of the last such window, each of which took
+   *     narrowing
+   */
+  record Run(double knownVerdictFraction, int missingCount, LoadResult load) {}
+
+  LatencyReport(ArmHistograms histograms, @Nullable Run run) {
+    this(FORMAT_VERSION, ArmComparison.compareArms(histograms), run);
   }
 
-  record ArmSummary(
-      long writeCount, double p50Millis, double p99Millis, List<Double> windowP99Millis) {
-    static ArmSummary summarizeWindows(List<Histogram> histograms) {
-      Histogram sum = P99Ratio.mergeHistograms(histograms);
-      return new ArmSummary(
-          sum.getTotalCount(),
-          sum.getValueAtPercentile(50) / 1e3,
-          sum.getValueAtPercentile(99) / 1e3,
-          histograms.stream().map(window -> window.getValueAtPercentile(99) / 1e3).toList());
-    }
+  String formatJson() {
+    return JSON.valueToTree(this).toPrettyString();
   }
 
-  static LatencyReport create(
-      WindowPlan plan, double knownVerdictFraction, int missingCount, LoadResult load) {
-    List<Histogram> on = plan.listHistograms(Arm.ON);
-    List<Histogram> off = plan.listHistograms(Arm.OFF);
-    List<Histogram> control = plan.listHistograms(Arm.CONTROL);
-    P99Ratio ratio = P99Ratio.compareArms(on, off);
-    return new LatencyReport(
-        FORMAT_VERSION,
-        judgeRatio(ratio),
-        ratio,
-        P99Ratio.compareArms(control, off),
-        ArmSummary.summarizeWindows(on),
-        ArmSummary.summarizeWindows(off),
-        ArmSummary.summarizeWindows(control),
-        knownVerdictFraction,
-        missingCount,
-        load);
-  }
-
-  static Outcome judgeRatio(P99Ratio ratio) {
-    if (ratio.upperBound() < MAX_RATIO) {
-      return Outcome.WITHIN_LIMIT;
-    }
-    return ratio.lowerBound() >= MAX_RATIO ? Outcome.OVER_LIMIT : Outcome.UNDECIDED;
+  int chooseExitCode() {
+    return comparison.outcome() == ArmComparison.Outcome.WITHIN_LIMIT
+            && (run == null || run.load().hasReachedRate())
+        ? 0
+        : 1;
   }
 }

@@ -17,6 +17,7 @@ record P99Ratio(double estimate, double lowerBound, double upperBound) {
     int blockCount = numerator.size();
     double[] ratios =
         IntStream.range(0, RESAMPLE_COUNT)
+            .parallel()
             .mapToObj(seed -> new SplittableRandom(seed).ints(blockCount, 0, blockCount).toArray())
             .mapToDouble(
                 blocks ->

@@ -43,7 +43,9 @@ final class WindowPlan {
       Collections.shuffle(arms, random);
       for (Arm arm : arms) {
         Duration startTime = WARM_UP_PERIOD.plus(WINDOW_LENGTH.multipliedBy(windows.size()));
-        windows.add(new Window(arm, startTime, new SynchronizedHistogram(3)));
+        Histogram latencyMicros = new SynchronizedHistogram(3);
+        latencyMicros.setTag(arm.name());
+        windows.add(new Window(arm, startTime, latencyMicros));
       }
     }
   }
@@ -52,12 +54,8 @@ final class WindowPlan {
     return List.copyOf(windows);
   }
 
-  /** Returns the histograms of {@code arm}, by block. */
-  List<Histogram> listHistograms(Arm arm) {
-    return windows.stream()
-        .filter(window -> window.arm() == arm)
-        .map(Window::latencyMicros)
-        .toList();
+  ArmHistograms getHistograms() {
+    return new ArmHistograms(windows.stream().map(Window::latencyMicros).toList());
   }
 
   /** A write belongs to the window in which it was scheduled, however late it completes. */
