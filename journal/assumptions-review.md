@@ -16,6 +16,7 @@ engines; their sources were not read again.
 | A Debezium truncation in one of several partitions | The agent's shards are unavailable | `KafkaSourceTest` |
 | A hole within 5 s of the head always counted as a marker | Not if the topic has short segments | `CompactionTrackerTest` |
 | Several flipped bits in a Lucene block matched one bit with probability 2^-13 | CRC32 and CRC32C must locate the same bit | `FileChecksumsTest` |
+| Lucene damage that could not be attributed marked the whole segment | Stored values are compared with the index; what remains is `UNKNOWN` | `DamagedSegmentTest` |
 | `ExitOnOutOfMemoryError` also fires for an error that is caught | Agents stop only for an uncaught `Error` | `FatalErrorHandlerTest` |
 | Scrubs required direct I/O | They use the page cache without it | `ScrubberTest` (Lucene); none for RocksDB |
 | The MANIFEST was read once | Each scrub pass reads it | `ScrubTest` |
@@ -56,7 +57,6 @@ to block the log. Splitting of batches was added. Its test passed without it, wi
 | A Kafka segment of ordinary size that rolls and is cleaned between two reads | Treating each marker as compaction would keep transactional topics `UNKNOWN` |
 | History IDs differ after a truncation | Kafka keeps no record of one. Findings then close only on a fully correct copy. An inferred watermark can carry over if no agent that saw the truncation ever served the copy |
 | A flip in an overwritten record of a broker's log | Every live record is correct, and a finding needs a key |
-| Lucene damage that cannot be attributed marks the whole segment | A failed read reopens the store, which would forget damage that is only on disk and report healthy between scrubs |
-| Lucene damage to several bits of a file that was never seen intact | Only the footer's CRC32 exists |
+| Lucene damage to several bits of a file that was never seen intact, none of which changes a declared field | Only the footer's CRC32 exists, and it can point to an undeclared stored field of another document |
 | A `disableWAL` write that no logged write follows | It leaves no trace outside the writer's process |
 | Damage to an older Raft segment or a snapshot, which a power loss does not cause | Not tested; by reading, the monitor refuses to start until its data directory is emptied |

@@ -48,5 +48,28 @@ or packing its files. Merges of many millions of documents therefore still delay
 Damage to several bits matches some single bit with probability file size / 512 MiB. Checksums per
 64 KiB block, 4 bytes each, reduce that to 2^-13; without them the search stops at 16 MiB.
 
-Damage that cannot be attributed marks the whole segment. That names intact documents too, but
-`UNKNOWN` would hide other faults in all shards of the index, and no rewrite could be verified.
+## Several bits, and damage without a document
+
+At first, damage that could not be attributed marked the whole segment, so that `UNKNOWN` would not hide
+other faults. That named correct records, and it was common: only one bit per file could be located. In an
+ordinary run of `bit-flips.yaml`, both hosts reported a whole segment (4,130 and 3,999 documents) for two or
+three flips. The run passed, because the checker accepts any finding in a store after a flip unless it names
+one known gap. It failed only when a marked record was flipped later. A race with the scrub, the first guess,
+was not needed to explain it.
+
+| Option | Result |
+|---|---|
+| Locate one bit in each changed block | **Chosen** as the first step. Exact for any structure, but not for two bits in a block or a file never seen intact |
+| Search for pairs of bits, or keep smaller blocks | Not built: three bits need 2^38 steps, and neither helps without the intact file |
+| Take the last damaged state as the next baseline | Not built: fails for two flips between two scrubs |
+| Analyze the stored values and compare them with the postings | **Chosen** as the second step. It needs no earlier state, handles any number of bits, and costs nothing for intact segments |
+
+The second step is complete only if every other structure matches its own checksum, which Lucene keeps also
+inside a compound file. It gives up if most documents disagree or some lack a stored value, since the writer
+then does not store what it indexes. It also confirms a bit that only the footer's CRC32 has located; a test
+builds damage to one document that has the syndrome of a bit in another.
+
+What remains makes the shards of the segment's live documents `UNKNOWN`. That is reported per shard and not as a
+failed read, so the reader keeps its checksums, and it follows from the files, so it survives restarts. A reader
+without a checkpoint first reads all files with direct I/O, or it would forget damage that is only on disk.
+That case has no test, because it needs a disk that differs from its page cache.

@@ -3,11 +3,14 @@ package dev.catchup.connector.contract;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Folds what a reader delivers, through any pair of row methods, into the state of each shard. */
 public final class RecordingCopySink implements CopySink {
@@ -24,6 +27,12 @@ public final class RecordingCopySink implements CopySink {
   private final Map<Integer, ShardState> shards = new HashMap<>();
   private long rowCallCount;
   private long resetCount;
+  private @Nullable IntConsumer unavailableShardConsumer;
+
+  /** Without a consumer, an unavailable shard fails the whole read. */
+  public void setUnavailableShardConsumer(IntConsumer consumer) {
+    unavailableShardConsumer = consumer;
+  }
 
   /** Returns the rows of {@code shard} in no particular order, including duplicates. */
   public List<Row> getRows(int shard) {
@@ -60,6 +69,15 @@ public final class RecordingCopySink implements CopySink {
   @Override
   public void setWatermark(int shard, long position) {
     getShardState(shard).watermark = position;
+  }
+
+  @Override
+  public void markUnavailable(int shard, String detail) throws IOException {
+    if (unavailableShardConsumer == null) {
+      CopySink.super.markUnavailable(shard, detail);
+    } else {
+      unavailableShardConsumer.accept(shard);
+    }
   }
 
   @Override

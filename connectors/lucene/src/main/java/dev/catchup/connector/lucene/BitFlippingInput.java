@@ -5,15 +5,15 @@ import java.nio.ByteBuffer;
 import org.apache.lucene.store.BufferedIndexInput;
 import org.apache.lucene.store.IndexInput;
 
-/** Reads a file with one bit inverted. Closing it leaves the underlying input open. */
+/** Reads a file with some bits inverted. Closing it leaves the underlying input open. */
 final class BitFlippingInput extends BufferedIndexInput {
   private IndexInput input;
-  private final long bitIndex;
+  private final long[] bitIndexes;
 
-  BitFlippingInput(IndexInput input, long bitIndex) {
+  BitFlippingInput(IndexInput input, long[] bitIndexes) {
     super(input.toString());
     this.input = input;
-    this.bitIndex = bitIndex;
+    this.bitIndexes = bitIndexes;
   }
 
   @Override
@@ -24,9 +24,12 @@ final class BitFlippingInput extends BufferedIndexInput {
     input.seek(startOffset);
     input.readBytes(buffer.array(), arrayOffset, size);
     buffer.position(buffer.limit());
-    long flipOffset = bitIndex / Byte.SIZE - startOffset;
-    if (flipOffset >= 0 && flipOffset < size) {
-      buffer.array()[arrayOffset + (int) flipOffset] ^= (byte) (1 << (int) (bitIndex % Byte.SIZE));
+    for (long bitIndex : bitIndexes) {
+      long flipOffset = bitIndex / Byte.SIZE - startOffset;
+      if (flipOffset >= 0 && flipOffset < size) {
+        buffer.array()[arrayOffset + (int) flipOffset] ^=
+            (byte) (1 << (int) (bitIndex % Byte.SIZE));
+      }
     }
   }
 

@@ -4,7 +4,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -20,6 +22,9 @@ final class FileChecksums {
    * so a longer range is searched only with the block checksums of the intact file.
    */
   private static final long MAX_SEARCH_LENGTH = 16L << 20;
+
+  /** The search of a block takes about 2 ms. */
+  private static final int MAX_SEARCHED_BLOCK_COUNT = 512;
 
   private static final int CRC32_POLYNOMIAL = 0xEDB88320;
   private static final int CRC32C_POLYNOMIAL = 0x82F63B78;
@@ -120,28 +125,39 @@ final class FileChecksums {
   }
 
   /**
-   * Returns the index of the single flipped bit that explains the mismatch, if there is one.
+   * Passes to {@code consumer} the index of each flipped bit that is the only one in its block, or
+   * without {@code baseline} in the file. Returns whether these bits explain the whole mismatch.
    *
    * @param baseline the checksums of the file when it was intact, if they are known
    */
-  OptionalLong locateFlippedBit(@Nullable FileChecksums baseline) {
-    if (baseline == null) {
-      return length > MAX_SEARCH_LENGTH
-          ? OptionalLong.empty()
-          : searchBit(
-              CRC32_POLYNOMIAL, bodyChecksum ^ (int) footerChecksum, 0, length - Long.BYTES);
-    }
+  boolean locateFlippedBits(@Nullable FileChecksums baseline, LongConsumer consumer) {
+    List<OptionalLong> bits =
+        baseline == null ? List.of(searchFile()) : searchChangedBlocks(baseline);
+    bits.forEach(bit -> bit.ifPresent(consumer));
+    return !bits.isEmpty() && bits.stream().allMatch(OptionalLong::isPresent);
+  }
+
+  private OptionalLong searchFile() {
+    return length > MAX_SEARCH_LENGTH
+        ? OptionalLong.empty()
+        : searchBit(CRC32_POLYNOMIAL, bodyChecksum ^ (int) footerChecksum, 0, length - Long.BYTES);
+  }
+
+  private List<OptionalLong> searchChangedBlocks(FileChecksums baseline) {
     if (baseline.length != length) {
-      return OptionalLong.empty();
+      return List.of();
     }
-    int[] changedBlocks =
+    List<Integer> changedBlocks =
         IntStream.range(0, blockChecksums.length)
             .filter(i -> blockChecksums[i] != baseline.blockChecksums[i])
-            .toArray();
-    if (changedBlocks.length != 1) {
-      return OptionalLong.empty();
-    }
-    int block = changedBlocks[0];
+            .boxed()
+            .toList();
+    return changedBlocks.size() > MAX_SEARCHED_BLOCK_COUNT
+        ? List.of()
+        : changedBlocks.stream().map(block -> searchBlock(block, baseline)).toList();
+  }
+
+  private OptionalLong searchBlock(int block, FileChecksums baseline) {
     long startOffset = (long) block * BLOCK_SIZE;
     long syndromes = blockChecksums[block] ^ baseline.blockChecksums[block];
     long endOffset = Math.min(length, startOffset + BLOCK_SIZE);

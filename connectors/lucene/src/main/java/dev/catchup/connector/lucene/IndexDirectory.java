@@ -7,10 +7,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
@@ -23,8 +23,11 @@ final class IndexDirectory extends FilterDirectory {
   /** Takes precedence over the files on disk while a segment is being opened. */
   private final Map<String, IndexInput> pinnedInputs = new HashMap<>();
 
+  private final Path path;
+
   private IndexDirectory(Path path) throws IOException {
     super(new MMapDirectory(path, NoLockFactory.INSTANCE));
+    this.path = path;
   }
 
   static IndexDirectory openDirectory(Path path) throws IOException {
@@ -33,6 +36,10 @@ final class IndexDirectory extends FilterDirectory {
       throw new IOException("path " + path + " is not a directory");
     }
     return new IndexDirectory(path);
+  }
+
+  Path getPath() {
+    return path;
   }
 
   @Override
@@ -44,17 +51,22 @@ final class IndexDirectory extends FilterDirectory {
   /**
    * Opens a reader whose only leaf is {@code segment}, which was read from this directory.
    *
-   * @param flippedBits by file name, the index of a bit that the reader sees inverted
+   * @param invertedBits the bits that the reader sees inverted
    */
   DirectoryReader openSegment(
-      SegmentCommitInfo segment, Collection<PinnedFile> files, Map<String, Long> flippedBits)
+      SegmentCommitInfo segment, Collection<PinnedFile> files, Set<FlippedBit> invertedBits)
       throws IOException {
     try {
       for (PinnedFile file : files) {
-        Long bitIndex = flippedBits.get(file.getName());
+        long[] bitIndexes =
+            invertedBits.stream()
+                .filter(bit -> bit.fileName().equals(file.getName()))
+                .mapToLong(FlippedBit::bitIndex)
+                .toArray();
         IndexInput input = file.createInput();
         pinnedInputs.put(
-            file.getName(), bitIndex == null ? input : new BitFlippingInput(input, bitIndex));
+            file.getName(),
+            bitIndexes.length == 0 ? input : new BitFlippingInput(input, bitIndexes));
       }
       SegmentInfos commit = new SegmentInfos(segment.info.getMinVersion().major);
       commit.add(segment);
@@ -62,9 +74,5 @@ final class IndexDirectory extends FilterDirectory {
     } finally {
       pinnedInputs.clear();
     }
-  }
-
-  static SegmentReader getOnlyLeaf(DirectoryReader reader) {
-    return (SegmentReader) reader.leaves().getFirst().reader();
   }
 }

@@ -25,7 +25,7 @@ import org.apache.lucene.util.IOUtils;
 
 /** Follows the latest commit of an index. It takes no lock and writes nothing. */
 final class LuceneReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 2;
+  private static final int CHECKPOINT_VERSION = 3;
   private static final int MAX_PIN_ATTEMPTS = 20;
 
   /** A commit and its segments by ID. */
@@ -59,6 +59,11 @@ final class LuceneReader implements CopyReader {
   @Override
   public void readChanges(CopySink sink) throws IOException {
     PinnedCommit commit = Decoding.runChecked(this::pinLatestCommit);
+    // Before they are verified, so that no pass begins after that and still omits them.
+    scrubber.setFiles(listFiles(commit.segments));
+    if (needsReset) {
+      scrubAllFiles(commit);
+    }
     Map<Integer, Long> watermarks = options.parseWatermarks(commit.infos.getUserData(), shards);
     RowChanges changes = new RowChanges();
     Map<String, SegmentRows> rows = Decoding.runChecked(() -> readRows(commit, changes));
@@ -74,6 +79,7 @@ final class LuceneReader implements CopyReader {
     deliveredRows = rows;
     deliveredWatermarks = watermarks;
     releaseUnusedFiles();
+    reportUnattributedDamage(sink);
   }
 
   @Override
@@ -92,10 +98,15 @@ final class LuceneReader implements CopyReader {
             }
           };
       Decoding.runChecked(
-          () -> {
-            entry.getValue().forEachKey(deriver, keyConsumer);
-            return rows;
-          });
+          () ->
+              entry
+                  .getValue()
+                  .readSegment(
+                      rows.damage().corrections(),
+                      reader -> {
+                        deriver.forEachKey(reader, keyConsumer);
+                        return rows;
+                      }));
     }
   }
 
@@ -190,10 +201,36 @@ final class LuceneReader implements CopyReader {
     return rowsById;
   }
 
+  /**
+   * A reader without a checkpoint lacks what earlier scrubs found on disk, and its scan reads the
+   * page cache. Without this pass, it would report such damage as repaired until its first scrub.
+   */
+  private void scrubAllFiles(PinnedCommit commit) throws IOException {
+    try (Scrubber initialScrubber = new Scrubber(options.path(), options.usesDirectIo())) {
+      initialScrubber.setFiles(listFiles(commit.segments));
+      initialScrubber.scrubFiles(Long.MAX_VALUE);
+    }
+  }
+
+  private void reportUnattributedDamage(CopySink sink) throws IOException {
+    for (Map.Entry<String, Segment> entry : segments.entrySet()) {
+      SegmentRows rows = Objects.requireNonNull(deliveredRows.get(entry.getKey()));
+      for (int shard : rows.listUnverifiableShards().toArray()) {
+        sink.markUnavailable(
+            shard,
+            entry.getValue()
+                + " fails its checksum, and the damage cannot be attributed to documents."
+                + " Restore the segment, or rewrite this shard's documents");
+      }
+    }
+  }
+
+  private static List<PinnedFile> listFiles(Map<String, Segment> segmentsById) {
+    return segmentsById.values().stream().flatMap(segment -> segment.getFiles().stream()).toList();
+  }
+
   private void releaseUnusedFiles() throws IOException {
-    List<PinnedFile> usedFiles =
-        segments.values().stream().flatMap(segment -> segment.getFiles().stream()).toList();
-    scrubber.setFiles(usedFiles);
+    List<PinnedFile> usedFiles = listFiles(segments);
     usedFiles.forEach(openFiles::remove);
     try {
       IOUtils.close(openFiles);

@@ -2,6 +2,7 @@ package dev.catchup.connector.lucene;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -51,20 +52,37 @@ final class PinnedFile implements Closeable {
     return mappedChecksums;
   }
 
-  /** Returns the checksums that show damage, in memory or on disk, or else the intact ones. */
-  FileChecksums getWorstChecksums() throws IOException {
+  /** Returns the scrub's last result if it shows damage that the mapped contents do not. */
+  Optional<FileChecksums> findDiskOnlyDamage() throws IOException {
     FileChecksums mapped = getMappedChecksums();
-    FileChecksums onDisk = diskChecksums;
-    return mapped.isIntact() && onDisk != null && !onDisk.isIntact() ? onDisk : mapped;
+    return Optional.ofNullable(diskChecksums)
+        .filter(onDisk -> !onDisk.isIntact() && differs(onDisk, mapped));
+  }
+
+  /** Returns a text that changes with the damage to the file, and is empty if there is none. */
+  String getDamageSignature() throws IOException {
+    FileChecksums mapped = getMappedChecksums();
+    return (mapped.isIntact() ? "" : name + '!' + mapped.getSignature())
+        + findDiskOnlyDamage().map(onDisk -> name + '?' + onDisk.getSignature()).orElse("");
   }
 
   /** Requests a reopen if the scrub read other contents than the rows were derived from. */
   synchronized void recordScrubResult(FileChecksums result) {
-    FileChecksums expected = diskChecksums == null ? mappedChecksums : diskChecksums;
-    diskChecksums = result;
-    if (expected == null || !expected.getSignature().equals(result.getSignature())) {
+    if (differs(mappedChecksums, result) || differs(diskChecksums, result)) {
       requestReopen();
     }
+    diskChecksums = result;
+  }
+
+  /** Requests a reopen if the mapped contents have changed since their checksums were computed. */
+  void detectChange() throws IOException {
+    if (differs(getMappedChecksums(), FileChecksums.computeChecksums(createInput()))) {
+      requestReopen();
+    }
+  }
+
+  private static boolean differs(@Nullable FileChecksums known, FileChecksums current) {
+    return known != null && !known.getSignature().equals(current.getSignature());
   }
 
   void requestReopen() {

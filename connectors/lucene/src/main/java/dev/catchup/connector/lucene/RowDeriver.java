@@ -54,16 +54,25 @@ final class RowDeriver {
     RowTable.Columns columns = new RowTable.Columns(reader.maxDoc());
     readShards(reader, readKeys(reader, columns), columns.shards);
     readPositions(reader, columns);
-    List<Field> fields = hasher.getFields();
-    for (int fieldIndex = 0; fieldIndex < fields.size(); fieldIndex++) {
-      FieldInfo info = reader.getFieldInfos().fieldInfo(fields.get(fieldIndex).name());
-      if (info != null && fields.get(fieldIndex).type() == FieldType.TEXT) {
-        hashText(reader, info, fieldIndex, columns.rowHashes);
-      } else if (info != null) {
-        new ValueFieldHasher(hasher, fieldIndex, columns.rowHashes).hashField(reader, info);
-      }
+    for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+      hashField(reader, fieldIndex, columns.rowHashes);
     }
     return columns;
+  }
+
+  /** Adds the hash of one declared field of each document to {@code rowHashes}. */
+  void hashField(SegmentReader reader, int fieldIndex, long[] rowHashes) throws IOException {
+    Field field = hasher.getFields().get(fieldIndex);
+    FieldInfo info = reader.getFieldInfos().fieldInfo(field.name());
+    if (info != null && field.type() == FieldType.TEXT) {
+      hashText(reader, info, fieldIndex, rowHashes);
+    } else if (info != null) {
+      new ValueFieldHasher(hasher, fieldIndex, rowHashes).hashField(reader, info);
+    }
+  }
+
+  StoredValueCheck createStoredValueCheck() {
+    return new StoredValueCheck(this, hasher, options.keyField());
   }
 
   /** Passes the key term of each document, deleted or not, to {@code consumer}. */

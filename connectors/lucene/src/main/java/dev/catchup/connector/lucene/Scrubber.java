@@ -17,7 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the files of the last delivered commit sequentially, and records their checksums. */
+/** Reads the files of the last pinned commit sequentially, and records their checksums. */
 final class Scrubber implements Closeable {
   private static final int BUFFER_SIZE = 16 * FileChecksums.BLOCK_SIZE;
 

@@ -8,11 +8,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.SegmentCommitInfo;
@@ -20,25 +17,14 @@ import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The pinned files of one segment at one commit, and the derivation of its rows from them. */
 final class Segment {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Segment.class);
-
   private final IndexDirectory directory;
   private final SegmentCommitInfo info;
   private final Map<String, PinnedFile> files = new TreeMap<>();
-
-  /** By file name, the bit that turns the mapped contents into the intact ones. */
-  private final Map<String, Long> corrections = new HashMap<>();
-
-  /** By file name, the bit that is flipped on disk while the page cache is still intact. */
-  private final Map<String, Long> diskOnlyFlips = new HashMap<>();
-
-  private boolean hasUnlocatedDamage;
 
   Segment(IndexDirectory directory, SegmentCommitInfo info) {
     this.directory = directory;
@@ -80,57 +66,84 @@ final class Segment {
 
   /** Verifies the newly pinned files, then derives the rows unless {@code previous} has them. */
   SegmentRows readRows(RowDeriver deriver, @Nullable SegmentRows previous) throws IOException {
-    Map<String, FileChecksums> baselines = new HashMap<>();
-    String damageSignature =
-        verifyFiles(previous == null ? Map.of() : previous.baselines(), baselines);
-    try (DirectoryReader intact = directory.openSegment(info, getFiles(), corrections)) {
-      SegmentReader reader = IndexDirectory.getOnlyLeaf(intact);
-      String signature = damageSignature + computeUpdateSignature(deriver, reader);
-      RowTable table;
-      if (previous != null && previous.contentSignature().equals(signature)) {
-        table = previous.table();
-      } else {
-        RowTable.Columns columns = deriver.deriveRows(reader);
-        if (!damageSignature.isEmpty()) {
-          markDamagedDocuments(deriver, reader, columns);
-        }
-        table = new RowTable(columns);
-      }
-      return new SegmentRows(signature, table, findLiveDocuments(reader, table), baselines);
+    Map<String, FileChecksums> baselines =
+        collectBaselines(previous == null ? Map.of() : previous.baselines());
+    SegmentDamage damage =
+        findDamage(deriver, baselines, previous == null ? SegmentDamage.NONE : previous.damage());
+    return readSegment(
+        damage.corrections(),
+        reader -> {
+          String signature = damage.signature() + computeUpdateSignature(deriver, reader);
+          RowTable table =
+              previous != null && previous.contentSignature().equals(signature)
+                  ? previous.table()
+                  : deriveTable(deriver, reader, damage);
+          return new SegmentRows(
+              signature, table, damage, findLiveDocuments(reader, table), baselines);
+        });
+  }
+
+  /** Applies {@code operation} to a reader that sees {@code invertedBits} inverted. */
+  <T> T readSegment(Set<FlippedBit> invertedBits, IOFunction<SegmentReader, T> operation)
+      throws IOException {
+    try (DirectoryReader reader = directory.openSegment(info, getFiles(), invertedBits)) {
+      return operation.apply((SegmentReader) reader.leaves().getFirst().reader());
     }
   }
 
-  void forEachKey(RowDeriver deriver, RowDeriver.KeyConsumer consumer) throws IOException {
-    try (DirectoryReader intact = directory.openSegment(info, getFiles(), corrections)) {
-      deriver.forEachKey(IndexDirectory.getOnlyLeaf(intact), consumer);
-    }
+  int getDocumentCount() {
+    return info.info.maxDoc();
+  }
+
+  @Override
+  public String toString() {
+    return "segment " + info.info.name + " of " + directory.getPath();
   }
 
   private boolean hasCommitId(SegmentCommitInfo other) {
     return info.getId() != null && Arrays.equals(info.getId(), other.getId());
   }
 
-  /** Locates flipped bits, fills {@code baselines}, and returns "" if every file is intact. */
-  private String verifyFiles(
-      Map<String, FileChecksums> previousBaselines, Map<String, FileChecksums> baselines)
+  private Map<String, FileChecksums> collectBaselines(Map<String, FileChecksums> previousBaselines)
       throws IOException {
-    StringBuilder damageSignature = new StringBuilder();
+    Map<String, FileChecksums> baselines = new HashMap<>();
     for (PinnedFile file : getFiles()) {
-      FileChecksums checksums = file.getWorstChecksums();
       FileChecksums mapped = file.getMappedChecksums();
       FileChecksums baseline = mapped.isIntact() ? mapped : previousBaselines.get(file.getName());
       if (baseline != null) {
         baselines.put(file.getName(), baseline);
       }
-      if (!checksums.isIntact()) {
-        damageSignature.append(file.getName()).append('!').append(checksums.getSignature());
-        Map<String, Long> flippedBits = mapped.isIntact() ? diskOnlyFlips : corrections;
-        OptionalLong bitIndex = checksums.locateFlippedBit(baseline);
-        bitIndex.ifPresent(bit -> flippedBits.put(file.getName(), bit));
-        hasUnlocatedDamage |= bitIndex.isEmpty();
-      }
     }
-    return damageSignature.toString();
+    return baselines;
+  }
+
+  private SegmentDamage findDamage(
+      RowDeriver deriver, Map<String, FileChecksums> baselines, SegmentDamage previous)
+      throws IOException {
+    StringBuilder signature = new StringBuilder();
+    for (PinnedFile file : getFiles()) {
+      signature.append(file.getDamageSignature());
+    }
+    if (signature.isEmpty()) {
+      return SegmentDamage.NONE;
+    }
+    if (previous.signature().contentEquals(signature)) {
+      return previous;
+    }
+    SegmentDamage damage =
+        new DamageAttribution(this, deriver, baselines).attributeDamage(signature.toString());
+    // A mapping shows each change at once, so the attribution may have mixed two states of a file.
+    for (PinnedFile file : getFiles()) {
+      file.detectChange();
+    }
+    return damage;
+  }
+
+  private static RowTable deriveTable(
+      RowDeriver deriver, SegmentReader reader, SegmentDamage damage) throws IOException {
+    RowTable.Columns columns = deriver.deriveRows(reader);
+    damage.documents().forEach(columns::markDamaged);
+    return new RowTable(columns);
   }
 
   /** Identifies the doc-values updates that affect rows; soft deletes are not among them. */
@@ -149,33 +162,6 @@ final class Segment {
       }
     }
     return signature.toString();
-  }
-
-  /** Marks the documents that the damage changed, or all if it cannot be attributed to any. */
-  private void markDamagedDocuments(
-      RowDeriver deriver, SegmentReader intact, RowTable.Columns columns) {
-    Optional<FixedBitSet> changedDocuments =
-        hasUnlocatedDamage
-            ? Optional.empty()
-            : Decoding.tryRun(() -> findChangedDocuments(deriver, intact, columns))
-                .filter(documents -> !documents.scanIsEmpty());
-    IntStream.range(0, intact.maxDoc())
-        .filter(document -> changedDocuments.isEmpty() || changedDocuments.get().get(document))
-        .forEach(columns::markDamaged);
-    LOGGER.warn(
-        "Segment {} in {} fails its checksum; {} of {} documents are reported as corrupt",
-        info.info.name,
-        directory.getDelegate(),
-        changedDocuments.map(FixedBitSet::cardinality).orElse(intact.maxDoc()),
-        intact.maxDoc());
-  }
-
-  private FixedBitSet findChangedDocuments(
-      RowDeriver deriver, SegmentReader intact, RowTable.Columns columns) throws IOException {
-    try (DirectoryReader damaged = directory.openSegment(info, getFiles(), diskOnlyFlips)) {
-      return DamageAttribution.findChangedDocuments(
-          deriver, intact, columns, IndexDirectory.getOnlyLeaf(damaged));
-    }
   }
 
   private static FixedBitSet findLiveDocuments(SegmentReader reader, RowTable table)

@@ -135,7 +135,7 @@ final class ValueFieldHasher {
     }
   }
 
-  private long hashStoredValue(IndexableField field) {
+  long hashStoredValue(IndexableField field) {
     Number number = field.numericValue();
     if (number instanceof Double || number instanceof Float) {
       return hasher.hashDouble(fieldIndex, number.doubleValue());

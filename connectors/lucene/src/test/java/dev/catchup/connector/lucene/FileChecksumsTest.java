@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FileChecksumsTest {
   /** The generator polynomial of CRC32 in file order; adding it leaves the CRC32 unchanged. */
-  private static final long CRC32_GENERATOR = 0x1DB710641L;
+  static final long CRC32_GENERATOR = 0x1DB710641L;
 
   @Test
   void doesNotTakeSeveralBitsWithTheSameCrc32ForOneBit() {
@@ -18,8 +20,10 @@ class FileChecksumsTest {
     FileChecksums severalBits = computeChecksums(file.putLong(500, CRC32_GENERATOR));
 
     assertThat(severalBits.getSignature()).isEqualTo(oneBit.getSignature());
-    assertThat(oneBit.locateFlippedBit(baseline)).hasValue(80);
-    assertThat(severalBits.locateFlippedBit(baseline)).isEmpty();
+    List<Long> bitIndexes = new ArrayList<>();
+    assertThat(oneBit.locateFlippedBits(baseline, bitIndexes::add)).isTrue();
+    assertThat(severalBits.locateFlippedBits(baseline, bitIndexes::add)).isFalse();
+    assertThat(bitIndexes).containsExactly(80L);
   }
 
   private static FileChecksums computeChecksums(ByteBuffer file) {
