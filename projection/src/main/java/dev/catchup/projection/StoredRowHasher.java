@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes the rows that a copy stores. */
 final class StoredRowHasher implements RowHasher {
+  private final Projection projection;
+  private final long seed;
   private final ValueHasher hasher;
   private final JsonHasher jsonHasher;
   private final JsonDocument document;
@@ -22,6 +24,8 @@ final class StoredRowHasher implements RowHasher {
   private final int contentShift;
 
   StoredRowHasher(Projection projection, long seed) {
+    this.projection = projection;
+    this.seed = seed;
     hasher = new ValueHasher(seed);
     jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
     document = new JsonDocument(hasher);
@@ -31,6 +35,11 @@ final class StoredRowHasher implements RowHasher {
         projection.fields().stream()
             .map(field -> new FieldHasher(projection, field, hasher, jsonHasher))
             .toArray(FieldHasher[]::new);
+  }
+
+  @Override
+  public RowHasher createCopy() {
+    return new StoredRowHasher(projection, seed);
   }
 
   @Override

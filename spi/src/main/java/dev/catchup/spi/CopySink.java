@@ -7,7 +7,8 @@ import java.io.IOException;
  *
  * <p>{@code key} is the hash of the source record's key, {@code rowHash} is defined by {@link
  * RowHasher}, and {@code position} is the source position that the row claims, or {@link
- * Positions#NONE}. Deleting what does not exist has no effect.
+ * Positions#NONE}. Deleting what does not exist has no effect. During a read, the calls may come
+ * from several threads, but must not overlap.
  */
 public interface CopySink {
   /** Forgets the rows and the watermark of a shard. All that it holds follows in the same read. */

@@ -23,6 +23,9 @@ public interface RowHasher {
     JsonRow hashRow(byte[] json, int offset, int length);
   }
 
+  /** Returns an equivalent hasher for another thread. */
+  RowHasher createCopy();
+
   KeyId hashKey(byte[] key, int offset, int length);
 
   /** Hashes a value in its text form, which is parsed as the field's declared type. */

@@ -6,6 +6,8 @@ import dev.catchup.connector.kafka.KafkaLogConnector.BrokerLog;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -17,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the replicas in one log directory. It keeps no file open between calls. */
 final class BrokerLogReader implements CopyReader {
+  private static final int CHECKPOINT_VERSION = 1;
+
   private final BrokerLog log;
+  private final DecoderPool decoders;
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
   private final @Nullable LeaderHeads leaderHeads;
   private final LogScrubber scrubber;
@@ -25,10 +30,32 @@ final class BrokerLogReader implements CopyReader {
 
   BrokerLogReader(BrokerLog log, Set<Integer> shards, RowHasher hasher) {
     this.log = log;
-    RowWriter rowWriter = new RowWriter(hasher);
-    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, rowWriter)));
+    decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
+    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard)));
     leaderHeads = log.cluster() == null ? null : new LeaderHeads(log.cluster());
     scrubber = new LogScrubber(List.copyOf(replicas.values()));
+  }
+
+  /** Bytes that changed since the checkpoint are found as in a running reader, or by the scrub. */
+  void readCheckpoint(DataInput input) throws IOException {
+    int version = input.readInt();
+    if (version != CHECKPOINT_VERSION) {
+      throw new IOException("the kafka-log checkpoint has the unknown version " + version);
+    }
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      int shard = input.readInt();
+      replicas.getOrDefault(shard, new ReplicaFollower(log, shard)).readCheckpoint(input);
+    }
+  }
+
+  @Override
+  public void writeCheckpoint(DataOutput output) throws IOException {
+    output.writeInt(CHECKPOINT_VERSION);
+    output.writeInt(replicas.size());
+    for (ReplicaFollower replica : replicas.values()) {
+      output.writeInt(replica.getShard());
+      replica.writeCheckpoint(output);
+    }
   }
 
   @Override
@@ -43,17 +70,19 @@ final class BrokerLogReader implements CopyReader {
     Map<Integer, Head> heads =
         leaderHeads == null ? Map.of() : leaderHeads.fetchHeads(changedShards);
     boolean keepsLiveRecords = leaderHeads != null && leaderHeads.keepsLiveRecords();
-    for (var entry : replicas.entrySet()) {
-      ReplicaFollower replica = entry.getValue();
-      try {
-        replica.readChanges(checkpoint, heads.get(entry.getKey()), sink);
-      } catch (IOException e) {
-        sink.markUnavailable(entry.getKey(), "cannot read the replica: " + e);
-        continue;
-      }
-      if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
+    Map<Integer, IOException> failures =
+        decoders.readReplicas(
+            replicas.values(),
+            sink,
+            (replica, writer) ->
+                replica.readChanges(checkpoint, heads.get(replica.getShard()), writer));
+    for (ReplicaFollower replica : replicas.values()) {
+      int shard = replica.getShard();
+      if (failures.containsKey(shard)) {
+        sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
+      } else if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
         sink.markUnavailable(
-            entry.getKey(),
+            shard,
             "the replica starts at offset %d, and retention may have removed the older records"
                 .formatted(replica.getStartOffset()));
       }

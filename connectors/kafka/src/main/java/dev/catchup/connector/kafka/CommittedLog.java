@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka;
 
+import java.io.DataInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -38,6 +39,13 @@ final class CommittedLog {
   CommittedLog(Path directory, RecordFormat format) {
     this.format = format;
     cursor = new LogCursor(directory);
+  }
+
+  /** Continues the pass whose cursor was saved. Markers above the cursor are read again. */
+  void readCheckpoint(DataInput input) throws IOException {
+    cursor.readCheckpoint(input);
+    endOffset = cursor.getNextOffset();
+    checksums = cursor.listChecksums();
   }
 
   LogCursor getCursor() {

@@ -6,6 +6,8 @@ import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,14 @@ public final class KafkaLogConnector implements CopyConnector {
     @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
       return new BrokerLogReader(this, shards, hasher);
+    }
+
+    @Override
+    public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
+        throws IOException {
+      BrokerLogReader reader = new BrokerLogReader(this, shards, hasher);
+      reader.readCheckpoint(checkpoint);
+      return reader;
     }
   }
 }

@@ -1,6 +1,10 @@
 package dev.catchup.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.kafka.SegmentFiles.Version;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,12 +34,17 @@ final class LogCursor {
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final SegmentFiles files;
-  private final List<SegmentChecksum> passedSegments = new ArrayList<>();
+  private final List<SegmentChecksum> passedRanges = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private long startOffset;
   private long baseOffset = NO_SEGMENT;
   private long filePosition;
   private long nextOffset;
+
+  /**
+   * Where {@code checksum} begins. A CRC32C cannot be restored, so a resumed cursor starts anew.
+   */
+  private long checksumPosition;
 
   /** The version of the present segment before its last read. */
   private @Nullable Version version;
@@ -49,6 +58,38 @@ final class LogCursor {
     files = new SegmentFiles(directory);
   }
 
+  /** Restores the state that {@link #writeCheckpoint} saved into this new cursor. */
+  void readCheckpoint(DataInput input) throws IOException {
+    startOffset = input.readLong();
+    baseOffset = input.readLong();
+    filePosition = input.readLong();
+    checksumPosition = filePosition;
+    nextOffset = input.readLong();
+    version = Version.readFrom(input);
+    lastBatchPosition = input.readLong();
+    input.readFully(lastBatchIdentity.array());
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      passedRanges.add(SegmentChecksum.readFrom(input));
+    }
+  }
+
+  /** Must follow a successful {@link #readBatches}. */
+  void writeCheckpoint(DataOutput output) throws IOException {
+    output.writeLong(startOffset);
+    output.writeLong(baseOffset);
+    output.writeLong(filePosition);
+    output.writeLong(nextOffset);
+    requireNonNull(version).writeTo(output);
+    output.writeLong(lastBatchPosition);
+    output.write(lastBatchIdentity.array());
+    List<SegmentChecksum> ranges =
+        listChecksums().stream().filter(range -> range.byteCount() > 0).toList();
+    output.writeInt(ranges.size());
+    for (SegmentChecksum range : ranges) {
+      range.writeTo(output);
+    }
+  }
+
   /** Returns a cursor at the same position, without valid checksums. */
   LogCursor copyPosition() {
     LogCursor copy = new LogCursor(files.directory());
@@ -57,6 +98,10 @@ final class LogCursor {
     copy.nextOffset = nextOffset;
     copy.version = version;
     return copy;
+  }
+
+  SegmentFiles getFiles() {
+    return files;
   }
 
   long getStartOffset() {
@@ -68,7 +113,7 @@ final class LogCursor {
   }
 
   List<SegmentChecksum> listChecksums() {
-    List<SegmentChecksum> checksums = new ArrayList<>(passedSegments);
+    List<SegmentChecksum> checksums = new ArrayList<>(passedRanges);
     checksums.add(getSegmentChecksum());
     return checksums;
   }
@@ -95,7 +140,7 @@ final class LogCursor {
       enterSegment(startOffset);
     }
     long firstBaseOffset = isFirstRead ? 0 : baseOffset;
-    Map<Long, Object> readFileKeys = new HashMap<>();
+    Map<Long, String> readFileKeys = new HashMap<>();
     while (true) {
       Long successor = baseOffsets.higher(baseOffset);
       long segmentEndOffset = successor != null && successor <= endOffset ? successor : NO_SEGMENT;
@@ -104,7 +149,7 @@ final class LogCursor {
       if (!readSegment(segmentVersion.size(), endOffset, segmentEndOffset, visitor)) {
         break;
       }
-      passedSegments.add(getSegmentChecksum());
+      passedRanges.add(getSegmentChecksum());
       enterSegment(segmentEndOffset);
     }
     if ((isFirstRead || readFileKeys.size() > 1)
@@ -186,13 +231,15 @@ final class LogCursor {
     baseOffset = newBaseOffset;
     nextOffset = newBaseOffset;
     filePosition = 0;
+    checksumPosition = 0;
     lastBatchPosition = -1;
     version = null;
     checksum.reset();
   }
 
   private SegmentChecksum getSegmentChecksum() {
-    return new SegmentChecksum(files.getFile(baseOffset), filePosition, checksum.getValue());
+    return new SegmentChecksum(
+        baseOffset, checksumPosition, filePosition - checksumPosition, checksum.getValue());
   }
 
   private LogReplacedException createReplacedException() {

@@ -4,6 +4,7 @@ import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,7 +21,7 @@ final class LogScrubber {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(SegmentReader.BUFFER_SIZE);
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final CRC32C checksum = new CRC32C();
-  private long filePosition;
+  private long taskByteCount;
   private long passByteCount;
 
   LogScrubber(List<ReplicaFollower> replicas) {
@@ -35,16 +36,16 @@ final class LogScrubber {
     while (!tasks.isEmpty() && readByteCount < maxByteCount) {
       Task task = tasks.getFirst();
       SegmentChecksum segment = task.segment();
-      long length = Math.min(segment.byteCount() - filePosition, maxByteCount - readByteCount);
-      boolean isReadable = !task.log().isOutdated() && readRange(segment, filePosition + length);
+      long length = Math.min(segment.byteCount() - taskByteCount, maxByteCount - readByteCount);
+      boolean isReadable = !task.log().isOutdated() && readRange(task, taskByteCount + length);
       readByteCount += length;
-      if (!isReadable || filePosition == segment.byteCount()) {
+      if (!isReadable || taskByteCount == segment.byteCount()) {
         if (!isReadable || checksum.getValue() != segment.checksum()) {
           task.log().markOutdated();
         }
         tasks.removeFirst();
         checksum.reset();
-        filePosition = 0;
+        taskByteCount = 0;
       }
     }
     return new ScrubStep(readByteCount, passByteCount, tasks.isEmpty());
@@ -61,14 +62,15 @@ final class LogScrubber {
     passByteCount = tasks.stream().mapToLong(task -> task.segment().byteCount()).sum();
   }
 
-  private boolean readRange(SegmentChecksum segment, long endPosition) {
-    try (FileChannel channel = FileChannel.open(segment.file())) {
-      while (filePosition < endPosition) {
-        buffer.clear().limit((int) Math.min(buffer.capacity(), endPosition - filePosition));
-        if (channel.read(buffer, filePosition) < 0) {
+  private boolean readRange(Task task, long endByteCount) {
+    Path file = task.log().getCursor().getFiles().getFile(task.segment().baseOffset());
+    try (FileChannel channel = FileChannel.open(file)) {
+      while (taskByteCount < endByteCount) {
+        buffer.clear().limit((int) Math.min(buffer.capacity(), endByteCount - taskByteCount));
+        if (channel.read(buffer, task.segment().startPosition() + taskByteCount) < 0) {
           return false;
         }
-        filePosition += buffer.position();
+        taskByteCount += buffer.position();
         checksum.update(buffer.flip());
       }
       return true;

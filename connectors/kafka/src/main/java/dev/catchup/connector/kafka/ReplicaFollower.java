@@ -3,7 +3,8 @@ package dev.catchup.connector.kafka;
 import dev.catchup.connector.kafka.CommittedLog.ChangeConsumer;
 import dev.catchup.connector.kafka.KafkaLogConnector.BrokerLog;
 import dev.catchup.connector.kafka.LogCursor.LogReplacedException;
-import dev.catchup.spi.CopySink;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,7 +32,6 @@ final class ReplicaFollower {
   private final int shard;
   private final Path directory;
   private final RecordFormat format;
-  private final RowWriter rowWriter;
 
   /** Null if the next read starts over. The scrub's thread reads it too. */
   private volatile @Nullable CommittedLog log;
@@ -44,11 +44,30 @@ final class ReplicaFollower {
   /** The time of the first checkpoint that exceeded the readable end of the log. */
   private @Nullable FileTime shortfallTime;
 
-  ReplicaFollower(BrokerLog brokerLog, int shard, RowWriter rowWriter) {
+  ReplicaFollower(BrokerLog brokerLog, int shard) {
     this.shard = shard;
-    this.rowWriter = rowWriter;
     directory = brokerLog.directory().resolve(brokerLog.topic() + "-" + shard);
     format = brokerLog.format();
+  }
+
+  void readCheckpoint(DataInput input) throws IOException {
+    if (input.readBoolean()) {
+      CommittedLog restored = new CommittedLog(directory, format);
+      restored.readCheckpoint(input);
+      log = restored;
+    }
+  }
+
+  void writeCheckpoint(DataOutput output) throws IOException {
+    CommittedLog current = log;
+    output.writeBoolean(current != null);
+    if (current != null) {
+      current.getCursor().writeCheckpoint(output);
+    }
+  }
+
+  int getShard() {
+    return shard;
   }
 
   @Nullable CommittedLog getLog() {
@@ -72,11 +91,11 @@ final class ReplicaFollower {
   }
 
   /** Delivers the records that {@code checkpoint} or {@code head} proves to be committed. */
-  void readChanges(HighWatermarkCheckpoint checkpoint, @Nullable Head head, CopySink sink)
+  void readChanges(HighWatermarkCheckpoint checkpoint, @Nullable Head head, RowWriter writer)
       throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        readLog(checkpoint, head, sink);
+        readLog(checkpoint, head, writer);
         return;
       } catch (IOException e) {
         log = null;
@@ -114,11 +133,11 @@ final class ReplicaFollower {
     keys.forEach(key -> consumer.accept(Utils.toArray(key)));
   }
 
-  private void readLog(HighWatermarkCheckpoint checkpoint, @Nullable Head head, CopySink sink)
+  private void readLog(HighWatermarkCheckpoint checkpoint, @Nullable Head head, RowWriter writer)
       throws IOException {
     CommittedLog current = log;
     if (current == null) {
-      sink.resetShard(shard);
+      writer.resetShard(shard);
       replicaEpoch = ResumeToken.NO_EPOCH;
       shortfallTime = null;
       hasChanged = true;
@@ -129,11 +148,10 @@ final class ReplicaFollower {
     if (hasChanged || checkpointOffset > readOffset) {
       current.readChanges(
           Math.max(checkpointOffset, findCommittedOffset(head)),
-          (offset, change, isDamaged) ->
-              rowWriter.writeChange(shard, offset, change, isDamaged, sink));
+          (offset, change, isDamaged) -> writer.writeChange(shard, offset, change, isDamaged));
     }
     log = current;
-    sink.setWatermark(shard, findClaimedOffset(current, checkpointOffset, checkpoint.time()) - 1);
+    writer.setWatermark(shard, findClaimedOffset(current, checkpointOffset, checkpoint.time()) - 1);
   }
 
   /**

@@ -1,20 +1,32 @@
 package dev.catchup.connector.kafka;
 
 import dev.catchup.connector.kafka.LogCursor.LogReplacedException;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** The segment files in the directory of a partition, each named by its base offset. */
 record SegmentFiles(Path directory) {
   /** The attributes that change when a segment is written or replaced. */
-  record Version(Object fileKey, long size, FileTime modificationTime) {}
+  record Version(String fileKey, long size, long modificationNanos) {
+    static Version readFrom(DataInput input) throws IOException {
+      return new Version(input.readUTF(), input.readLong(), input.readLong());
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+      output.writeUTF(fileKey);
+      output.writeLong(size);
+      output.writeLong(modificationNanos);
+    }
+  }
 
   private static final int OFFSET_DIGIT_COUNT = 20;
   private static final Pattern SEGMENT_NAME = Pattern.compile("00\\d{18}\\.log");
@@ -27,7 +39,10 @@ record SegmentFiles(Path directory) {
   Version readVersion(long baseOffset) throws IOException {
     BasicFileAttributes attributes =
         Files.readAttributes(getFile(baseOffset), BasicFileAttributes.class);
-    return new Version(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+    return new Version(
+        attributes.fileKey().toString(),
+        attributes.size(),
+        attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
   }
 
   /** Fails while the cleaner swaps segments, because part of the log may then be unlisted. */

@@ -42,6 +42,7 @@ class KafkaLogContractTest extends CopyConnectorContract {
           Capability.MULTIPLE_SHARDS,
           Capability.STORED_POSITIONS,
           Capability.STORE_REPLACEMENT,
+          Capability.INCREMENTAL_RESUME,
           Capability.BIT_FLIPS);
     }
 

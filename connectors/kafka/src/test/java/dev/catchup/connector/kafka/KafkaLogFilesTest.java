@@ -1,6 +1,7 @@
 package dev.catchup.connector.kafka;
 
 import static dev.catchup.connector.kafka.LogDirectory.createRecord;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -163,6 +164,34 @@ class KafkaLogFilesTest {
     assertState(0, createRow("a", 0));
     logs.setHighWatermark(0, 5);
     assertState(4, createRow("a", 0));
+  }
+
+  @Test
+  void resumesInsideTransactionAndScrubsBytesFromBeforeEachCheckpoint() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "first"));
+    logs.appendBatches(0, 1, createBatch(1, "second"), createTransaction(2, 1, "third"));
+    logs.setHighWatermark(0, 3);
+    follower.readChanges();
+    follower.resumeReader(follower.suspendReader());
+    logs.appendBatches(0, 1, createMarker(3, 1, ControlRecordType.COMMIT));
+    logs.setHighWatermark(0, 4);
+    follower.readChanges();
+    byte[] checkpoint = follower.suspendReader();
+    follower.resumeReader(checkpoint);
+    List<Row> rows = List.of(createRow("first", 0), createRow("second", 1), createRow("third", 2));
+    assertThat(findDamagedRows(rows)).isEmpty();
+    assertThat(follower.getSink().getResetCount()).isOne();
+
+    for (int offset = 0; offset < rows.size(); offset++) {
+      String key = List.of("first", "second", "third").get(offset);
+      Path segment = logs.getSegment(0, Math.min(offset, 1));
+      int byteIndex = Files.readString(segment, ISO_8859_1).indexOf(key);
+      LogDirectory.flipBit(segment, byteIndex, 0);
+      follower.close();
+      follower.resumeReader(checkpoint);
+      assertThat(findDamagedRows(rows)).containsExactly(rows.get(offset));
+      LogDirectory.flipBit(segment, byteIndex, 0);
+    }
   }
 
   @Test
