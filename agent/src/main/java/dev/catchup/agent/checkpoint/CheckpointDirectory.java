@@ -22,8 +22,8 @@ public final class CheckpointDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDirectory.class);
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
-  /** What a small file counts as, which limits the rate of fsync calls. */
-  private static final long MIN_CHARGED_BYTE_COUNT = 4 << 20;
+  /** What a small file counts as, which limits the rate at which files are created. */
+  private static final long MIN_CHARGED_BYTE_COUNT = 128 << 10;
 
   private static final int MIN_INTERVAL_ROUND_COUNT = 60;
   private static final int SHORT_INTERVAL_ROUND_COUNT = 5;

@@ -13,6 +13,12 @@ import java.util.zip.CheckedOutputStream;
 
 /** A checkpoint that is being written to a temporary file. The previous one stays until commit. */
 public final class CheckpointWriter {
+  /**
+   * Thousands of small shards would need over 100 fsync calls per second. If a power loss tears a
+   * file, it fails its checksum, and a small one is soon rebuilt.
+   */
+  private static final long MIN_SYNCED_BYTE_COUNT = 4 << 20;
+
   private final Path path;
   private final Path temporaryPath;
   private final FileOutputStream file;
@@ -46,7 +52,9 @@ public final class CheckpointWriter {
     output.flush();
     output.writeInt((int) checksum.getValue());
     output.flush();
-    file.getFD().sync();
+    if (getByteCount() >= MIN_SYNCED_BYTE_COUNT) {
+      file.getFD().sync();
+    }
     file.close();
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
   }
