@@ -34,7 +34,7 @@ public final class Checker implements AutoCloseable {
 
   private Checker(RunSpec spec, MonitorAccess access) throws IOException {
     this.spec = spec;
-    collector = new GroundTruthCollector(spec, origin);
+    collector = new GroundTruthCollector(spec, origin, events::add);
     clients = RecordingClients.start(spec, origin, access);
   }
 

@@ -243,15 +243,10 @@ final class VerdictRules {
     if (lagNanos == NONE || mayBeUnreadable(sample)) {
       return;
     }
-    long maxLagNanos = bounds.maxLagNanos() + Limits.LAG_TOLERANCE;
-    if (truth.isSourceReplica()) {
-      boolean mayTrail =
-          ownership
-              .outages()
-              .possible()
-              .overlaps(sample.getWindowStart() - Limits.RECOVERY_PERIOD, sample.getWindowEnd());
-      maxLagNanos = mayTrail ? Limits.NEVER : Limits.MAX_LAG;
-    }
+    long maxLagNanos =
+        truth.isSourceReplica()
+            ? computeMaxReplicaLag(sample, ownership)
+            : bounds.maxLagNanos() + Limits.LAG_TOLERANCE;
     if (lagNanos < bounds.minLagNanos() - Limits.LAG_TOLERANCE || lagNanos > maxLagNanos) {
       reporter.report(
           Rule.WRONG_LAG,
@@ -263,6 +258,18 @@ final class VerdictRules {
                       formatDuration(bounds.maxLagNanos()),
                       formatPosition(bounds.maxVerifiedPosition())));
     }
+  }
+
+  private static long computeMaxReplicaLag(Sample sample, Ownership ownership) {
+    long startTime = sample.getWindowStart();
+    long endTime = sample.getWindowEnd();
+    if (ownership.outages().possible().overlaps(startTime - Limits.RECOVERY_PERIOD, endTime)) {
+      return Limits.NEVER;
+    }
+    // Until a replica enters the leader's epoch, only its checkpoint proves what is committed.
+    Bounds bounds =
+        ownership.timeline().computeBounds(startTime - Limits.BROKER_CHECKPOINT_PERIOD, endTime);
+    return Math.max(Limits.MAX_LAG, bounds.maxLagNanos() + Limits.LAG_TOLERANCE);
   }
 
   private void checkHealthyState(Sample sample, Bounds bounds) {

@@ -21,6 +21,11 @@ final class AckTimes {
     shards[shard].addAck(position, MonotonicClock.getNanos());
   }
 
+  /** Returns the highest acknowledged position of each shard, or -1. */
+  long[] listHeads() {
+    return Arrays.stream(shards).mapToLong(ShardAcks::getHead).toArray();
+  }
+
   long findAckTime(int shard, long position) {
     return shards[shard].findAckTime(position);
   }
@@ -39,6 +44,10 @@ final class AckTimes {
         positions.add(position);
         times.add(time + RESOLUTION_NANOS);
       }
+    }
+
+    synchronized long getHead() {
+      return positions.isEmpty() ? -1 : positions.topLong();
     }
 
     synchronized long findAckTime(long position) {

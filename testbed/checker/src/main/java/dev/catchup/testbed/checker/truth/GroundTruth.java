@@ -8,6 +8,7 @@ import dev.catchup.testbed.common.events.RunEvent.DiskReplaced;
 import dev.catchup.testbed.common.events.RunEvent.OwnerAssigned;
 import dev.catchup.testbed.common.events.RunEvent.SourceReplicaDamaged;
 import dev.catchup.testbed.common.events.RunEvent.SourceReplicaRepaired;
+import dev.catchup.testbed.common.events.RunEvent.SourceReplicasSampled;
 import dev.catchup.testbed.common.events.StoreJournal;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class GroundTruth {
   private final FaultLog faultLog;
   private final Map<Store, StoreHistory> histories;
   private final List<SourceReplicaDamaged> replicaDamage;
+  private final Map<Integer, List<SourceReplicasSampled>> samplesByBroker;
 
   private record Store(String view, int host) {}
 
@@ -44,6 +46,9 @@ public final class GroundTruth {
     this.spec = spec;
     this.faultLog = faultLog;
     replicaDamage = faultLog.getEvents(SourceReplicaDamaged.class);
+    samplesByBroker =
+        faultLog.getEvents(SourceReplicasSampled.class).stream()
+            .collect(Collectors.groupingBy(SourceReplicasSampled::brokerIndex));
     List<Store> stores =
         spec.views().stream()
             .flatMap(
@@ -155,7 +160,7 @@ public final class GroundTruth {
         contradictions);
   }
 
-  /** A broker's log holds every committed entry, until a fault damages it or replaces its disk. */
+  /** A broker's log has no gap below its end offset, until a fault damages it. */
   private CopyTruth describeSourceReplica(OwnerAssigned owner, ShardLog log) {
     List<SourceReplicaDamaged> events =
         replicaDamage.stream()
@@ -186,7 +191,8 @@ public final class GroundTruth {
                 })
             .toList();
     return new CopyTruth(
-        new Timeline(log, KeyChains.END),
+        ReplicaTimeline.createTimeline(
+            log, owner.shard(), samplesByBroker.getOrDefault(owner.store().index(), List.of())),
         gaps,
         events.stream().map(SourceReplicaDamaged::faultId).collect(Collectors.toSet()),
         gaps.stream().mapToLong(gap -> gap.start().earliest()).min().orElse(Limits.NEVER),

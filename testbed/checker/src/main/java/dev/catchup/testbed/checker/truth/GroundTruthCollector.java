@@ -4,6 +4,7 @@ import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.common.copyhost.CopyHostClient;
 import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.RunEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -16,6 +17,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,11 +34,11 @@ public final class GroundTruthCollector implements AutoCloseable {
   private final AckTimes ackTimes;
   private final AcknowledgedEntries acknowledged = new AcknowledgedEntries();
   private final Map<Integer, ShardLogBuilder> followedShards = new ConcurrentHashMap<>();
-  private final CompletableFuture<?> follower;
+  private final List<CompletableFuture<?>> followers = new ArrayList<>();
   private volatile boolean isFollowing = true;
 
   /** Must be created before the timed load, because compaction removes overwritten entries. */
-  public GroundTruthCollector(RunSpec spec, WallClockOrigin origin) {
+  public GroundTruthCollector(RunSpec spec, WallClockOrigin origin, Consumer<RunEvent> events) {
     this.spec = spec;
     this.origin = origin;
     ackTimes = new AckTimes(spec.shardCount());
@@ -47,10 +50,15 @@ public final class GroundTruthCollector implements AutoCloseable {
         reader.readToHeads();
       }
     }
-    follower =
-        spec.isLogCompacted()
-            ? startThread(this::followLog)
-            : CompletableFuture.completedFuture(null);
+    if (spec.isLogCompacted()) {
+      followers.add(startThread(this::followLog));
+    }
+    if (spec.countViewShards() > spec.countCopyViewShards()) {
+      for (int broker = 0; broker < spec.brokerCount(); broker++) {
+        ReplicaSampler sampler = new ReplicaSampler(spec, broker, ackTimes, events);
+        followers.add(startThread(() -> followReplicas(sampler)));
+      }
+    }
   }
 
   /** Records when a write was acknowledged, and its contents if compaction may remove it. */
@@ -90,7 +98,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   @Override
   public void close() {
     isFollowing = false;
-    follower.join();
+    followers.forEach(CompletableFuture::join);
   }
 
   private void followLog() {
@@ -99,6 +107,13 @@ public final class GroundTruthCollector implements AutoCloseable {
       while (isFollowing) {
         reader.pollEntries();
       }
+    }
+  }
+
+  private void followReplicas(ReplicaSampler sampler) {
+    while (isFollowing) {
+      sampler.sampleReplicas();
+      LockSupport.parkNanos(Limits.SECOND);
     }
   }
 

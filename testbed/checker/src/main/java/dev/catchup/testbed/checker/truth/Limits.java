@@ -30,6 +30,9 @@ public final class Limits {
   /** How long a broker's partitions may lack a leader: its 9 s session timeout and an election. */
   public static final long BROKER_FAILOVER_PERIOD = 15 * SECOND;
 
+  /** How often a broker saves the high watermarks of its replicas. */
+  public static final long BROKER_CHECKPOINT_PERIOD = 5 * SECOND;
+
   /** How long clients may be without a partition leader after a planned leader change. */
   public static final long LEADER_CHANGE_PERIOD = 5 * SECOND;
 

@@ -1,6 +1,7 @@
 package dev.catchup.testbed.common.events;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the fault log: an action of the runner. Store writes are in {@link StoreJournal}. */
@@ -47,6 +48,17 @@ public sealed interface RunEvent {
 
   /** A fault that damages data was requested; the store journal tells whether it took effect. */
   record FaultRequested(long time, int faultId, String kind, String view, int shard)
+      implements RunEvent {}
+
+  /**
+   * One broker's replicas, as read at {@code endTime} at the latest. Its previous sample was
+   * requested at {@code time}.
+   *
+   * @param endOffsets by shard, the log end offset of each replica that lacked an acknowledged
+   *     entry
+   */
+  record SourceReplicasSampled(
+      long time, long endTime, int brokerIndex, Map<Integer, Long> endOffsets)
       implements RunEvent {}
 
   /** A bit of the entry at {@code position} was flipped in one broker's log file. */
