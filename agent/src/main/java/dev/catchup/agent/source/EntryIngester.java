@@ -1,109 +1,96 @@
 package dev.catchup.agent.source;
 
-import com.google.common.primitives.Booleans;
-import com.google.common.util.concurrent.RateLimiter;
-import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.SourceShard;
-import dev.catchup.projection.DocumentProjector;
 import dev.catchup.projection.Projection;
-import dev.catchup.projection.RowSink;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SourceSink;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Projects the entries that one reader delivers, and adds them to their shards. */
-final class EntryIngester implements SourceSink, RowSink {
-  private static final Logger LOGGER = LoggerFactory.getLogger(EntryIngester.class);
+/**
+ * Adds what one reader delivers to the shards, on several threads. Projecting costs far more than
+ * reading, and each further reader would add load on the source.
+ */
+final class EntryIngester implements SourceSink, AutoCloseable {
+  private static final int MAX_WORKER_COUNT = 8;
 
   private final Map<Integer, FollowedShard> shards;
   private final ChunkPool pool;
-  private final DocumentProjector projector;
-  private final long[] fingerprints;
-  private final boolean[] hasTtl;
-  private final RateLimiter warningLimiter = RateLimiter.create(1);
-  private @Nullable String rejectionCause;
+  private final int projectionCount;
+  private final OrderedPipeline<EntryProjector> pipeline;
   private @Nullable Duration compactionAge;
 
   EntryIngester(
       Map<Integer, FollowedShard> shards, List<Projection> projections, long seed, ChunkPool pool) {
     this.shards = shards;
     this.pool = pool;
-    projector = new DocumentProjector(projections, seed);
-    fingerprints = new long[projections.size()];
-    hasTtl = Booleans.toArray(projections.stream().map(each -> each.ttl() != null).toList());
+    projectionCount = projections.size();
+    int workerCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+    pipeline =
+        new OrderedPipeline<>(
+            "projection", workerCount, () -> new EntryProjector(projections, seed));
+  }
+
+  /** See {@link OrderedPipeline#awaitTasks}. */
+  void awaitCalls() {
+    pipeline.awaitTasks();
+  }
+
+  @Override
+  public void close() {
+    pipeline.close();
   }
 
   @Override
   public void beginHistory(int shard, String historyId, long firstPosition) {
-    getShard(shard)
-        .beginHistory(new SourceShard(historyId, firstPosition, fingerprints.length, pool));
+    addCall(
+        shard,
+        target ->
+            target.beginHistory(new SourceShard(historyId, firstPosition, projectionCount, pool)));
   }
 
   @Override
   public void appendEntry(
       int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {
-    if (document != null) {
-      Arrays.fill(fingerprints, Fingerprints.ABSENT);
-      rejectionCause = null;
-      projector.projectDocument(document, this);
-      if (rejectionCause != null && warningLimiter.tryAcquire()) {
-        LOGGER.warn(
-            "Cannot project the record at shard {}, position {}: {}",
-            shard,
-            position,
-            rejectionCause);
-      }
-    }
-    getShard(shard)
-        .appendEntry(
-            position,
-            projector.hashKey(key),
-            key,
-            document == null ? null : fingerprints,
-            commitTimeMillis);
-  }
-
-  @Override
-  public void acceptRow(int projectionIndex, long rowHash) {
-    if (fingerprints[projectionIndex] != Fingerprints.UNDECODABLE) {
-      fingerprints[projectionIndex] +=
-          Fingerprints.computeRowTerm(rowHash, hasTtl[projectionIndex]);
-    }
-  }
-
-  @Override
-  public void rejectDocument(int projectionIndex, String cause) {
-    fingerprints[projectionIndex] = Fingerprints.UNDECODABLE;
-    rejectionCause = cause;
+    pipeline.addTask(
+        shard,
+        key.length + (document == null ? 0 : document.length),
+        projector -> {
+          KeyId keyId = projector.hashKey(key);
+          long[] fingerprints =
+              document == null ? null : projector.computeFingerprints(shard, position, document);
+          return () ->
+              getShard(shard).appendEntry(position, keyId, key, fingerprints, commitTimeMillis);
+        });
   }
 
   @Override
   public void deleteAllRecords(int shard, long position, long commitTimeMillis) {
-    getShard(shard).deleteAllRecords(position, commitTimeMillis);
+    addCall(shard, target -> target.deleteAllRecords(position, commitTimeMillis));
   }
 
   @Override
   public void markCompacted(int shard, long position) {
-    getShard(shard).markCompacted(position);
+    addCall(shard, target -> target.markCompacted(position));
   }
 
   @Override
   public void markSynchronized(int shard, long head, long headRequestedNanos, String resumeToken) {
-    getShard(shard).markSynchronized(head, headRequestedNanos, resumeToken);
+    addCall(shard, target -> target.markSynchronized(head, headRequestedNanos, resumeToken));
   }
 
   @Override
   public void markUnavailable(int shard, String detail) {
-    getShard(shard).markUnavailable(new Problem(Reason.SOURCE_UNREACHABLE, detail));
+    addCall(
+        shard, target -> target.markUnavailable(new Problem(Reason.SOURCE_UNREACHABLE, detail)));
   }
 
   @Override
@@ -112,6 +99,10 @@ final class EntryIngester implements SourceSink, RowSink {
       compactionAge = minAge;
       shards.values().forEach(shard -> shard.setCompactionAge(minAge));
     }
+  }
+
+  private void addCall(int shard, Consumer<FollowedShard> call) {
+    pipeline.addTask(shard, 0, _ -> () -> call.accept(getShard(shard)));
   }
 
   private FollowedShard getShard(int shard) {

@@ -23,7 +23,7 @@ final class SourceFollower implements AutoCloseable {
   private final String name;
   private final Source source;
   private final Map<Integer, FollowedShard> shards;
-  private final ParallelSink sink;
+  private final EntryIngester sink;
   private final Duration readInterval;
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
@@ -34,7 +34,7 @@ final class SourceFollower implements AutoCloseable {
       String name,
       Source source,
       Map<Integer, FollowedShard> shards,
-      ParallelSink sink,
+      EntryIngester sink,
       Duration readInterval,
       BooleanSupplier isPaused) {
     this.isPaused = isPaused;

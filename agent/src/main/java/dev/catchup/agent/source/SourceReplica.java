@@ -40,7 +40,6 @@ final class SourceReplica implements AutoCloseable {
   }
 
   private static final int ENTRIES_PER_CHUNK = 256;
-  private static final int MAX_WORKER_COUNT = 8;
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
 
@@ -77,20 +76,12 @@ final class SourceReplica implements AutoCloseable {
         .shards()
         .forEach(shard -> shards.put(shard, new FollowedShard(limits, Environment.SYSTEM)));
     checkpoints = new SourceCheckpoints(checkpointDirectory, definition, shards, pool);
-    int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, shards.size());
-    List<EntryIngester> ingesters =
-        Stream.generate(
-                () ->
-                    new EntryIngester(
-                        shards, definition.projections(), definition.hashSeed(), pool))
-            .limit(Math.min(workerCount, MAX_WORKER_COUNT))
-            .toList();
     follower =
         new SourceFollower(
             agent.name(),
             cluster.source().source(),
             shards,
-            new ParallelSink(ingesters),
+            new EntryIngester(shards, definition.projections(), definition.hashSeed(), pool),
             audit.roundInterval().dividedBy(2),
             isPaused);
   }

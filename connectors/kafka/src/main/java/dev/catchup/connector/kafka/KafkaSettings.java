@@ -23,7 +23,8 @@ final class KafkaSettings {
           "socket.connection.setup.timeout.max.ms", "4000",
           "enable.metrics.push", "false",
           "receive.buffer.bytes", "-1",
-          "fetch.max.bytes", "8388608",
+          "fetch.max.bytes", "16777216",
+          "max.partition.fetch.bytes", "8388608",
           "max.poll.records", "50000");
 
   /** Verdicts, or the load on the brokers, depend on these; {@code properties} cannot set them. */

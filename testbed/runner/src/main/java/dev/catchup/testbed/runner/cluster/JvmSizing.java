@@ -38,6 +38,7 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
     } else {
       options.add(role == Role.COPY_HOST ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
       options.addAll(List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
+      options.add("-XX:+UseTransparentHugePages");
     }
     return options;
   }
