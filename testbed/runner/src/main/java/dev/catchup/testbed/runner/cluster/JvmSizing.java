@@ -17,6 +17,7 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
   private static final long MIB = 1 << 20;
   private static final long COPY_HOST_BYTES_PER_RECORD = 600;
   private static final long AGENT_HEAP_BYTES_PER_RECORD = 100;
+  private static final long MAX_YOUNG_BYTES = 1024 * MIB;
   private static final long MAX_SIZED_DURATION_SECONDS = 3_600;
 
   List<String> createJvmOptions(Role role) {
@@ -39,6 +40,10 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
       options.add(role == Role.COPY_HOST ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
       options.addAll(List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
       options.add("-XX:+UseTransparentHugePages");
+      if (role == Role.COPY_HOST || role == Role.SOURCE) {
+        // Queued entries outlive the auditor's smaller young generation.
+        options.add("-XX:MaxNewSize=" + Math.min(heapBytes / 3, MAX_YOUNG_BYTES) / MIB + "m");
+      }
     }
     return options;
   }
