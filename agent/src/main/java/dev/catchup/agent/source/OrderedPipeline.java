@@ -38,7 +38,9 @@ final class OrderedPipeline<S> implements AutoCloseable {
     partitions = Stream.generate(Partition::new).limit(workerCount).toList();
   }
 
-  /** Adds a task that holds {@code byteCount} bytes; {@code firstStage} returns its second stage. */
+  /**
+   * Adds a task that holds {@code byteCount} bytes; {@code firstStage} returns its second stage.
+   */
   void addTask(int shard, int byteCount, Function<S, Runnable> firstStage) {
     partitions.get(shard % partitions.size()).addTask(byteCount, firstStage);
   }
