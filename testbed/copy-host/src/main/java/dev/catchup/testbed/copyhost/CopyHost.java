@@ -79,6 +79,12 @@ public final class CopyHost implements Closeable {
     return getForView(injectors, view);
   }
 
+  void stopAppliers() throws IOException {
+    for (ViewApplier applier : appliers.values()) {
+      applier.stopApplying();
+    }
+  }
+
   List<ShardProgress> getProgress() {
     return appliers.values().stream().flatMap(applier -> applier.getProgress().stream()).toList();
   }

@@ -84,6 +84,7 @@ final class HttpApi implements Closeable {
         (exchange, output) -> getStore(exchange).scanShard(getShard(exchange), output::accept));
     addRoute("/faults", this::injectFault);
     addRoute("/resync", this::resyncKeys);
+    addRoute("/stop-appliers", (_, _) -> host.stopAppliers());
     server.start();
   }
 

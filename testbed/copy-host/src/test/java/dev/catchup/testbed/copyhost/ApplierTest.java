@@ -60,6 +60,17 @@ class ApplierTest {
   }
 
   @Test
+  void writesNothingAfterTheAppliersStop() throws IOException {
+    try (var fixture = new HostFixture(directory, WatermarkMode.CONTIGUOUS, false, View.values())) {
+      fixture.writeWorkload(10_000, Duration.ZERO);
+      fixture.getClient().stopAppliers();
+      long journalBytes = sumJournalBytes(fixture);
+      fixture.writeWorkload(100, Duration.ZERO);
+      await().during(Duration.ofSeconds(1)).until(() -> sumJournalBytes(fixture) == journalBytes);
+    }
+  }
+
+  @Test
   void delaysOneViewShardWithoutBlockingOthers() throws IOException {
     try (var fixture =
         new HostFixture(directory, WatermarkMode.CONTIGUOUS, false, View.LISTING, View.REPLICA_A)) {

@@ -53,6 +53,11 @@ public final class CopyHostClient {
     return readList(createPost("/resync", request), FaultResponse.class).getFirst();
   }
 
+  /** Returns once the stores and their journals have stopped changing. */
+  public void stopAppliers() throws IOException {
+    sendRequest(createRequest("/stop-appliers").POST(HttpRequest.BodyPublishers.noBody())).close();
+  }
+
   /** Returns the progress of every view-shard that the host owns. */
   public List<ShardProgress> getProgress() throws IOException {
     return readList(createRequest("/progress"), ShardProgress.class);

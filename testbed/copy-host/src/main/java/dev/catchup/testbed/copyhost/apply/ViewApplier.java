@@ -151,6 +151,12 @@ public final class ViewApplier implements Closeable {
     changed.forEach(ViewShard::setStoredCursor);
   }
 
+  /** Stops for good, and commits what has been applied. */
+  public void stopApplying() throws IOException {
+    loops.forEach(BackgroundLoop::close);
+    publishWatermarks();
+  }
+
   @Override
   public void close() throws IOException {
     loops.forEach(BackgroundLoop::close);

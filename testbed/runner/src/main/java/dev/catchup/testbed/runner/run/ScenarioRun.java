@@ -14,6 +14,7 @@ import dev.catchup.testbed.runner.cluster.SourceTopic;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadResult;
 import dev.catchup.testbed.runner.multihost.RemoteMachines;
+import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.usage.RoleUsage;
 import dev.catchup.testbed.runner.usage.UsageSampler;
 import java.io.IOException;
@@ -76,6 +77,7 @@ final class ScenarioRun {
       checker.close();
       // The checker reads the log from the leaders, and a damaged replica may have become one.
       faults.restoreSourceReplicas();
+      stopAppliers();
       collectRemoteJournals(checker);
       LOGGER.info("Checking the recorded verdicts");
       return new RunReport(checker.finish(), load, faultStatistics, loadUsage, totalUsage);
@@ -86,6 +88,13 @@ final class ScenarioRun {
     Map<String, RoleUsage> usage = usageSampler.sampleUsage();
     cluster.findRemoteMachines().ifPresent(machines -> machines.addUsage(usage));
     return usage;
+  }
+
+  /** A copy that still lags would change between the reads of its store and of its journal. */
+  private void stopAppliers() throws IOException, InterruptedException {
+    ClusterLayout layout = cluster.getLayout();
+    Concurrency.runForEach(
+        layout.listNodes(Role.COPY_HOST), node -> layout.createCopyHostClient(node).stopAppliers());
   }
 
   private void collectRemoteJournals(Checker checker) throws IOException, InterruptedException {
