@@ -44,13 +44,15 @@ The faults that were not listed were repaired before their 60 s had passed. No r
 P4, or P3 for a verdict. At `bff86a2`, truncated copies, and a copy and a primary restored from old disks, ended with
 exactly as many missing records as the tables differed by.
 
-- **P2, open.** In seed 201 the source agents restarted 19 s apart while the sink was behind. It was
+- **P2.** In seed 201 the source agents restarted 19 s apart while the sink was behind. It was
   `history_unavailable` until its applier resumed, and the ages of its gaps restarted. Two faults took 117 s by the
-  wall clock.
-- **`explain`, partly open.** For a key that no shard has, a view with a left-over row was `CAUGHT_UP`, with no age, even
+  wall clock. Gaps and positions now [survive a snapshot](postgresql-connector.md#what-survives-a-snapshot).
+- **`explain`.** For a key that no shard has, a view with a left-over row was `CAUGHT_UP`, with no age, even
   on expired evidence. `8f0d4d8` requires usable evidence. Seed 201 still got that answer under `history_unavailable`.
-  Every `UNKNOWN` view-shard now prevents it; the check has not been repeated since.
-- **Positions.** A new snapshot of the source moves open findings to its own position.
+  Any problem of the evidence now prevents it, also under `MISSING`.
+- **Positions.** A new snapshot of the source moved open findings to its own position; they now keep theirs.
+
+The check has not been repeated since these three fixes.
 
 The setup worked at the first attempt. The manual lacked an example with three monitors and these three behaviors, and
 the runbook did not cover PostgreSQL under `copy_unreadable` and `history_unavailable`. All are now documented.

@@ -20,6 +20,28 @@ was `CAUGHT_UP` 6 s after SIGCONT.
 The price is a snapshot after each lost connection. That snapshot became the remedy for everything
 else too: schema changes, failovers, partitions and the findings of the re-read.
 
+## What survives a snapshot
+
+The [independent check](independent-check.md) restarted both source agents while a sink was stopped. Each snapshot
+dated every row at its own position, above the sink's watermark, so no differing key could be judged. Two faults took
+117 s, and open findings moved to the snapshot's position.
+
+| Option | Assessment |
+|---|---|
+| Resume a permanent slot from the checkpoint | Keeps the whole history, but retains WAL for a dead agent, and does not cover schema changes or lost disks. Not built |
+| Keep the previous position of each row whose content is equal | Wrong: a row can change and change back, and a stopped copy that holds the version in between would be `corrupt`. Not built |
+| The same, only if the row's `xmin` is below a horizon in the resume token | Chosen. Exact, and finds new damage while the copy is behind. Needs the previous index in memory during the snapshot, and misses deleted keys and the writes since the checkpoint (60 s or more) |
+| Carry each gap by key, with the fingerprint of the copy's record | Chosen as well, since it covers those cases and lost disks. The gap stands while the copy's record is the same |
+
+Carrying makes one assumption: that the source did not return to the copy's content and leave it again, unseen. If it
+did, the finding names an entry that the copy did skip, and a row that is out of date, although a later version once
+excused it. Without the assumption, no missed delete could be confirmed while its copy is stopped.
+
+The monitors keep a finding's position too. When all nodes restart, a source agent can confirm a gap before any monitor
+has returned the known gaps.
+
+The same call that begins a snapshot names the table's columns, which lets the agent refuse a joined field.
+
 ## Changes that bypass the feed
 
 The first plan was to extend the connector interface so that a re-read could correct single rows.

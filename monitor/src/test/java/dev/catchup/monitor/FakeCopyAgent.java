@@ -119,7 +119,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private static GapGroup createGap(long position) {
     GapKey key =
         new GapKey(
-            new KeyId(0, position), "key-" + position, GapKind.ABSENT, position, Positions.NONE);
+            new KeyId(0, position), "key-" + position, GapKind.ABSENT, position, Positions.NONE, 0);
     return new GapGroup(
         position, GapKind.ABSENT, position, position, 1, position - 1, 0, true, key);
   }

@@ -18,7 +18,7 @@ public final class TestVerdicts {
   /** Returns a verdict with one finding of one record. */
   public static Verdict createMissing(String view, int shard, String host, long firstSeenMillis) {
     ViewShard viewShard = new ViewShard(view, shard);
-    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2);
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2, 0);
     GapGroup group = new GapGroup(1, GapKind.ABSENT, 5, 5, 1, 4, 0, true, key);
     Finding finding =
         new Finding(shard, viewShard, "history", new Round(1, 1), group, firstSeenMillis);

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class CompiledProjection {
   private record SourceField(String name, MemberPath path, FieldHasher hasher) {}
 
-  private static final String ROW_VARIABLE_NAME = "row";
-
   private final JsonHasher jsonHasher;
   private final @Nullable DocumentFilter filter;
   private final @Nullable MemberPath rowsPath;
@@ -29,7 +27,8 @@ final class CompiledProjection {
             : new MemberPath(Projection.splitPath("rows", projection.rows()), hasher);
     for (FieldDeclaration field : projection.fields()) {
       List<String> names = Projection.splitPath("from", field.from());
-      boolean isRowField = rowsPath != null && names.getFirst().equals(ROW_VARIABLE_NAME);
+      boolean isRowField =
+          rowsPath != null && names.getFirst().equals(Projection.ROW_VARIABLE_NAME);
       MemberPath path = new MemberPath(isRowField ? names.subList(1, names.size()) : names, hasher);
       (isRowField ? rowFields : documentFields)
           .add(

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ public record Projection(
     boolean nullEqualsAbsent,
     @Nullable Ttl ttl) {
   public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
+
+  static final String ROW_VARIABLE_NAME = "row";
 
   /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
   private static final int HASH_FORMAT_VERSION = 1;
@@ -73,6 +76,17 @@ public record Projection(
   /** Returns the fields as a copy connector sees them, in declaration order. */
   public List<Field> getFields() {
     return fields.stream().map(field -> new Field(field.name(), field.type())).toList();
+  }
+
+  /** Lists the top-level members of a source document that {@code fields} and {@code rows} read. */
+  public List<String> listSourceMembers() {
+    Stream<String> fieldMembers =
+        fields.stream()
+            .map(field -> splitPath("from", field.from()).getFirst())
+            .filter(name -> rows == null || !name.equals(ROW_VARIABLE_NAME));
+    return Stream.concat(
+            Stream.ofNullable(rows).map(path -> splitPath("rows", path).getFirst()), fieldMembers)
+        .toList();
   }
 
   /** Returns a value that is equal in two processes only if they compute the same row hashes. */

@@ -141,7 +141,8 @@ public final class ReportCodec {
             .setIdLow(key.id().low())
             .setKind(key.kind().name())
             .setExpectedPosition(key.expectedPosition())
-            .setFoundPosition(key.foundPosition());
+            .setFoundPosition(key.foundPosition())
+            .setFoundFingerprint(key.foundFingerprint());
     if (key.name() != null) {
       proto.setName(key.name());
     }
@@ -154,7 +155,8 @@ public final class ReportCodec {
         proto.hasName() ? proto.getName() : null,
         GapKind.valueOf(proto.getKind()),
         proto.getExpectedPosition(),
-        proto.getFoundPosition());
+        proto.getFoundPosition(),
+        proto.getFoundFingerprint());
   }
 
   public static ProblemProto encodeProblem(Problem problem) {

@@ -1,6 +1,7 @@
 package dev.catchup.spi;
 
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Receives what a {@link SourceReader} reads. */
@@ -12,6 +13,22 @@ public interface SourceSink {
    *     position below which the log was trimmed
    */
   void beginHistory(int shard, String historyId, long firstPosition);
+
+  /**
+   * Begins a history with a snapshot: an entry at {@code position} for each live record, and then
+   * {@link #markCompacted}.
+   *
+   * @param memberNames the only top-level members that a document has, until the next snapshot
+   */
+  default void beginSnapshot(int shard, String historyId, long position, Set<String> memberNames) {
+    beginHistory(shard, historyId, 0);
+  }
+
+  /**
+   * States that the record which a snapshot has just delivered was last written at or below the
+   * shard's previous resume point, so that the sink may keep the position that it knows.
+   */
+  default void markUnchanged(int shard, byte[] key) {}
 
   /**
    * Adds a committed entry. Positions never decrease within a history, and no entry is repeated.

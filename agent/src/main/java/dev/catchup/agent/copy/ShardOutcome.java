@@ -10,11 +10,13 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest result of one view-shard, as monitors collect it. Thread-safe. */
@@ -89,12 +91,16 @@ public final class ShardOutcome {
     if (dated == null) {
       return null;
     }
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - dated.nanos());
-    return new KnownGaps(
-        dated.gaps().historyId(),
-        dated.gaps().gaps().stream()
-            .map(gap -> gap.withAge(gap.ageMillis() + elapsedMillis))
-            .toList());
+    String historyId = dated.gaps().historyId();
+    Stream<GapGroup> gaps = advanceAges(dated.gaps().gaps(), dated.nanos());
+    if (monitorGaps == null
+        && judged != null
+        && !judged.result().isComplete()
+        && judged.result().historyId().equals(historyId)) {
+      // Results stay incomplete while the copy is behind the history, and may add gaps meanwhile.
+      gaps = Stream.concat(gaps, advanceAges(judged.result().gaps(), lastResultNanos));
+    }
+    return new KnownGaps(historyId, gaps.toList());
   }
 
   /** Returns the keys whose names have yet to be looked up in the copy. */
@@ -152,6 +158,11 @@ public final class ShardOutcome {
     return new Failure(
         new Problem(Reason.REBUILDING, "the copy agent is recovering the ages of gaps"),
         firstResultNanos);
+  }
+
+  private Stream<GapGroup> advanceAges(List<GapGroup> gaps, long sinceNanos) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - sinceNanos);
+    return gaps.stream().map(gap -> gap.withAge(gap.ageMillis() + elapsedMillis));
   }
 
   private GapGroup addKeyName(GapGroup gap) {

@@ -17,6 +17,7 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,14 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       return createRefusal(
           Reason.CONFIGURATION_MISMATCH,
           "its projection or hash_seed differs from the copy agent's");
+    }
+    Optional<String> unknownMember = shard.findUnknownMember(view.sourceMembers());
+    if (unknownMember.isPresent()) {
+      return createRefusal(
+          Reason.CONFIGURATION_MISMATCH,
+          ("the projection reads '%s', which is not a column that the source delivers;"
+                  + " remove joined and generated fields from the projection")
+              .formatted(unknownMember.get()));
     }
     Problem problem = view.replica().getProblem();
     if (problem != null) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,26 @@ final class EntryIngester implements SourceSink, AutoCloseable {
         shard,
         target ->
             target.beginHistory(new SourceShard(historyId, firstPosition, projectionCount, pool)));
+  }
+
+  @Override
+  public void beginSnapshot(int shard, String historyId, long position, Set<String> memberNames) {
+    addCall(
+        shard,
+        target ->
+            target.beginSnapshot(
+                new SourceShard(historyId, 0, projectionCount, pool), position, memberNames));
+  }
+
+  @Override
+  public void markUnchanged(int shard, byte[] key) {
+    pipeline.addTask(
+        shard,
+        key.length,
+        projector -> {
+          KeyId keyId = projector.hashKey(key);
+          return () -> getShard(shard).restorePosition(keyId);
+        });
   }
 
   @Override

@@ -23,9 +23,11 @@ import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ public final class FollowedShard {
   private @Nullable Problem failure;
   private @Nullable Duration compactionAge;
 
+  /** The top-level members of the source's documents; null if the source has no schema. */
+  private volatile @Nullable Set<String> memberNames;
+
   public FollowedShard(GapLimits limits, Environment environment) {
     this.environment = environment;
     this.limits = limits;
@@ -80,6 +85,25 @@ public final class FollowedShard {
     restoredPoint = null;
     synchronization = null;
     failure = null;
+  }
+
+  synchronized void beginSnapshot(SourceShard newState, long position, Set<String> newMemberNames) {
+    newState.beginSnapshot(position, state);
+    state = null;
+    beginHistory(newState);
+    memberNames = newMemberNames;
+  }
+
+  synchronized void restorePosition(KeyId key) {
+    getState().restorePosition(key);
+  }
+
+  /** Returns one of {@code names} that the source's schema lacks. */
+  Optional<String> findUnknownMember(List<String> names) {
+    Set<String> knownNames = memberNames;
+    return knownNames == null
+        ? Optional.empty()
+        : names.stream().filter(name -> !knownNames.contains(name)).findFirst();
   }
 
   public synchronized void appendEntry(

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the source replica of an agent in line with the configuration. */
 public final class SourceRole {
   /** What judges the copies of one view. */
-  record AuditedView(SourceReplica replica, ViewPolicy policy, long projectionFingerprint) {}
+  record AuditedView(
+      SourceReplica replica,
+      ViewPolicy policy,
+      long projectionFingerprint,
+      List<String> sourceMembers) {}
 
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
@@ -60,7 +64,9 @@ public final class SourceRole {
               view.gapTimeout(),
               ttl == null ? null : ttl.clockTolerance());
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
-      views.put(view.name(), new AuditedView(replica, policy, fingerprint));
+      views.put(
+          view.name(),
+          new AuditedView(replica, policy, fingerprint, view.projection().listSourceMembers()));
     }
     viewsByName = views;
   }

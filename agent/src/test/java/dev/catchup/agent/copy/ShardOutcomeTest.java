@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.KnownGaps;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,6 +41,16 @@ class ShardOutcomeTest implements Environment {
     assertThat(outcome.getKnownGaps(true)).isNull();
   }
 
+  @Test
+  void handsOverGapsOfTheLastCompleteAndTheLatestIncompleteResult() {
+    recordResult(true, List.of(createGap(1)));
+    recordResult(false, List.of(createGap(2)));
+    recordResult(false, List.of(createGap(3)));
+
+    assertThat(outcome.getKnownGaps(true).gaps())
+        .containsExactly(createGap(1).withAge(2_000), createGap(3));
+  }
+
   @Override
   public long readNanos() {
     return nowNanos;
@@ -51,10 +66,20 @@ class ShardOutcomeTest implements Environment {
     return 0;
   }
 
+  private static GapGroup createGap(long position) {
+    GapKey key =
+        new GapKey(new KeyId(0, position), null, GapKind.ABSENT, position, Positions.NONE, 0);
+    return new GapGroup(0, GapKind.ABSENT, position, position, 1, position - 1, 0, false, key);
+  }
+
   private void recordResult() {
+    recordResult(true, List.of());
+  }
+
+  private void recordResult(boolean isComplete, List<GapGroup> gaps) {
     nowNanos += Duration.ofSeconds(1).toNanos();
     outcome.recordResult(
-        new AuditResult("history", 0, 0, 0, 0, 0, 0, true, 1, 1, List.of(), 0, null),
+        new AuditResult("history", 0, 0, 0, 0, 0, 0, isComplete, 1, 1, gaps, 0, null),
         new ReadTime(nowNanos, OptionalLong.empty()),
         "source-0");
   }

@@ -75,7 +75,7 @@ final class Assessment {
 
   /** Returns false if the tracker is full. The model then forgets the key, to bound its memory. */
   private boolean trackGap(Deviation deviation) {
-    GapEvidence gap = judge.findGap(deviation);
+    GapEvidence gap = judge.findGap(deviation, tracker);
     if (gap == null) {
       tracker.observeExcusedKey(deviation.key, deviation.validUntil);
       return true;

@@ -4,6 +4,8 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.GapEvidence;
+import dev.catchup.core.gap.GapTracker;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -63,14 +65,16 @@ final class DeviationJudge {
   }
 
   /** Returns null if the deviation is lag, or cannot be judged. */
-  @Nullable GapEvidence findGap(Deviation deviation) {
+  @Nullable GapEvidence findGap(Deviation deviation, GapTracker tracker) {
     boolean isMatched = deviation.validUntil != Positions.NONE;
     SourceVersion latest = source.getLatestVersion(deviation.key, projection);
     long position = isMatched ? watermark : findBlamedPosition(deviation, latest);
     SourceVersion expected =
         source.findVersionAsOf(
             position > watermark ? latest : deviation.cursorVersion, projection, position);
-    if (expected.position() > position || (!isMatched && isBeyondHistory(deviation))) {
+    GapGroup earlier = isMatched ? null : findGapBeforeSnapshot(deviation, tracker);
+    if (earlier == null
+        && (expected.position() > position || (!isMatched && isBeyondHistory(deviation)))) {
       hasDeferredKey |= source.getHistoryFloor() > watermark;
       markUndecided(
           Reason.HISTORY_UNAVAILABLE,
@@ -89,6 +93,19 @@ final class DeviationJudge {
       return null;
     }
     boolean hasLaterWrite = latest.position() > watermark;
+    if (earlier != null) {
+      return new GapEvidence(
+          deviation.key,
+          earlier.kind(),
+          earlier.fromPosition(),
+          getFoundPosition(deviation),
+          deviation.heldFingerprint,
+          earlier.validUntil(),
+          deviation.isStated,
+          earlier.kind() == GapKind.STALE,
+          hasLaterWrite,
+          findLastWriteNanos(latest));
+    }
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
     boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
     if (isReadingCompactedLog && hasLaterWrite && isMissedWrite) {
@@ -101,14 +118,38 @@ final class DeviationJudge {
         expected.isWritten()
             ? expected.position()
             : Math.clamp(deviation.heldPosition, 0, Math.max(head, 0)),
-        deviation.heldFingerprint == ABSENT || deviation.heldPosition < 0
-            ? Positions.NONE
-            : deviation.heldPosition,
+        getFoundPosition(deviation),
+        deviation.heldFingerprint,
         deviation.validUntil,
         deviation.isStated,
         isOlderVersion,
         hasLaterWrite,
         findLastWriteNanos(latest));
+  }
+
+  /**
+   * A snapshot of the source hides when a key was written, and which versions it had. A gap that
+   * was found before it therefore stands, while the copy holds the same record.
+   */
+  private @Nullable GapGroup findGapBeforeSnapshot(Deviation deviation, GapTracker tracker) {
+    if (deviation.oldestVersion.position() > source.getSnapshotPosition()) {
+      return null;
+    }
+    return tracker
+        .streamEarlierGaps(deviation.key)
+        .filter(gap -> gap.fromPosition() <= Math.min(watermark, source.getSnapshotPosition()))
+        .filter(
+            gap ->
+                gap.firstKey()
+                    .hasFoundRecord(getFoundPosition(deviation), deviation.heldFingerprint))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static long getFoundPosition(Deviation deviation) {
+    return deviation.heldFingerprint == ABSENT || deviation.heldPosition < 0
+        ? Positions.NONE
+        : deviation.heldPosition;
   }
 
   /**

@@ -29,7 +29,8 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     }
     GapGroup gap = inspection == null ? null : inspection.gap();
     if (finding != null) {
-      return ViewAnswer.createMissing(finding, (gap == null ? finding.group() : gap).firstKey());
+      GapGroup group = gap == null || finding.group().recordCount() == 1 ? finding.group() : gap;
+      return ViewAnswer.createMissing(finding, group.firstKey());
     }
     if (gap != null) {
       return judgeUncommittedGap(gap);

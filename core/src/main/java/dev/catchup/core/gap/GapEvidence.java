@@ -21,6 +21,7 @@ public record GapEvidence(
     GapKind kind,
     long position,
     long foundPosition,
+    long foundFingerprint,
     long validUntil,
     boolean isStated,
     boolean isOlderVersion,

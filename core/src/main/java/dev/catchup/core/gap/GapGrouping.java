@@ -151,7 +151,8 @@ final class GapGrouping {
               keyNames.apply(evidence.key()),
               evidence.kind(),
               evidence.position(),
-              evidence.foundPosition()));
+              evidence.foundPosition(),
+              evidence.foundFingerprint()));
     }
   }
 }

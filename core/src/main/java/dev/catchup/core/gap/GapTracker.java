@@ -52,6 +52,7 @@ public final class GapTracker {
   private long watermark;
   private boolean isModelProven;
   private boolean hasUnjudgedFinding;
+  private boolean hasUnjudgedInheritedGap;
   private long verifiedWatermark = Positions.NONE;
   private long transientGapCount;
 
@@ -127,6 +128,7 @@ public final class GapTracker {
     watermark = roundWatermark;
     isModelProven = isProven;
     hasUnjudgedFinding = false;
+    hasUnjudgedInheritedGap = false;
   }
 
   /** Returns false if there is no room for the gap. */
@@ -160,6 +162,9 @@ public final class GapTracker {
     // A finding of an earlier tracker must not close merely because this one does not list it.
     hasUnjudgedFinding |=
         inheritedGaps.stream().anyMatch(inherited -> inherited.mayBeConfirmed(key, validUntil));
+    hasUnjudgedInheritedGap |=
+        validUntil == Positions.NONE
+            && inheritedGaps.stream().anyMatch(inherited -> inherited.findGroup(key) != null);
   }
 
   /** Records damage for which there is no room, before or during a round. */
@@ -207,6 +212,8 @@ public final class GapTracker {
     boolean isComplete = isModelProven && untrackedRange == null && !hasUnjudgedFinding;
     if (isComplete) {
       verifiedWatermark = watermark;
+    }
+    if (isComplete && !hasUnjudgedInheritedGap) {
       inheritedGaps.clear();
     }
     return isComplete;
@@ -235,6 +242,14 @@ public final class GapTracker {
     return Optional.ofNullable(gaps.get(key))
         .filter(gap -> gap.isConfirmed || isModelProven || gap.evidence.isStated())
         .map(gap -> GapGrouping.describeGap(gap, nowNanos));
+  }
+
+  /** Lists what earlier trackers and rounds found for {@code key}, each as a group of one. */
+  public Stream<GapGroup> streamEarlierGaps(KeyId key) {
+    return Stream.concat(
+        inheritedGaps.reversed().stream()
+            .flatMap(inherited -> Stream.ofNullable(inherited.findGroup(key))),
+        Stream.ofNullable(gaps.get(key)).map(gap -> GapGrouping.describeGap(gap, roundNanos)));
   }
 
   /** Lists every tracked key, in no particular order. */

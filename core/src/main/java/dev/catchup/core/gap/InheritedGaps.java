@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The gaps that an earlier tracker found, so that a failover resets no age and no finding. */
 final class InheritedGaps {
@@ -38,6 +39,11 @@ final class InheritedGaps {
         inheritGroup(gap, range, canConfirm);
       }
     }
+  }
+
+  /** Returns the group that consists of {@code key} alone. */
+  @Nullable GapGroup findGroup(KeyId key) {
+    return groupsByKey.get(key);
   }
 
   /** Returns whether a key that is correct through {@code validUntil} may belong to a finding. */

@@ -39,13 +39,7 @@ public record GapGroup(
   }
 
   public GapGroup withKeyName(String name) {
-    GapKey key =
-        new GapKey(
-            firstKey.id(),
-            name,
-            firstKey.kind(),
-            firstKey.expectedPosition(),
-            firstKey.foundPosition());
+    GapKey key = firstKey.withName(name);
     return new GapGroup(
         id, kind, fromPosition, toPosition, recordCount, validUntil, ageMillis, isConfirmed, key);
   }

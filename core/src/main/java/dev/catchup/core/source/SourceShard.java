@@ -39,6 +39,10 @@ public final class SourceShard {
   private long lastPosition = Positions.BEFORE_FIRST;
   private long historyFloor = Positions.BEFORE_FIRST;
   private long floorCommitNanos;
+  private long snapshotPosition = Positions.NONE;
+
+  /** The index of the shard that a snapshot replaces, until that snapshot ends. */
+  private @Nullable KeyTable previousIndex;
 
   /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
   private @Nullable Long retainedDeleteNanos;
@@ -71,6 +75,51 @@ public final class SourceShard {
   /** Returns the position above which every entry is in the history. */
   public long getHistoryFloor() {
     return historyFloor;
+  }
+
+  /**
+   * Returns the position through which a version's own position is only an upper bound, or {@code
+   * Positions.NONE} if the shard did not begin with a snapshot.
+   */
+  public long getSnapshotPosition() {
+    return snapshotPosition;
+  }
+
+  /**
+   * States that the entries until {@link #markCompacted} are a snapshot as of {@code position}.
+   *
+   * @param previous the shard that this one replaces; it must not be used afterwards
+   */
+  public void beginSnapshot(long position, @Nullable SourceShard previous) {
+    snapshotPosition = position;
+    if (previous != null) {
+      previous.history.releaseMemory();
+      previous.releasePreviousIndex();
+      previousIndex = previous.index;
+      if (!previous.historyId.equals(historyId)) {
+        releasePreviousIndex();
+      }
+    }
+  }
+
+  /**
+   * Gives a key of the snapshot the position that it had in the previous shard, if its content is
+   * the same. No entry may have written the key since that shard was read.
+   */
+  public void restorePosition(KeyId key) {
+    KeyTable previous = previousIndex;
+    long oldSlot = previous == null ? NO_SLOT : previous.findSlot(key.high(), key.low());
+    if (previous == null || oldSlot == NO_SLOT) {
+      return;
+    }
+    long slot = index.findSlot(key.high(), key.low());
+    for (int column = FINGERPRINTS; column < FINGERPRINTS + projectionCount; column++) {
+      if (index.getColumn(slot, column) != previous.getColumn(oldSlot, column)) {
+        return;
+      }
+    }
+    index.setColumn(
+        slot, POSITION, Math.min(snapshotPosition, previous.getColumn(oldSlot, POSITION)));
   }
 
   /** Returns when an entry was committed; for a dropped entry, a time that is no earlier. */
@@ -131,6 +180,7 @@ public final class SourceShard {
       retainedDeleteNanos = floorCommitNanos;
     }
     historyFloor = Math.max(historyFloor, position);
+    releasePreviousIndex();
   }
 
   /** Drops history that was committed before {@code cutoffNanos}, up to {@code maxPosition}. */
@@ -152,6 +202,7 @@ public final class SourceShard {
   public void releaseMemory() {
     history.releaseMemory();
     index.clear();
+    releasePreviousIndex();
   }
 
   public SourceVersion getLatestVersion(KeyId key, int projection) {
@@ -277,6 +328,13 @@ public final class SourceShard {
     // Undoing an insert leaves a key that was never written.
     purgeDeletedKeys(Positions.BEFORE_FIRST);
     retainedDeleteNanos = floorCommitNanos;
+  }
+
+  private void releasePreviousIndex() {
+    if (previousIndex != null) {
+      previousIndex.clear();
+      previousIndex = null;
+    }
   }
 
   private void undoEntry(long entry) throws IOException {

@@ -4,6 +4,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -106,7 +107,7 @@ final class FindingReconciler {
   private void bindFinding(Finding finding, GapGroup reported) {
     unmatchedFindings.remove(finding.id());
     GapGroup recorded = finding.group();
-    GapGroup group = normalizeGroup(reported, recorded.firstKey());
+    GapGroup group = normalizeGroup(retainPosition(finding, reported), recorded.firstKey());
     if (isSameTracker(finding)
         && finding.historyId().equals(result.historyId())
         && isEquivalent(recorded, group)) {
@@ -118,6 +119,35 @@ final class FindingReconciler {
       // not a repair.
       updates.add(createPut(finding.id(), group, finding.firstSeenMillis()));
     }
+  }
+
+  /**
+   * A source agent whose history lacks the copy's record can only approximate the gap's position
+   * and kind, so the finding keeps its own while that record is the same.
+   */
+  private GapGroup retainPosition(Finding finding, GapGroup reported) {
+    GapGroup recorded = finding.group();
+    GapKey key = reported.firstKey();
+    boolean isSameRecord =
+        finding.historyId().equals(result.historyId())
+            && recorded.toPosition() <= result.head()
+            && recorded.recordCount() == 1
+            && reported.recordCount() == 1
+            && recorded.firstKey().id().equals(key.id())
+            && recorded.firstKey().hasFoundRecord(key.foundPosition(), key.foundFingerprint());
+    if (!isSameRecord || reported.validUntil() != Positions.NONE) {
+      return reported;
+    }
+    return new GapGroup(
+        reported.id(),
+        recorded.kind(),
+        recorded.fromPosition(),
+        recorded.toPosition(),
+        1,
+        recorded.validUntil(),
+        reported.ageMillis(),
+        true,
+        key.name() == null ? recorded.firstKey() : recorded.firstKey().withName(key.name()));
   }
 
   private boolean hasUnconfirmedPart(GapGroup recorded) {
@@ -173,9 +203,6 @@ final class FindingReconciler {
       boolean splitsPair = Character.isLowSurrogate(name.charAt(MAX_KEY_NAME_LENGTH));
       name = name.substring(0, splitsPair ? MAX_KEY_NAME_LENGTH - 1 : MAX_KEY_NAME_LENGTH);
     }
-    return GapGroups.copyWith(
-        group,
-        group.ageMillis(),
-        new GapKey(key.id(), name, key.kind(), key.expectedPosition(), key.foundPosition()));
+    return GapGroups.copyWith(group, group.ageMillis(), key.withName(name));
   }
 }

@@ -1,11 +1,14 @@
 package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.Positions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,10 +86,68 @@ class PositionlessCopyTest {
   }
 
   @Test
+  void confirmsGapOnTimeWhileCopyIsBehindNewSnapshot() {
+    AuditResult before = skipWriteForSeconds(40);
+    takeNewSnapshot(before);
+
+    assertThat(fixture.runRounds(10).gaps())
+        .extracting(GapGroup::kind, GapGroup::fromPosition, GapGroup::isConfirmed)
+        .containsExactly(tuple(GapKind.STALE, SNAPSHOT_POSITION + 1, true));
+  }
+
+  @Test
+  void defersGapWhoseRecordChangedDuringNewSnapshot() {
+    AuditResult before = skipWriteForSeconds(40);
+    fixture.putRecord(1, Positions.NONE, 7); // Possibly a version that the snapshot hides.
+    takeNewSnapshot(before);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void keepsAgeOfGapAboveWatermarkUntilCopyPassesNewSnapshot() {
+    fixture.runRound();
+    fixture.commitEntry(fixture.head + 1, RECORD_COUNT, 1);
+    fixture.putRecord(RECORD_COUNT, Positions.NONE, 2);
+    takeNewSnapshot(fixture.runRounds(40));
+    assertThat(fixture.runRounds(10).gaps()).isEmpty();
+
+    fixture.commitEntry(fixture.head + 1, 2, 5);
+    fixture.putRecord(2, Positions.NONE, 5);
+
+    assertThat(fixture.runRounds(2).gaps()).extracting(GapGroup::isConfirmed).containsExactly(true);
+  }
+
+  @Test
   void followsCopyThatBeginsToStorePositions() {
     fixture.runRound();
     fixture.replicateWrite(0, 1);
 
     assertThat(fixture.runRound().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  private AuditResult skipWriteForSeconds(int seconds) {
+    fixture.runRound();
+    fixture.commitEntry(fixture.head + 1, 1, 1);
+    fixture.commitEntry(fixture.head + 1, 2, 1);
+    fixture.putRecord(2, Positions.NONE, 1);
+    return fixture.runRounds(seconds);
+  }
+
+  /** Dates every record at a later position, and replaces the source agent. */
+  private void takeNewSnapshot(AuditResult lastResult) {
+    long position = fixture.head + 100;
+    fixture.source.beginSnapshot(position, null);
+    for (int key = 0; key <= RECORD_COUNT; key++) {
+      SourceVersion latest = fixture.source.getLatestVersion(AuditFixture.hashKey(key), 0);
+      if (latest.isWritten()) {
+        fixture.commitFingerprint(position, key, latest.fingerprint());
+      }
+    }
+    fixture.source.markCompacted(position);
+    fixture.replaceSession(lastResult);
   }
 }

@@ -45,7 +45,7 @@ class AnnotationTest {
   }
 
   private static Command createPut(long recordCount) {
-    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 0, Positions.NONE);
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 0, Positions.NONE, 0);
     GapGroup group = new GapGroup(7, GapKind.ABSENT, 0, 9, recordCount, -1, 0, true, key);
     return new Command.PutFinding(
         new Finding(1, VIEW_SHARD, "history", new Round(1, 1), group, 10));

@@ -10,6 +10,9 @@ import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.spi.Positions;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,19 @@ class FindingReconcilerTest {
     Finding finding = monitor.state.listOpenFindings().getFirst();
     assertThat(finding.group()).isEqualTo(createGap(2, 41));
     assertThat(finding.firstSeenMillis()).isEqualTo(firstSeenMillis);
+  }
+
+  @Test
+  void keepsThePositionOfAFindingUntilItsRecordChanges() {
+    GapGroup original = createGap(1, 41);
+    monitor.commitResult(buildResult(1, 9, original));
+
+    monitor.commitResult(buildResult(2, 1, createUndatedGap(original, 0)));
+    assertThat(monitor.commitResult(buildResult(2, 2, createUndatedGap(original, 0)))).isZero();
+    assertThat(monitor.state.listOpenFindings().getFirst().group()).isEqualTo(createGap(2, 41));
+
+    monitor.commitResult(buildResult(3, 1, createUndatedGap(original, 7)));
+    assertThat(monitor.state.listOpenFindings().getFirst().group().fromPosition()).isEqualTo(900);
   }
 
   @Test
@@ -179,5 +195,13 @@ class FindingReconcilerTest {
     assertThat(monitor.state.listClosedFindings())
         .extracting(ClosedFinding::resolution)
         .containsExactly(expected);
+  }
+
+  /** Returns the gap of the same key as a source agent with a snapshot at 900 reports it. */
+  private static GapGroup createUndatedGap(GapGroup original, long foundFingerprint) {
+    GapKey key =
+        new GapKey(
+            original.firstKey().id(), null, GapKind.CORRUPT, 900, Positions.NONE, foundFingerprint);
+    return new GapGroup(2, GapKind.CORRUPT, 900, 900, 1, Positions.NONE, 0, true, key);
   }
 }

@@ -42,7 +42,7 @@ final class MonitorFixture {
   static GapGroup createGroup(
       long groupId, long from, long to, boolean isConfirmed, long ageMillis) {
     GapKey key =
-        new GapKey(new KeyId(0, from), "key-" + from, GapKind.ABSENT, from, Positions.NONE);
+        new GapKey(new KeyId(0, from), "key-" + from, GapKind.ABSENT, from, Positions.NONE, 0);
     return new GapGroup(
         groupId, GapKind.ABSENT, from, to, to - from + 1, from - 1, ageMillis, isConfirmed, key);
   }

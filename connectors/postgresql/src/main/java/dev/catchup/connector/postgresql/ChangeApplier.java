@@ -120,7 +120,7 @@ final class ChangeApplier {
       Map<Long, CurrentRow> currentRows = new HashMap<>();
       for (ResultSet result = statement.executeQuery(); result.next(); ) {
         Row row = schema.readRow(result);
-        int transactionId = Integer.parseUnsignedInt(result.getString("xmin"));
+        int transactionId = schema.readXmin(result);
         currentRows.put(
             RowIndex.hashBytes(row.encodeKey(schema.keyIndexes())),
             new CurrentRow(row, transactionId));

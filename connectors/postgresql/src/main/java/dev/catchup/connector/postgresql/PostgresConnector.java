@@ -27,8 +27,8 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
     Database database = new Database(options, "primary");
     Duration scrubPeriod = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
-    // A replication slot is temporary, so no resume point outlives its reader.
-    return (_, shards, _) -> new PostgresSourceReader(database, shards, scrubPeriod);
+    return (_, shards, resumePoints) ->
+        new PostgresSourceReader(database, shards, resumePoints, scrubPeriod);
   }
 
   @Override

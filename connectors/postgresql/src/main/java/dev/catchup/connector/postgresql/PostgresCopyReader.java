@@ -82,7 +82,7 @@ final class PostgresCopyReader implements CopyReader {
           current.getConnection(),
           keys,
           keys.formatSelect(),
-          row -> consumer.accept(row.encodeKey(keys.keyIndexes())));
+          (row, _) -> consumer.accept(row.encodeKey(keys.keyIndexes())));
     } catch (SQLException e) {
       throw Database.convertException(e);
     }
@@ -130,7 +130,7 @@ final class PostgresCopyReader implements CopyReader {
     }
 
     @Override
-    public void beginSnapshot(String historyId) {
+    public void beginSnapshot(TableSnapshot snapshot) {
       sink.resetShard(shard);
     }
 

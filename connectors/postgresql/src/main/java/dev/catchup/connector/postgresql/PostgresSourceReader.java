@@ -1,11 +1,14 @@
 package dev.catchup.connector.postgresql;
 
+import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +24,20 @@ final class PostgresSourceReader implements SourceReader {
   private final Database database;
   private final Set<Integer> shards;
   private final Duration scrubPeriod;
+  private final TransactionHorizon horizon;
   private @Nullable TableFollower follower;
   private long passStartNanos;
   private boolean isInPass;
 
-  PostgresSourceReader(Database database, Set<Integer> shards, Duration scrubPeriod) {
+  /**
+   * A replication slot is temporary, so a reader takes a snapshot even if it has a resume point.
+   */
+  PostgresSourceReader(
+      Database database,
+      Set<Integer> shards,
+      Map<Integer, ResumePoint> resumePoints,
+      Duration scrubPeriod) {
+    horizon = new TransactionHorizon(resumePoints.get(SHARD));
     this.database = database;
     this.shards = shards;
     this.scrubPeriod = scrubPeriod;
@@ -64,7 +76,7 @@ final class PostgresSourceReader implements SourceReader {
   }
 
   private void readTable(SourceSink sink, Duration timeout) throws SQLException, IOException {
-    RowListener listener = new SinkAdapter(sink);
+    RowListener listener = new SinkAdapter(sink, horizon);
     TableFollower current = follower;
     if (current == null) {
       current = TableFollower.openFollower(database, listener);
@@ -77,7 +89,8 @@ final class PostgresSourceReader implements SourceReader {
     if (current.readChanges(status, timeout, listener)) {
       // The feed stops at the head, at the end of the transaction that spans it, or before the
       // unflushed record that spans it. Its position is a record boundary in each case.
-      sink.markSynchronized(SHARD, current.getFeed().getPosition(), requestedNanos, "");
+      long head = current.getFeed().getPosition();
+      sink.markSynchronized(SHARD, head, requestedNanos, horizon.advanceHorizon(head, status));
       scrubTable(current);
     } else if (current.getFeed().isWaitingForVisibility()) {
       sink.markUnavailable(
@@ -100,13 +113,23 @@ final class PostgresSourceReader implements SourceReader {
     }
   }
 
-  private record SinkAdapter(SourceSink sink) implements RowListener {
+  private record SinkAdapter(SourceSink sink, TransactionHorizon horizon) implements RowListener {
     /** No projection accepts this, so a copy that should hold the version is not judged. */
     private static final byte[] UNDECODABLE_DOCUMENT = {};
 
     @Override
-    public void beginSnapshot(String historyId) {
-      sink.beginHistory(SHARD, historyId, 0);
+    public void beginSnapshot(TableSnapshot snapshot) {
+      horizon.beginSnapshot(snapshot);
+      Set<String> columnNames =
+          snapshot.schema().columns().stream().map(Column::name).collect(Collectors.toSet());
+      sink.beginSnapshot(SHARD, snapshot.historyId(), snapshot.position(), columnNames);
+    }
+
+    @Override
+    public void dateRow(byte[] key, int xmin) {
+      if (horizon.isDelivered(xmin)) {
+        sink.markUnchanged(SHARD, key);
+      }
     }
 
     @Override

@@ -5,7 +5,12 @@ import org.jspecify.annotations.Nullable;
 /** Receives the rows of a table. A {@code document} is a UTF-8 JSON object. */
 interface RowListener {
   /** Discards every row; all rows of the table follow. */
-  void beginSnapshot(String historyId);
+  void beginSnapshot(TableSnapshot snapshot);
+
+  /**
+   * Follows each {@link #putRow} of a snapshot, with the ID of the transaction that wrote the row.
+   */
+  default void dateRow(byte[] key, int xmin) {}
 
   void finishSnapshot(long position);
 

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  *     head} while an asynchronous commit is not flushed
  * @param slotPosition where the WAL that the slot retains begins; 0 if the slot does not exist
  * @param synchronousStandbyNames empty on a standby, where the setting has no effect
+ * @param oldestRunningId every lower 64-bit transaction ID has ended
  * @param snapshotEnd the lowest transaction ID that was not assigned yet, modulo 2^32
  * @param runningIds the transactions below {@code snapshotEnd} that are not visible
  */
@@ -27,6 +28,7 @@ record ServerStatus(
     long insertPosition,
     long slotPosition,
     String synchronousStandbyNames,
+    long oldestRunningId,
     int snapshotEnd,
     Set<Integer> runningIds) {
 
@@ -49,7 +51,8 @@ record ServerStatus(
         CASE WHEN is_standby THEN '' ELSE current_setting('synchronous_standby_names') END,
         pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
         ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::bigint),
-        is_standby
+        is_standby,
+        pg_snapshot_xmin(pg_current_snapshot())::text::bigint
       FROM pg_is_in_recovery() is_standby
       """;
 
@@ -67,6 +70,7 @@ record ServerStatus(
           insertPosition - (pageOffset <= MAX_PAGE_HEADER_BYTE_COUNT ? pageOffset : 0),
           result.getLong(3),
           result.getString(4),
+          result.getLong(8),
           (int) result.getLong(5),
           Arrays.stream((Long[]) result.getArray(6).getArray())
               .map(Long::intValue)

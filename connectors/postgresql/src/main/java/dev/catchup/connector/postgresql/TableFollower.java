@@ -130,7 +130,12 @@ final class TableFollower implements AutoCloseable {
     Database.executeStatement(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     Database.executeStatement(connection, "SET TRANSACTION SNAPSHOT '" + snapshot.name() + "'");
     checkTableFiles();
-    listener.beginSnapshot(slot.identifySystem() + "-" + schema.oid());
+    listener.beginSnapshot(
+        new TableSnapshot(
+            slot.identifySystem() + "-" + schema.oid(),
+            snapshot.position(),
+            schema,
+            ServerStatus.readStatus(connection, "")));
     Change.Commit commit =
         new Change.Commit(Change.Commit.NO_TRANSACTION_ID, System.currentTimeMillis());
     commit.position = snapshot.position();
@@ -139,9 +144,10 @@ final class TableFollower implements AutoCloseable {
       TableScanner.scanRows(
           connection,
           schema,
-          schema.formatSelect(),
-          row -> {
+          schema.formatSelectWithXmin(),
+          (row, result) -> {
             applier.putRow(commit, row, listener);
+            listener.dateRow(row.encodeKey(schema.keyIndexes()), schema.readXmin(result));
             sendHeartbeat();
           });
     } catch (SQLException e) {

@@ -8,9 +8,9 @@ import java.sql.Statement;
 
 /** Streams the rows of a query with bounded memory. */
 final class TableScanner {
-  /** Receives one row. */
+  /** Receives one row, and the result that is positioned at it. */
   interface RowConsumer {
-    void acceptRow(Row row) throws SQLException;
+    void acceptRow(Row row, ResultSet result) throws SQLException;
   }
 
   private static final int MIN_FETCH_SIZE = 16;
@@ -35,7 +35,7 @@ final class TableScanner {
           result.setFetchSize(
               Math.clamp(FETCH_BYTE_COUNT / rowByteCount, MIN_FETCH_SIZE, MAX_FETCH_SIZE));
         }
-        consumer.acceptRow(row);
+        consumer.acceptRow(row, result);
         checkInterrupt();
       }
     }

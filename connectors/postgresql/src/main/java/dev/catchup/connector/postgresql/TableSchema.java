@@ -62,6 +62,11 @@ record TableSchema(
         partitionFiles);
   }
 
+  /** Reads {@code xmin} from the current row of a query from {@link #formatSelectWithXmin}. */
+  int readXmin(ResultSet result) throws SQLException {
+    return Integer.parseUnsignedInt(result.getString(columns.size() + 1));
+  }
+
   /** Reads the current row of a query from {@link #formatSelect}. */
   Row readRow(ResultSet result) throws SQLException {
     Row row = new Row(columns.size());

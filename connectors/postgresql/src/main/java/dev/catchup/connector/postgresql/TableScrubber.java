@@ -117,7 +117,7 @@ final class TableScrubber {
             + ",0)' AND ctid < '("
             + end
             + ",0)'";
-    TableScanner.scanRows(getConnection(), schema, query, this::addRow);
+    TableScanner.scanRows(getConnection(), schema, query, (row, _) -> addRow(row));
     verifyRows();
     unreadRanges.removeFirst();
     if (end < range.end()) {

@@ -56,4 +56,9 @@ abstract class PipelineTestBase {
             primary.getUrl(),
             new TestCluster.View(VIEW, copy, watermarkSource, viewSettings));
   }
+
+  static void replicateCommand(String command) throws SQLException {
+    primary.executeSql(command);
+    copy.executeSql(command);
+  }
 }

@@ -1,7 +1,8 @@
 package dev.catchup.connector.postgresql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,15 +126,26 @@ class SinkVerdictTest extends PipelineTestBase {
     cluster.waitForFindings(VIEW, "corrupt:2");
   }
 
+  @Test
+  void refusesJoinedFieldUntilTheSourceHasItsColumn() throws Exception {
+    String addColumn = "ALTER TABLE t ADD COLUMN joined text DEFAULT 'value'";
+    copy.executeSql(INSERT_ROWS, addColumn);
+    startCluster("inferred", "projection: {fields: {a: string, joined: string}}");
+    replicateCommand("INSERT INTO t VALUES (100)");
+
+    cluster.waitForUnknown(VIEW, "the projection reads 'joined'");
+    assertThat(cluster.fetchVerdict(VIEW).path("reason").asString())
+        .isEqualTo("configuration_mismatch");
+
+    primary.executeSql(addColumn);
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
+  }
+
   private void startVerifiedCluster() throws Exception {
     copy.executeSql(INSERT_ROWS);
     replicateCommand("UPDATE t SET b = repeat('x', 5000) WHERE id = 9");
     startCluster("inferred", "");
     cluster.waitUntilVerified(VIEW, primary);
-  }
-
-  private static void replicateCommand(String command) throws SQLException {
-    primary.executeSql(command);
-    copy.executeSql(command);
   }
 }

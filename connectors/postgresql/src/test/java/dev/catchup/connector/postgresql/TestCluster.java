@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.agent.Agent;
+import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
 import dev.catchup.monitor.Monitor;
@@ -14,28 +15,46 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.awaitility.core.ConditionFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A monitor and an agent in this process, which audit the table {@code t} of some servers. */
+/** A monitor and agents in this process, which audit the table {@code t} of some servers. */
 final class TestCluster implements AutoCloseable {
   /** One view; {@code settings} is its YAML mapping without the braces. */
   record View(String name, TestServer server, String watermarkSource, String settings) {}
 
   private final int httpPort = TestServer.findFreePort();
   private final ClusterConfig config;
-  private Agent agent;
+  private final Map<String, Agent> agentsByName = new HashMap<>();
   private Monitor monitor;
 
   TestCluster(Path directory, String sourceUrl, View... views) throws IOException {
+    this(directory, sourceUrl, List.of(), views);
+  }
+
+  /** The copy agent is also the source agent if {@code sourceAgents} is empty. */
+  TestCluster(Path directory, String sourceUrl, List<String> sourceAgents, View... views)
+      throws IOException {
+    StringBuilder agentLines = new StringBuilder();
+    for (String name : sourceAgents) {
+      agentLines.append(
+          "- {name: %s, address: '127.0.0.1:%d', source: true}\n"
+              .formatted(name, TestServer.findFreePort()));
+    }
     StringBuilder viewLines = new StringBuilder();
     StringBuilder copyLines = new StringBuilder();
     for (View view : views) {
       viewLines.append(
-          "  %s: {max_lag: 1s, gap_timeout: 2s, scrub_period: 8s, %s}\n"
-              .formatted(view.name(), view.settings()));
+          "  %s: {max_lag: 1s, %sscrub_period: 8s, %s}\n"
+              .formatted(
+                  view.name(),
+                  view.settings().contains("gap_timeout") ? "" : "gap_timeout: 2s, ",
+                  view.settings()));
       copyLines.append(
           "  - {view: %s, connector: postgresql, options: {url: '%s', table: t, watermark_source: %s}}\n"
               .formatted(view.name(), view.server().getUrl(), view.watermarkSource()));
@@ -49,9 +68,10 @@ final class TestCluster implements AutoCloseable {
         views:
         %s
         agents:
+        %s
         - name: agent
           address: 127.0.0.1:%d
-          source: true
+          source: %b
           copies:
         %s
         """
@@ -60,7 +80,9 @@ final class TestCluster implements AutoCloseable {
                 TestServer.findFreePort(),
                 sourceUrl,
                 viewLines,
+                agentLines,
                 TestServer.findFreePort(),
+                sourceAgents.isEmpty(),
                 copyLines);
     config = ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
     startNodes();
@@ -71,8 +93,21 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNodes() throws IOException {
-    agent = Agent.start(config, "agent");
+    for (AgentConfig agent : config.agents()) {
+      startAgent(agent.name());
+    }
     monitor = Monitor.start(config, "monitor");
+  }
+
+  void startAgent(String name) throws IOException {
+    agentsByName.put(name, Agent.start(config, name));
+  }
+
+  /** Stops an agent, and deletes its data directory. */
+  void destroyAgent(String name) {
+    agentsByName.remove(name).close();
+    org.assertj.core.util.Files.delete(
+        config.findAgent(name).orElseThrow().dataDirectory().toFile());
   }
 
   JsonNode waitForStatus(String view, String expectedStatus) {
@@ -122,18 +157,18 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
-    agent.close();
+    agentsByName.values().forEach(Agent::close);
   }
 
   private static String formatFinding(JsonNode finding) {
     return finding.path("kind").asString() + ":" + finding.path("first_key").asString("");
   }
 
-  private JsonNode fetchVerdict(String view) throws IOException {
+  JsonNode fetchVerdict(String view) throws IOException {
     return fetchJson("status/" + view + "/0");
   }
 
-  private JsonNode fetchJson(String path) throws IOException {
+  JsonNode fetchJson(String path) throws IOException {
     try (InputStream input =
         URI.create("http://127.0.0.1:" + httpPort + "/api/v1/" + path).toURL().openStream()) {
       return JsonMapper.shared().readTree(input);
