@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import dev.catchup.spi.Positions;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -97,6 +98,7 @@ public final class ReportCodec {
 
   public static KnownGapsProto encodeKnownGaps(KnownGaps knownGaps) {
     KnownGapsProto.Builder proto = KnownGapsProto.newBuilder().setHistoryId(knownGaps.historyId());
+ if (knownGaps.appliedPosition() != Positions.NONE) { proto.setAppliedPosition(knownGaps.appliedPosition()); }
     knownGaps.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
     return proto.build();
   }
@@ -104,7 +106,7 @@ public final class ReportCodec {
   public static KnownGaps decodeKnownGaps(KnownGapsProto proto) {
     return new KnownGaps(
         proto.getHistoryId(),
-        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList());
+        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(), proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE);
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {

@@ -106,7 +106,7 @@ class AuditRoundFuzzTest {
       return Optional.empty();
     }
     copy.acceptJudgement(judgement);
-    knownGaps = new KnownGaps(HISTORY_ID, judgement.result().gaps());
+    knownGaps = KnownGaps.createFrom(judgement.result());
     return Optional.of(judgement.result());
   }
 

@@ -61,12 +61,11 @@ public final class ShardOutcome {
     }
     failure = null;
     // An incomplete result may not have rediscovered every gap that was known before it.
-    if (result.isComplete() || knownGaps == null) {
+    if (result.isComplete() || knownGaps == null || knownGaps.gaps().gaps().isEmpty()) {
       knownGaps =
-          result.gaps().isEmpty()
-              ? null
-              : new DatedGaps(
-                  new KnownGaps(result.historyId(), result.gaps()), environment.readNanos());
+          new DatedGaps(
+              knownGaps == null ? KnownGaps.createFrom(result) : knownGaps.gaps().createSuccessor(result),
+              lastResultNanos);
     }
     if (!keyNames.isEmpty()) {
       keyNames.keySet().retainAll(listUnnamedKeys(result));
@@ -100,7 +99,7 @@ public final class ShardOutcome {
       // Results stay incomplete while the copy is behind the history, and may add gaps meanwhile.
       gaps = Stream.concat(gaps, advanceAges(judged.result().gaps(), lastResultNanos));
     }
-    return new KnownGaps(historyId, gaps.toList());
+    return dated.gaps().withGaps(gaps.toList());
   }
 
   /** Returns the keys whose names have yet to be looked up in the copy. */
@@ -151,6 +150,7 @@ public final class ShardOutcome {
   private @Nullable Failure findFailure() {
     if (failure != null
         || monitorGaps == null
+        || monitorGaps.gaps().gaps().isEmpty()
         || judged == null
         || judged.result().gaps().stream().allMatch(GapGroup::isConfirmed)) {
       return failure;

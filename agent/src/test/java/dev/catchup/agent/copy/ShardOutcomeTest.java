@@ -16,7 +16,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class ShardOutcomeTest implements Environment {
-  private static final KnownGaps MONITOR_GAPS = new KnownGaps("history", List.of());
+  private static final KnownGaps MONITOR_GAPS = new KnownGaps("history", List.of(), 7);
 
   private final ShardOutcome outcome = new ShardOutcome("view", 0, this);
   private long nowNanos;
@@ -28,7 +28,7 @@ class ShardOutcomeTest implements Environment {
 
     assertThat(outcome.getKnownGaps(false)).isEqualTo(MONITOR_GAPS);
     recordResult();
-    assertThat(outcome.getKnownGaps(true)).isNull();
+    assertThat(outcome.getKnownGaps(false)).isNull();
   }
 
   @Test
@@ -38,7 +38,14 @@ class ShardOutcomeTest implements Environment {
 
     outcome.acceptKnownGaps(MONITOR_GAPS);
 
-    assertThat(outcome.getKnownGaps(true)).isNull();
+    assertThat(outcome.getKnownGaps(false)).isNull();
+  }
+
+  @Test
+  void passesTheAppliedPositionToTheNextSourceAgent() {
+    recordResult();
+
+    assertThat(outcome.getKnownGaps(true)).isEqualTo(new KnownGaps("history", List.of(), 0));
   }
 
   @Test

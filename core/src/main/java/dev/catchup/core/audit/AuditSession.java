@@ -133,6 +133,7 @@ public final class AuditSession {
     expiry.setTime(context.headTimeMillis());
     if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
       tracker.acceptKnownGaps(snapshot.knownGaps().gaps(), context.arrivalNanos());
+      tracker.acceptAppliedPosition(snapshot.knownGaps().appliedPosition());
     }
     current.applyFrontier(snapshot.frontier(), context.head());
     current.advanceCursor(Math.min(getWatermark(snapshot.watermark()), context.head()));

@@ -13,16 +13,23 @@ final class Gap {
   /** Whether the previous complete round found the key correct at this gap's position. */
   final boolean wasVerified;
 
+  /** The watermark of the round that first showed the gap. */
+  final long firstWatermark;
+
+  /** Whether an earlier tracker saw the entry at this gap's position applied. */
+  boolean wasApplied;
+
   boolean isConfirmed;
 
   /** Meaningful once the gap is confirmed. */
   long groupId;
 
-  Gap(GapEvidence evidence, long round, long firstSeenNanos, boolean wasVerified) {
+  Gap(GapEvidence evidence, long round, long watermark, long firstSeenNanos, boolean wasVerified) {
     this.evidence = evidence;
     this.firstSeenNanos = firstSeenNanos;
     this.wasVerified = wasVerified;
     validUntil = evidence.validUntil();
+    firstWatermark = watermark;
     firstSeenRound = round;
     lastSeenRound = round;
   }

@@ -24,7 +24,8 @@ public record GapRules(boolean isWatermarkContiguous, Duration gapTimeout) {
     }
     Long lastWriteNanos = evidence.lastWriteNanos();
     boolean isAtRest = lastWriteNanos == null || hasTimedOut(lastWriteNanos, nowNanos);
-    return isWatermarkContiguous || (gap.wasVerified && isAtRest);
+    boolean wasCorrect = gap.wasVerified || (gap.wasApplied && !evidence.isOlderVersion());
+    return isWatermarkContiguous || (wasCorrect && isAtRest);
   }
 
   private boolean hasTimedOut(long startNanos, long nowNanos) {

@@ -54,6 +54,7 @@ public final class GapTracker {
   private boolean hasUnjudgedFinding;
   private boolean hasUnjudgedInheritedGap;
   private long verifiedWatermark = Positions.NONE;
+  private long inheritedAppliedPosition = Positions.NONE;
   private long transientGapCount;
 
   public GapTracker(long id, GapRules rules, GapLimits limits) {
@@ -117,6 +118,14 @@ public final class GapTracker {
   }
 
   /**
+   * Takes over {@code KnownGaps.appliedPosition}, likewise. Without it, damage that the scrub finds
+   * just after a restart would wait for {@code gap_timeout} as well.
+   */
+  public void acceptAppliedPosition(long position) {
+    inheritedAppliedPosition = position;
+  }
+
+  /**
    * Begins a round.
    *
    * @param arrivalNanos when the snapshot arrived; gaps are dated from then
@@ -145,7 +154,7 @@ public final class GapTracker {
               && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
               && !(wasVerified && evidence.isOlderVersion());
       long firstSeenNanos = wasUntracked ? untrackedSinceNanos : roundNanos;
-      gaps.put(evidence.key(), new Gap(evidence, roundNumber, firstSeenNanos, wasVerified));
+      gaps.put(evidence.key(), new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified));
       return true;
     }
     gap.lastSeenRound = roundNumber;
@@ -215,6 +224,7 @@ public final class GapTracker {
     }
     if (isComplete && !hasUnjudgedInheritedGap) {
       inheritedGaps.clear();
+      inheritedAppliedPosition = Positions.NONE;
     }
     return isComplete;
   }
@@ -293,6 +303,10 @@ public final class GapTracker {
   private boolean isReadyToConfirm(Gap gap) {
     boolean isCertain = isModelProven || gap.evidence.isStated();
     inheritedGaps.forEach(inherited -> inherited.applyTo(gap, isCertain));
+    // Under a lower watermark, the copy may be applying the entry again.
+    gap.wasApplied |=
+        gap.getPosition() <= inheritedAppliedPosition
+            && gap.firstWatermark >= inheritedAppliedPosition;
     return isCertain && !gap.isConfirmed && rules.isConfirmable(gap, previousReplyNanos);
   }
 

@@ -1,10 +1,38 @@
 package dev.catchup.core.report;
 
+import dev.catchup.spi.Positions;
 import java.util.List;
 
 /**
  * Gaps that an earlier tracker found, from which a new one takes their ages and group IDs.
  *
  * @param gaps with ages as of the time at which this message is sent
+ * @param appliedPosition no entry at or below it was in flight: each was seen applied, or is in a
+ *     confirmed gap. {@code Positions.NONE} if that is not known of any position
  */
-public record KnownGaps(String historyId, List<GapGroup> gaps) {}
+public record KnownGaps(String historyId, List<GapGroup> gaps, long appliedPosition) {
+  public static KnownGaps createFrom(AuditResult result) {
+    long appliedPosition = Math.min(result.watermark(), result.head());
+    for (GapGroup group : result.gaps()) {
+      if (!group.isConfirmed()) {
+        appliedPosition = Math.min(appliedPosition, group.fromPosition() - 1);
+      }
+    }
+    return new KnownGaps(
+        result.historyId(), result.gaps(), result.isComplete() ? appliedPosition : Positions.NONE);
+  }
+
+  /** Like {@link #createFrom}, but an entry that was applied stays so until a rewind. */
+  public KnownGaps createSuccessor(AuditResult result) {
+    KnownGaps latest = createFrom(result);
+    boolean isStillApplied =
+        historyId.equals(result.historyId()) && appliedPosition <= result.watermark();
+    return isStillApplied && appliedPosition > latest.appliedPosition
+        ? new KnownGaps(historyId, latest.gaps, appliedPosition)
+        : latest;
+  }
+
+  public KnownGaps withGaps(List<GapGroup> newGaps) {
+    return new KnownGaps(historyId, newGaps, appliedPosition);
+  }
+}

@@ -2,6 +2,7 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,9 +34,9 @@ final class KnownGapsPlanner {
       }
     }
     // Equal shares keep a flood in one view-shard from displacing a lone gap in another.
-    int share = Math.max(1, MAX_GROUP_COUNT / Math.max(1, knownGaps.size()));
-    knownGaps.replaceAll(
-        (_, gaps) -> new KnownGaps(gaps.historyId(), gaps.gaps().stream().limit(share).toList()));
+    long listCount = knownGaps.values().stream().filter(known -> !known.gaps().isEmpty()).count();
+    long share = Math.max(1, MAX_GROUP_COUNT / Math.max(1, listCount));
+    knownGaps.replaceAll((_, known) -> known.withGaps(known.gaps().stream().limit(share).toList()));
     return knownGaps;
   }
 
@@ -69,6 +70,9 @@ final class KnownGapsPlanner {
         }
       }
     }
-    return groups.isEmpty() ? Optional.empty() : Optional.of(new KnownGaps(historyId, groups));
+    return Optional.of(
+        evidence == null
+            ? new KnownGaps(historyId, groups, Positions.NONE)
+            : KnownGaps.createFrom(evidence.result()).withGaps(groups));
   }
 }

@@ -106,7 +106,7 @@ final class AuditFixture {
   void replaceSession(AuditResult lastResult) {
     session.releaseLimits();
     session = createSession();
-    knownGaps = lastResult == null ? null : new KnownGaps(HISTORY_ID, lastResult.gaps());
+    knownGaps = lastResult == null ? null : KnownGaps.createFrom(lastResult);
   }
 
   void advanceTime(Duration duration) {

@@ -62,6 +62,31 @@ class GapConfirmationTest {
   }
 
   @Test
+  void confirmsDamageAtRestThatANewTrackerFindsInItsFirstRound() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 1);
+    fixture.advanceTime(Duration.ofMinutes(1));
+    fixture.replaceSession(fixture.runRound());
+    fixture.deleteRecord(10);
+
+    // The entry at position 100 was never seen applied, and may still be in flight.
+    assertThat(listConfirmed(fixture.runRounds(2)))
+        .extracting(GapGroup::fromPosition)
+        .containsExactly(10L);
+  }
+
+  @Test
+  void awaitsTimeoutIfANewTrackerFindsTheCopyRebuilding() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.advanceTime(Duration.ofMinutes(1));
+    fixture.replaceSession(fixture.runRound());
+    fixture.deleteRecord(10);
+    fixture.copy.setWatermark(50);
+
+    assertThat(listConfirmed(fixture.runRounds(10))).isEmpty();
+  }
+
+  @Test
   void confirmsEachKindOfDamageAtRestWithoutTimeout() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.advanceTime(Duration.ofMinutes(1));

@@ -167,6 +167,16 @@ class VerdictTest {
   }
 
   @Test
+  void returnsTheAppliedPositionOfAViewShardWithoutGaps() {
+    ResultBuilder result = buildResult(1, 1);
+    monitor.commitResult(result);
+    monitor.state.recordCallFailure(OWNER, "connection refused", monitor.nowNanos);
+
+    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).appliedPosition())
+        .isEqualTo(result.build().watermark());
+  }
+
+  @Test
   void delaysRevertingAnInventoryFromANewerConfiguration() {
     monitor.state.applyBatch(
         new Batch(1, 0, List.of(new Command.AssignOwner(VIEW_SHARD, "copy-1"))), monitor.nowNanos);
