@@ -1,6 +1,5 @@
 package dev.catchup.protocol;
 
-import dev.catchup.spi.Positions;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -16,6 +15,7 @@ import dev.catchup.protocol.v1.KnownGapsProto;
 import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 
 /**
  * Converts the records of {@code dev.catchup.core.report} to and from protobuf messages. Decoding
@@ -98,7 +98,9 @@ public final class ReportCodec {
 
   public static KnownGapsProto encodeKnownGaps(KnownGaps knownGaps) {
     KnownGapsProto.Builder proto = KnownGapsProto.newBuilder().setHistoryId(knownGaps.historyId());
- if (knownGaps.appliedPosition() != Positions.NONE) { proto.setAppliedPosition(knownGaps.appliedPosition()); }
+    if (knownGaps.appliedPosition() != Positions.NONE) {
+      proto.setAppliedPosition(knownGaps.appliedPosition());
+    }
     knownGaps.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
     return proto.build();
   }
@@ -106,7 +108,8 @@ public final class ReportCodec {
   public static KnownGaps decodeKnownGaps(KnownGapsProto proto) {
     return new KnownGaps(
         proto.getHistoryId(),
-        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(), proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE);
+        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),
+        proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE);
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {

@@ -64,7 +64,9 @@ public final class ShardOutcome {
     if (result.isComplete() || knownGaps == null || knownGaps.gaps().gaps().isEmpty()) {
       knownGaps =
           new DatedGaps(
-              knownGaps == null ? KnownGaps.createFrom(result) : knownGaps.gaps().createSuccessor(result),
+              knownGaps == null
+                  ? KnownGaps.createFrom(result)
+                  : knownGaps.gaps().createSuccessor(result),
               lastResultNanos);
     }
     if (!keyNames.isEmpty()) {

@@ -154,7 +154,8 @@ public final class GapTracker {
               && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
               && !(wasVerified && evidence.isOlderVersion());
       long firstSeenNanos = wasUntracked ? untrackedSinceNanos : roundNanos;
-      gaps.put(evidence.key(), new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified));
+      gaps.put(
+          evidence.key(), new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified));
       return true;
     }
     gap.lastSeenRound = roundNumber;

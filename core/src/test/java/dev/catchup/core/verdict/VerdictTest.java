@@ -168,11 +168,12 @@ class VerdictTest {
 
   @Test
   void returnsTheAppliedPositionOfAViewShardWithoutGaps() {
-    ResultBuilder result = buildResult(1, 1);
+    MonitorFixture.ResultBuilder result = buildResult(1, 1);
     monitor.commitResult(result);
     monitor.state.recordCallFailure(OWNER, "connection refused", monitor.nowNanos);
 
-    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).appliedPosition())
+    assertThat(
+            monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).appliedPosition())
         .isEqualTo(result.build().watermark());
   }
 
