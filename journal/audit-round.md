@@ -60,6 +60,14 @@ The timeout is measured from the arrival of the first snapshot that shows a gap 
 precedes the present snapshot. The stated age of a snapshot would be up to a second more exact, but a
 request that waited in the socket of a paused source agent would then look fresh.
 
+Under `max_applied`, damage at rest is confirmed at once only if the key was verified, and a new tracker had
+verified nothing. A scenario that restarted a copy agent between a flip and the scrub therefore named it after 68 s
+on P2's clock: the scrub's delay plus `gap_timeout`. The known gaps, which copy agents and monitors already hand to a
+new tracker, now carry the position below which no entry was in flight. It counts only for a gap that is first seen
+under a watermark at least as high, so a rebuilding copy still gets its timeout. Keeping the old tracker's value in
+the source agent was simpler, but covers no failover. A flag for "this store fails its checksums" needs no state,
+but would confirm a slow entry of the same shard.
+
 ## Floods
 
 Gaps are tracked by key, which is what makes exact findings and exports possible, up to a third of the

@@ -45,6 +45,11 @@ A lost WAL file and a `disableWAL` write are both a gap in sequence numbers. If 
 the end of the gap, the data is in SST files and a scan fixes it. If not, the data exists only in the
 writer's memory, and the read fails rather than report a watermark without its data.
 
+An unlogged write that no logged write follows cannot be seen: `UnloggedChangeTest` shows that no data file, WAL
+or MANIFEST grows, and that the reader keeps the last logged state. The info log counts such writes, but by default
+only every ten minutes. If the watermark is unlogged too, the copy appears to lag. Staying `UNKNOWN` for any writer
+that was once seen to skip the WAL was rejected: one bulk load would end the audit, and a new agent would not know.
+
 ## Damage
 
 The scrub calls `SstFileReader.verifyChecksum`, so it supports whatever the engine writes. It reaches

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,7 +84,10 @@ class UnloggedChangeTest extends StoreTestBase {
     openStore();
     store.put("d/0/a", "logged");
     mirror.readEntries();
+    Map<Path, Long> fileSizes = readFileSizes();
     putWithoutWal("d/0/a");
+    assertThat(readFileSizes()).as("no file shows the write").isEqualTo(fileSizes);
+    assertThat(mirror.readEntries()).containsEntry("d/0/a", "logged");
     store.flush();
     assertThat(mirror.readEntries()).containsEntry("d/0/a", "unlogged");
     store.put("d/0/b", "logged");
@@ -139,6 +144,15 @@ class UnloggedChangeTest extends StoreTestBase {
     assertThatThrownBy(mirror::readEntries)
         .isInstanceOf(IOException.class)
         .hasMessageContaining("no CURRENT file");
+  }
+
+  /** Omits the info log, which background threads of the writer extend at any time. */
+  private Map<Path, Long> readFileSizes() throws IOException {
+    try (Stream<Path> files = Files.list(store.directory)) {
+      return files
+          .filter(file -> !file.endsWith("LOG"))
+          .collect(Collectors.toMap(file -> file, file -> file.toFile().length()));
+    }
   }
 
   private void putWithoutWal(String key) throws RocksDBException {
