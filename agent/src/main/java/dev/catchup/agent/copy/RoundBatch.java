@@ -44,6 +44,9 @@ final class RoundBatch {
   private static final int MIN_RECORD_BUDGET = 256;
   private static final int LARGE_ANSWER_ITEM_COUNT = 4_096;
 
+  /** A source agent judges the shards of one request one after another. */
+  private static final int MAX_SHARD_COUNT = 256;
+
   private static final long MAX_REQUEST_BYTE_COUNT = 4 << 20;
   private static final long OVERRIDE_BYTE_COUNT = 32;
 
@@ -68,7 +71,7 @@ final class RoundBatch {
           new Destination(
               round.sourceAgent(), round.isFlooded() || byteCount > MAX_REQUEST_BYTE_COUNT / 4);
       RoundBatch batch = openBatches.get(destination);
-      if (batch == null || batch.byteCount > MAX_REQUEST_BYTE_COUNT) {
+      if (batch == null || batch.isFull()) {
         batch = new RoundBatch(destination);
         batches.add(batch);
         openBatches.put(destination, batch);
@@ -134,6 +137,10 @@ final class RoundBatch {
       }
     }
     return queries;
+  }
+
+  private boolean isFull() {
+    return byteCount > MAX_REQUEST_BYTE_COUNT || pendingMessages.size() == MAX_SHARD_COUNT;
   }
 
   private boolean isNarrowing() {

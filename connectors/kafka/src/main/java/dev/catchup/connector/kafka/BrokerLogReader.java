@@ -74,12 +74,14 @@ final class BrokerLogReader implements CopyReader {
         decoders.readReplicas(
             replicas.values(),
             sink,
-            (replica, writer) ->
-                replica.readChanges(checkpoint, heads.get(replica.getShard()), writer));
+            (replica, writer, mustYield) ->
+                replica.readChanges(checkpoint, heads.get(replica.getShard()), writer, mustYield));
     for (ReplicaFollower replica : replicas.values()) {
       int shard = replica.getShard();
       if (failures.containsKey(shard)) {
         sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
+      } else if (replica.hasBacklog()) {
+        sink.markUnavailable(shard, "the agent has yet to reach the end of the replica's log");
       } else if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
         sink.markUnavailable(
             shard,

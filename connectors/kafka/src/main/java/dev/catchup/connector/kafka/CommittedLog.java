@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class CommittedLog {
   /** Reading ahead stops at this count, unless the marker that is needed lies further on. */
   private static final int MARKER_COUNT_TARGET = 10_000;
 
+  /** A read covers at least this many offsets before it yields. */
+  static final int MIN_READ_OFFSET_COUNT = 16_384;
+
   private final RecordFormat format;
   private final LogCursor cursor;
   private final Map<Long, Deque<Marker>> markersByProducer = new HashMap<>();
@@ -33,6 +37,7 @@ final class CommittedLog {
   private @Nullable LogCursor markerCursor;
   private long endOffset;
   private boolean isAwaitingMarker;
+  private boolean hasYielded;
   private volatile List<SegmentChecksum> checksums = List.of();
   private volatile boolean isOutdated;
 
@@ -62,6 +67,11 @@ final class CommittedLog {
     return isAwaitingMarker;
   }
 
+  /** Returns whether the last read stopped early because of its {@code mustYield}. */
+  boolean hasYielded() {
+    return hasYielded;
+  }
+
   /** Describes every byte on which the delivered changes rest. Thread-safe. */
   List<SegmentChecksum> getChecksums() {
     return checksums;
@@ -77,10 +87,18 @@ final class CommittedLog {
   }
 
   /** Continues to {@code committedOffset}. After an exception this object must be discarded. */
-  void readChanges(long committedOffset, ChangeConsumer consumer) throws IOException {
+  void readChanges(long committedOffset, ChangeConsumer consumer, BooleanSupplier mustYield)
+      throws IOException {
     endOffset = Math.max(endOffset, committedOffset);
     isAwaitingMarker = false;
-    cursor.readBatches(endOffset, batch -> deliverBatch(batch, consumer));
+    hasYielded = false;
+    long minOffset = cursor.getNextOffset() + MIN_READ_OFFSET_COUNT;
+    cursor.readBatches(
+        endOffset,
+        batch -> {
+          hasYielded = cursor.getNextOffset() >= minOffset && mustYield.getAsBoolean();
+          return !hasYielded && deliverBatch(batch, consumer);
+        });
     checksums = cursor.listChecksums();
   }
 

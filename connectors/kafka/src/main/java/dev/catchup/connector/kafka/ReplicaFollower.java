@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,12 @@ final class ReplicaFollower {
     return current == null ? 0 : current.getCursor().getStartOffset();
   }
 
+  /** Returns whether the last read left committed records for the next one. */
+  boolean hasBacklog() {
+    CommittedLog current = log;
+    return current != null && current.hasYielded();
+  }
+
   /** Returns whether the next {@link #readChanges} has files to read, and so needs a head. */
   boolean detectChange() {
     CommittedLog current = log;
@@ -91,11 +98,15 @@ final class ReplicaFollower {
   }
 
   /** Delivers the records that {@code checkpoint} or {@code head} proves to be committed. */
-  void readChanges(HighWatermarkCheckpoint checkpoint, @Nullable Head head, RowWriter writer)
+  void readChanges(
+      HighWatermarkCheckpoint checkpoint,
+      @Nullable Head head,
+      RowWriter writer,
+      BooleanSupplier mustYield)
       throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        readLog(checkpoint, head, writer);
+        readLog(checkpoint, head, writer, mustYield);
         return;
       } catch (IOException e) {
         log = null;
@@ -126,14 +137,19 @@ final class ReplicaFollower {
           }
         };
     try {
-      new CommittedLog(directory, format).readChanges(current.getEndOffset(), collector);
+      new CommittedLog(directory, format)
+          .readChanges(current.getEndOffset(), collector, () -> false);
     } catch (LogReplacedException | NoSuchFileException _) {
       return;
     }
     keys.forEach(key -> consumer.accept(Utils.toArray(key)));
   }
 
-  private void readLog(HighWatermarkCheckpoint checkpoint, @Nullable Head head, RowWriter writer)
+  private void readLog(
+      HighWatermarkCheckpoint checkpoint,
+      @Nullable Head head,
+      RowWriter writer,
+      BooleanSupplier mustYield)
       throws IOException {
     CommittedLog current = log;
     if (current == null) {
@@ -148,10 +164,14 @@ final class ReplicaFollower {
     if (hasChanged || checkpointOffset > readOffset) {
       current.readChanges(
           Math.max(checkpointOffset, findCommittedOffset(head)),
-          (offset, change, isDamaged) -> writer.writeChange(shard, offset, change, isDamaged));
+          (offset, change, isDamaged) -> writer.writeChange(shard, offset, change, isDamaged),
+          mustYield);
     }
     log = current;
-    writer.setWatermark(shard, findClaimedOffset(current, checkpointOffset, checkpoint.time()) - 1);
+    if (!current.hasYielded()) {
+      writer.setWatermark(
+          shard, findClaimedOffset(current, checkpointOffset, checkpoint.time()) - 1);
+    }
   }
 
   /**

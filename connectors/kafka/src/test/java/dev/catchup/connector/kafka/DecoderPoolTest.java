@@ -8,12 +8,15 @@ import dev.catchup.connector.contract.RecordingCopySink;
 import dev.catchup.connector.kafka.KafkaLogConnector.BrokerLog;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,39 @@ class DecoderPoolTest {
     }
   }
 
+  @Test
+  void continuesAReadThatYieldedAndClaimsNoWatermarkMeanwhile(@TempDir Path directory)
+      throws IOException {
+    LogDirectory logs = new LogDirectory(directory);
+    int recordCount = CommittedLog.MIN_READ_OFFSET_COUNT + 10;
+    logs.appendBatches(
+        0,
+        0,
+        IntStream.range(0, recordCount)
+            .mapToObj(
+                offset ->
+                    MemoryRecords.withRecords(
+                        offset, Compression.NONE, LogDirectory.createRecord("k" + offset, "title")))
+            .toArray(MemoryRecords[]::new));
+    logs.setHighWatermark(0, recordCount);
+    BrokerLog log = (BrokerLog) logs.configureCopy();
+    var checkpoint = HighWatermarkCheckpoint.EMPTY.readIfChanged(log.directory(), log.topic());
+    ReplicaFollower replica = new ReplicaFollower(log, 0);
+    RecordingCopySink sink = new RecordingCopySink();
+    RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), sink);
+
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
+    assertThat(replica.hasBacklog()).isTrue();
+    assertThat(sink.getWatermark(0)).isEqualTo(Positions.NONE);
+
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
+    assertThat(replica.hasBacklog()).isFalse();
+    assertThat(sink.getWatermark(0)).isEqualTo(recordCount - 1);
+    assertThat(sink.getRowCallCount()).isEqualTo(recordCount);
+  }
+
   private static RecordingCopySink readShards(Path directory, int coreCount) throws IOException {
     BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
     List<ReplicaFollower> replicas =
@@ -39,7 +75,7 @@ class DecoderPoolTest {
     RecordingCopySink sink = new RecordingCopySink();
     Map<Integer, IOException> failures =
         new DecoderPool(hasher, coreCount)
-            .readReplicas(replicas, sink, DecoderPoolTest::writeRecords);
+            .readReplicas(replicas, sink, (replica, writer, _) -> writeRecords(replica, writer));
     assertThat(failures).containsOnlyKeys(0);
     return sink;
   }
