@@ -109,7 +109,9 @@ final class FindingRules {
     // No journal tells which other records a flipped bit made unreadable, or when they were
     // repaired.
     boolean namesOnlyBitFlip = finding.recordCount() == 1 && !matches.isEmpty();
-    if (truth.firstBitFlipTime() <= firstReadTime && !namesOnlyBitFlip) {
+    if (truth.firstBitFlipTime() <= firstReadTime
+        && !namesOnlyBitFlip
+        && !truth.hasIsolatedBitFlips()) {
       return;
     }
     Predicate<Gap> isConfirmed =

@@ -105,6 +105,7 @@ public final class GroundTruth {
         view.isContiguous(),
         Projection.findForView(view.name()).isEmpty(),
         copies.stream().mapToLong(CopyTruth::firstBitFlipTime).min().orElseThrow(),
+        view.name().equals("search"),
         findClockStops(ownerships),
         copies.getLast().contradictions());
   }

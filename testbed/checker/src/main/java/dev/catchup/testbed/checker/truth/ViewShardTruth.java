@@ -10,6 +10,7 @@ import java.util.Set;
  * @param ownerships the successive owners; at least one
  * @param isSourceReplica whether the copy is a broker's log, whose progress no journal records
  * @param firstBitFlipTime from then on any record of the store may be unreadable
+ * @param hasIsolatedBitFlips whether the testbed chooses bits that change no other record
  * @param clockStops when P2's clock did not run
  * @param contradictions where the ground truth disagrees with itself
  */
@@ -21,6 +22,7 @@ public record ViewShardTruth(
     boolean isContiguous,
     boolean isSourceReplica,
     long firstBitFlipTime,
+    boolean hasIsolatedBitFlips,
     Intervals clockStops,
     List<String> contradictions) {
 
