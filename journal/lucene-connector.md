@@ -53,8 +53,8 @@ Damage to several bits matches some single bit with probability file size / 512 
 At first, damage that could not be attributed marked the whole segment, so that `UNKNOWN` would not hide
 other faults. That named correct records, and it was common: only one bit per file could be located. In an
 ordinary run of `bit-flips.yaml`, both hosts reported a whole segment (4,130 and 3,999 documents) for two or
-three flips. The run passed, because the checker accepts any finding in a store after a flip unless it names
-one known gap. It failed only when a marked record was flipped later. A race with the scrub, the first guess,
+three flips. The run passed, because the checker accepted any finding in a store after a flip unless it named
+one known gap; it no longer does so for Lucene. It failed only when a marked record was flipped later. A race with the scrub, the first guess,
 was not needed to explain it.
 
 | Option | Result |

@@ -52,6 +52,7 @@ class ScenarioIT {
         "source-replicas",
         "single-nodes",
         "floods",
+        "bit-flips",
         "compaction",
         "source-failures"
       })
