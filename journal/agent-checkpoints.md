@@ -39,6 +39,13 @@ A reader may have delivered entries above its last head. Keeping them and ignori
 wrong if the source loses them during the downtime, since the resume token vouches for the log only
 through the head. The history has each replaced version, so loading undoes them.
 
+## Thousands of small files
+
+Each file counted as at least 4 MiB of the write budget, to limit fsync calls. That is four files per second: an agent
+with 267 shards had saved 181 after a minute, and one with 2,667 needs 11 minutes, which was also the interval of its
+copy checkpoints. Files under 4 MiB are now not synced, and count as at least 128 KiB. One file for all shards would
+have to be rewritten whole, and would be lost whole when the assignment changes.
+
 ## Not done
 
 After a failed read the index may hold half of that read, and the reader's state is unknown, so the

@@ -12,9 +12,9 @@ engines; their sources were not read again.
 | A torn Raft entry failed the start with a checksum error | Ratis keeps the readable prefix | `StorageTest`; it fails without the change |
 | `explain` called an absent key correct in an unreadable copy | Every shard's evidence must be usable | `ExplainTest` |
 | A lost narrowing call held its shard for 15 s | 4 s, unless the answers are large or a call has timed out | `RoundBatchTest` |
-| A flipped base offset moved a Kafka reader past the head | The shard is unavailable | `KafkaSourceTest` |
-| A Debezium truncation in one of several partitions | The agent's shards are unavailable | `KafkaSourceTest` |
-| A hole within 5 s of the head always counted as a marker | Not if the topic has short segments | `CompactionTrackerTest` |
+| A flipped base offset moved a batch down, up or past the head | The shard is unavailable; see [kafka-reader.md](kafka-reader.md#offset-holes) | `KafkaSourceTest` |
+| A Debezium truncation in one of several partitions | The same agents follow all partitions, and all shards are unavailable | `KafkaSourceTest`, `SourceAssignmentTest` |
+| A hole within 5 s of the head always counted as a marker | The batch headers decide | `HoleInspectionTest` |
 | Several flipped bits in a Lucene block matched one bit with probability 2^-13 | CRC32 and CRC32C must locate the same bit | `FileChecksumsTest` |
 | Lucene damage that could not be attributed marked the whole segment | Stored values are compared with the index; what remains is `UNKNOWN` | `DamagedSegmentTest` |
 | `ExitOnOutOfMemoryError` also fires for an error that is caught | Agents stop only for an uncaught `Error` | `FatalErrorHandlerTest` |
@@ -52,10 +52,8 @@ to block the log. Splitting of batches was added. Its test passed without it, wi
 
 | Limit | Reason |
 |---|---|
-| A base offset that moves down, or up within the log | A consumer sees the same hole as for markers and compaction |
-| A Debezium truncation in a partition that an agent does not follow | Source agents share no state |
-| A Kafka segment of ordinary size that rolls and is cleaned between two reads | Treating each marker as compaction would keep transactional topics `UNKNOWN` |
-| History IDs differ after a truncation | Kafka keeps no record of one. Findings then close only on a fully correct copy. An inferred watermark can carry over if no agent that saw the truncation ever served the copy |
+| A flipped base offset in a compacted topic, if no fetch returns the batch with its neighbour | At a segment's edge the broker skips the batch, and its answer equals that after compaction. A larger page would cover the other case, two batches above the fetch size |
+| History IDs differ after a truncation | A new agent cannot tell an unclean election from a clean one. Different IDs only restart gap ages and keep findings open until the copy is fully correct (`RepairRule`). If the new agent is the first to serve a copy, the inferred watermark carries over, as a stored one does: records that the copy lacks below it then count as missing, not as lag |
 | A flip in an overwritten record of a broker's log | Every live record is correct, and a finding needs a key |
 | Lucene damage to several bits of a file that was never seen intact, none of which changes a declared field | Only the footer's CRC32 exists, and it can point to an undeclared stored field of another document |
 | A `disableWAL` write that no logged write follows | It leaves no trace outside the writer's process |

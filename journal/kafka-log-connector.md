@@ -41,3 +41,22 @@ therefore closes its sending side, and waits for the server to react.
 - A scenario flipped a bit in a key that was then overwritten, which leaves no finding. That replica later became the
   leader, and a wiped follower could not copy the batch: it stayed `LAGGING`. Damage to overwritten records is harmless
   for the latest state but not for replication, and nothing reports it yet.
+
+## Restart
+
+After a source agent's restart at peak load, its broker's 4,000 view-shards stayed `UNKNOWN` for two minutes. The
+connector saved no resume point, so it decoded the whole log, on one thread. Meanwhile the same process rebuilt most
+of its source shards, which had no checkpoint yet ([agent-checkpoints.md](agent-checkpoints.md)).
+
+The checkpoint now holds each cursor and the checksums of the bytes before it. `CRC32C` cannot be restored from a
+value, so a resumed cursor begins a new range of its segment. The scrub that precedes a restored shard's first round
+compares those checksums, and so finds whatever changed during the downtime.
+
+## A lag that the checker called wrong
+
+The checker assumed that a broker has caught up 30 s after its return. To test that, a run with 12 shards killed a
+broker for 20 s and throttled its replication of the hot shard (`follower.replication.throttled.rate`). The old rule
+gave 71 `wrong_lag` violations, all for that replica, as in the run at peak load. The first had the verified
+position 112,013, while the broker itself stated the log end offset 112,014: the auditor was right. The checker now samples
+the end offsets, and the same recording passes. It also gained an upper bound for a trailing replica's verified
+position and a lower bound for its lag. The run at peak load recorded no end offsets, so its cause is inferred.

@@ -19,3 +19,28 @@ delay the rest, and the reads must add little load.
   unseen. After a leader change the last entry is read again and its epoch compared.
 - The entry that overwrote a compacted one can lie above a head that was read earlier. After a hole the
   shard therefore waits for a newer head.
+
+## Offset holes
+
+**Problem.** A consumer sees the same hole for a transaction marker, a compacted entry and a batch whose base offset
+has a flipped bit. Taking compaction for a marker, or damage for either, can blame an intact copy.
+
+| Option | Outcome |
+|---|---|
+| Guess from the hole's age and the segment size; treat a one-bit jump past the head as damage | Built first. Wrong if a segment is cleaned between two reads, and blind to a flip within the log |
+| Inspect only holes that look like a flip | A batch that moves down leaves a hole of its own length, which can be 1 |
+| Replace the consumer with raw fetches | One fetch, but it needs our own abort filter, epoch validation and fetch sessions. Not built |
+| Fetch the range of each hole again through `NetworkClient`, and read the headers | Chosen. Free without holes; doubles the bytes of a transactional topic. That load was not measured |
+
+Offsets inside a transactional batch are markers or aborted data. Absent offsets are compaction, unless two batches
+overlap, which any flip in a dense log causes.
+
+A wrong guess: that a fetch starts at the first batch whose last offset reaches the fetch offset. The broker of
+`KafkaSourceTest` compares base offsets first, and with the batches 0, 4, 8, 4 (was 12), 16 it answers a fetch at 11
+with batch 16. The inspection therefore steps back until a page starts at or below its fetch offset.
+
+## Debezium truncations
+
+A truncation is in one partition and deletes rows of all. Letting every agent scan the partitions of the others would
+multiply the reads. Instead the same agents follow all partitions, and report heads only when all are read. One
+Debezium task writes a table's topic, so it should not outgrow one agent.

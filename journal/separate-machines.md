@@ -54,5 +54,6 @@ copy hosts 4. All damage was detected, and P1 to P4 held in each run.
 The cause of the old verdicts was not isolated. In the run with failures the source was overloaded too (write p99 17 s).
 The `wrong_lag` verdicts were all for the restarted
 broker's replica of the hot shard, which was reported 30 s behind more than 30 s after its return. The checker
-assumes that a broker has caught up by then; whether it had was not established. After a source agent's restart,
+assumed that a broker has caught up by then. After a source agent's restart,
 about 4,000 view-shards, the number of its broker's replicas, stayed `UNKNOWN` for two minutes.
+[kafka-log-connector.md](kafka-log-connector.md#restart) has the causes and fixes of both.

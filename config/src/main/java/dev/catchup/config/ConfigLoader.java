@@ -133,7 +133,8 @@ public final class ConfigLoader {
         shardCount,
         Math.min(agentsPerShard, sourceAgentNames.size()),
         configured.store(),
-        configured.signature() + "/" + shardCount);
+        configured.signature() + "/" + shardCount,
+        storeParser.hasCrossShardEntries(source, configured));
   }
 
   private static AuditConfig parseAudit(YamlNode node) {

@@ -10,4 +10,15 @@ import dev.catchup.spi.Source;
  *     shard count are; reveals no option value
  */
 public record SourceConfig(
-    String connector, int shardCount, int agentsPerShard, Source source, String signature) {}
+    String connector,
+    int shardCount,
+    int agentsPerShard,
+    Source source,
+    String signature,
+    boolean hasCrossShardEntries) {
+  /** Describes a source whose shards are independent. */
+  public SourceConfig(
+      String connector, int shardCount, int agentsPerShard, Source source, String signature) {
+    this(connector, shardCount, agentsPerShard, source, signature, false);
+  }
+}

@@ -11,6 +11,7 @@ import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -38,6 +39,11 @@ final class StoreParser {
         (connector, options) -> connector.configure(options, shardCount),
         requiresSecrets,
         UnavailableStore::new);
+  }
+
+  boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
+    return Objects.requireNonNull(sourceConnectors.get(source.connector()))
+        .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options")));
   }
 
   ConfiguredStore<Copy> parseCopy(

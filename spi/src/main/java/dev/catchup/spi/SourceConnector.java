@@ -16,4 +16,12 @@ public interface SourceConnector {
   default Source configure(Options options, int shardCount) {
     return configure(options);
   }
+
+  /**
+   * Returns whether an entry can affect other shards, so that an agent must follow all or none. It
+   * must read no secret option, because copy agents need the answer too.
+   */
+  default boolean hasCrossShardEntries(Options options) {
+    return false;
+  }
 }

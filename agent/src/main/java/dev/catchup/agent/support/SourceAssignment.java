@@ -19,17 +19,19 @@ public final class SourceAssignment {
   private final List<AgentConfig> agents;
   private final int shardCount;
   private final int agentsPerShard;
+  private final boolean keepsShardsTogether;
 
   public SourceAssignment(ClusterConfig cluster) {
     agents = cluster.listSourceAgents();
     shardCount = cluster.source().shardCount();
     agentsPerShard = cluster.source().agentsPerShard();
+    keepsShardsTogether = cluster.source().hasCrossShardEntries();
   }
 
   /** Returns the agents that follow a shard, the preferred one first. */
   public List<AgentConfig> listAgents(int shard) {
     return agents.stream()
-        .map(agent -> new Candidate(agent, computeScore(agent, shard)))
+        .map(agent -> new Candidate(agent, computeScore(agent, keepsShardsTogether ? 0 : shard)))
         .sorted(Comparator.comparingLong(Candidate::score))
         .limit(agentsPerShard)
         .map(Candidate::agent)

@@ -10,20 +10,9 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
-/**
- * What the brokers may remove from the topic.
- *
- * @param hasShortSegments whether a segment can roll, and so be cleaned, within seconds
- */
+/** What the brokers may remove from the topic. */
 record CleanupPolicy(
-    boolean isCompacted,
-    boolean isTrimmed,
-    Duration minCompactionLag,
-    Duration deleteRetention,
-    boolean hasShortSegments) {
-  private static final Duration SHORT_SEGMENT_AGE = Duration.ofMinutes(10);
-  private static final long SHORT_SEGMENT_BYTE_COUNT = 256L << 20;
-
+    boolean isCompacted, boolean isTrimmed, Duration minCompactionLag, Duration deleteRetention) {
   static KafkaFuture<CleanupPolicy> describePolicy(Admin admin, String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     return requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
@@ -36,13 +25,7 @@ record CleanupPolicy(
         policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
         policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
         parseDuration(config, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG),
-        parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG),
-        parseDuration(config, TopicConfig.SEGMENT_MS_CONFIG).compareTo(SHORT_SEGMENT_AGE) < 0
-            || parseDuration(config, TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG)
-                    .compareTo(SHORT_SEGMENT_AGE)
-                < 0
-            || Long.parseLong(config.get(TopicConfig.SEGMENT_BYTES_CONFIG).value())
-                < SHORT_SEGMENT_BYTE_COUNT);
+        parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG));
   }
 
   /** Returns 0 unless live records may be lost; compaction alone also raises the start offset. */

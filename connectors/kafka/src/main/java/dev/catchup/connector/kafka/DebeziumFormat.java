@@ -70,6 +70,11 @@ final class DebeziumFormat implements RecordFormat {
         : Change.createUndecodable(textKey);
   }
 
+  @Override
+  public boolean hasTruncations() {
+    return true;
+  }
+
   private Change decodeRow(byte[] key, ObjectNode row) {
     String document = JSON.writeValueAsString(row.remove(excludedColumns));
     // The event lacks that column's value, so it can neither confirm nor refute a copy.

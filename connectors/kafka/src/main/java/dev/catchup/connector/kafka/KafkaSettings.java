@@ -102,6 +102,10 @@ final class KafkaSettings {
     return new KafkaConsumer<>(consumerProperties);
   }
 
+  BatchClient createBatchClient(String clientId) {
+    return new BatchClient(new ConsumerConfig(properties), clientId + "-batches");
+  }
+
   private void putProperty(String name, String value) {
     if (FIXED_PROPERTIES.containsKey(name) || RESERVED_PROPERTY_NAMES.contains(name)) {
       throw new InvalidOptionException(

@@ -24,4 +24,9 @@ public final class KafkaSourceConnector implements SourceConnector {
         new KafkaSourceReader(
             settings, format, shardCount, "catchup-" + readerName, shards, resumePoints);
   }
+
+  @Override
+  public boolean hasCrossShardEntries(Options options) {
+    return RecordFormat.parseOptions(options).hasTruncations();
+  }
 }

@@ -2,6 +2,7 @@ package dev.catchup.connector.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.connector.kafka.TopicWatcher.Snapshot;
 import dev.catchup.spi.SourceSink;
 import java.time.Duration;
 import java.util.Collection;
@@ -12,28 +13,33 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** Fetches the partitions that are behind their head; all others stay paused. */
 final class PartitionFetcher implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
+  private final BatchClient batchClient;
   private final String topic;
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
 
   PartitionFetcher(
       Consumer<byte[], byte[]> consumer,
+      BatchClient batchClient,
       RecordFormat format,
       String topic,
       String topicId,
       Set<Integer> shards) {
     this.consumer = consumer;
+    this.batchClient = batchClient;
     this.topic = topic;
     for (int shard : shards) {
       TopicPartition partition = new TopicPartition(topic, shard);
@@ -50,23 +56,59 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   /** Polls once. Returns false, without any request, if no partition needs records. */
-  boolean fetchRecords(Duration timeout, CleanupPolicy policy, SourceSink sink) {
+  boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
     updatePausedPartitions();
     if (resumedPartitions.isEmpty()) {
       return false;
     }
     ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, sink);
+    CleanupPolicy policy = snapshot.policy();
+    Map<TopicPartition, HoleInspection> holes = new HashMap<>();
     records
         .nextOffsets()
         .forEach(
             (partition, next) ->
-                getLog(partition).acceptRecords(records.records(partition), next, policy, sink));
+                holes.put(
+                    partition,
+                    getLog(partition).findHoles(records.records(partition), next, policy)));
+    inspectHoles(holes, snapshot.description());
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                getLog(partition)
+                    .acceptRecords(
+                        records.records(partition),
+                        next,
+                        requireNonNull(holes.get(partition)),
+                        policy,
+                        sink));
     return true;
   }
 
   @Override
   public void close() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
+    batchClient.close();
+  }
+
+  private void inspectHoles(
+      Map<TopicPartition, HoleInspection> holes, TopicDescription description) {
+    Map<Node, Map<TopicPartition, HoleInspection>> holesByLeader = new HashMap<>();
+    for (var entry : holes.entrySet()) {
+      if (entry.getValue().isComplete()) {
+        continue;
+      }
+      Node leader = description.partitions().get(entry.getKey().partition()).leader();
+      if (leader == null || leader.isEmpty()) {
+        entry.getValue().recordFailure("no broker is the leader");
+      } else {
+        holesByLeader
+            .computeIfAbsent(leader, _ -> new HashMap<>())
+            .put(entry.getKey(), entry.getValue());
+      }
+    }
+    holesByLeader.forEach(batchClient::completeInspections);
   }
 
   private void updatePausedPartitions() {

@@ -19,7 +19,6 @@ final class PartitionLog {
   private final String topicId;
   private final Consumer<byte[], byte[]> consumer;
   private final RecordFormat format;
-  private final BaseOffsetGuard baseOffsetGuard = new BaseOffsetGuard();
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
   private boolean hasHistory;
@@ -34,6 +33,10 @@ final class PartitionLog {
   /** The leader epoch of the batch that ends at {@code nextOffset}. */
   private int lastEpoch = NO_EPOCH;
 
+  /** Whether a corrupt base offset was found, so that delivered records may have wrong offsets. */
+  private boolean hasSeenCorruption;
+
+  private long logStartOffset;
   private int headEpoch = NO_EPOCH;
   private boolean hasTableTruncation;
   private boolean isRereadingLastEntry;
@@ -93,19 +96,20 @@ final class PartitionLog {
 
   /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
   void acceptHead(Head head, long offsetAtRequest, CleanupPolicy policy, SourceSink sink) {
-    baseOffsetGuard.acceptHead(head);
     if (hasHistory && head.endOffset() < offsetAtRequest) {
       recordTruncation();
       return;
     }
     boolean hasUnreadEntries = head.endOffset() > nextOffset;
-    if (head.startOffset() > nextOffset
-        || (hasUnreadEntries && compaction.canTombstonesHaveExpired(policy))) {
+    if (head.startOffset() > nextOffset) {
       hasHistory = false;
     }
     if (!hasHistory && isPositioned) {
       resetPosition();
       return;
+    }
+    if (!isPositioned) {
+      logStartOffset = head.startOffset();
     }
     if (!hasHistory) {
       beginHistory(head, policy, sink);
@@ -121,36 +125,66 @@ final class PartitionLog {
     }
   }
 
-  /** Delivers one poll's records. {@code next} lies past any trailing markers and aborted data. */
+  /** Lists the offsets that a poll skipped. {@code next} lies past any trailing markers. */
+  HoleInspection findHoles(
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, CleanupPolicy policy) {
+    HoleInspection inspection = new HoleInspection(logStartOffset, policy.isCompacted());
+    long expectedOffset = nextOffset;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      inspection.addHole(expectedOffset, record.offset());
+      expectedOffset = Math.max(expectedOffset, record.offset() + 1);
+    }
+    inspection.addHole(expectedOffset, next.offset());
+    return inspection;
+  }
+
+  /** Delivers one poll's records, unless the completed {@code holes} forbid it. */
   void acceptRecords(
       List<ConsumerRecord<byte[], byte[]>> records,
       OffsetAndMetadata next,
+      HoleInspection holes,
       CleanupPolicy policy,
       SourceSink sink) {
+    if (holes.getFailure() != null) {
+      hasSeenCorruption |= holes.isCorrupt();
+      resetPosition();
+      sink.markUnavailable(
+          partition.partition(), "partition " + partition + ": " + holes.getFailure());
+      return;
+    }
+    if (hasSeenCorruption
+        || (holes.hasCompaction() && compaction.canTombstonesHaveExpired(policy))) {
+      hasHistory = false;
+      resetPosition();
+      return;
+    }
+    if (holes.hasCompaction()) {
+      compaction.recordHole();
+    }
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (target != null && !baseOffsetGuard.acceptJump(nextOffset, record.offset(), target)) {
-        stopAtJump(record.offset(), sink);
-        return;
-      }
       if (record.offset() >= nextOffset) {
-        deliverRecord(record, policy, sink);
+        deliverRecord(record, sink);
       } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
         recordTruncation();
         return;
       }
     }
     if (next.offset() >= nextOffset) {
-      advanceTo(next.offset(), policy);
+      nextOffset = next.offset();
       lastEpoch = next.leaderEpoch().orElse(lastEpoch);
       isRereadingLastEntry = false;
     }
     lastReadNanos = System.nanoTime();
   }
 
-  /** Reports the head if the topic ID was confirmed after the last read. */
+  /** Returns whether the log is at its head, and the topic ID was confirmed after the last read. */
+  boolean canReportHead(long topicConfirmedNanos) {
+    return isAtHead() && topicConfirmedNanos - lastReadNanos >= 0;
+  }
+
   void reportHead(long topicConfirmedNanos, SourceSink sink) {
     Head head = target;
-    if (head == null || needsRecords() || topicConfirmedNanos - lastReadNanos < 0) {
+    if (head == null || !canReportHead(topicConfirmedNanos)) {
       return;
     }
     target = null;
@@ -194,12 +228,13 @@ final class PartitionLog {
       historyId = historyId.startsWith(epochId) ? historyId + "+" : epochId;
     }
     isTruncated = false;
+    hasSeenCorruption = false;
     hasHistory = true;
     nextOffset = head.startOffset();
     lastEpoch = NO_EPOCH;
     compaction = new CompactionTracker();
-    if (head.startOffset() > 0) {
-      compaction.recordHole(policy);
+    if (head.startOffset() > 0 && policy.isCompacted()) {
+      compaction.recordHole();
     }
     sink.beginHistory(
         partition.partition(), historyId, policy.getFirstPosition(head.startOffset()));
@@ -218,19 +253,7 @@ final class PartitionLog {
     isPositioned = true;
   }
 
-  private void stopAtJump(long recordOffset, SourceSink sink) {
-    resetPosition();
-    if (baseOffsetGuard.isDamaged(nextOffset, recordOffset)) {
-      sink.markUnavailable(
-          partition.partition(),
-          "partition %s: the batch at offset %d has the corrupt base offset %d"
-              .formatted(partition, nextOffset, recordOffset));
-    }
-  }
-
-  private void deliverRecord(
-      ConsumerRecord<byte[], byte[]> record, CleanupPolicy policy, SourceSink sink) {
-    advanceTo(record.offset(), policy);
+  private void deliverRecord(ConsumerRecord<byte[], byte[]> record, SourceSink sink) {
     Change change = format.decodeRecord(record.key(), record.value());
     if (change.isTruncation()) {
       hasTableTruncation = true;
@@ -239,14 +262,6 @@ final class PartitionLog {
       sink.appendEntry(
           partition.partition(), record.offset(), change.key, change.document, record.timestamp());
     }
-    compaction.recordEntry(record.timestamp());
-    nextOffset++;
-  }
-
-  private void advanceTo(long offset, CleanupPolicy policy) {
-    if (offset > nextOffset) {
-      compaction.recordHole(policy);
-      nextOffset = offset;
-    }
+    nextOffset = record.offset() + 1;
   }
 }

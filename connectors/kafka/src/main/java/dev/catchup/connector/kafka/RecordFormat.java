@@ -10,6 +10,11 @@ interface RecordFormat {
   /** Never throws: a malformed record yields an undecodable change. */
   Change decodeRecord(byte @Nullable [] key, byte @Nullable [] value);
 
+  /** Returns whether a record in one partition can delete the records of all partitions. */
+  default boolean hasTruncations() {
+    return false;
+  }
+
   static RecordFormat parseOptions(Options options) {
     String name = options.findString("format").orElse("json");
     return switch (name.strip().toLowerCase(Locale.ROOT)) {

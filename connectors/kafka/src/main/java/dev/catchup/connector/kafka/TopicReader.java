@@ -6,6 +6,7 @@ import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
@@ -18,6 +19,7 @@ final class TopicReader implements AutoCloseable {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
 
   private final Uuid topicId;
+  private final boolean hasTruncations;
   private final TopicWatcher watcher;
   private final Completions completions;
   private final PartitionFetcher fetcher;
@@ -33,11 +35,13 @@ final class TopicReader implements AutoCloseable {
       TopicWatcher watcher,
       Completions completions) {
     this.topicId = topicId;
+    hasTruncations = format.hasTruncations();
     this.watcher = watcher;
     this.completions = completions;
     fetcher =
         new PartitionFetcher(
             settings.createConsumer(clientId),
+            settings.createBatchClient(clientId),
             format,
             settings.getTopic(),
             topicId.toString(),
@@ -67,7 +71,7 @@ final class TopicReader implements AutoCloseable {
     Snapshot snapshot = initialSnapshot;
     while (snapshot != null && isReaderOf(snapshot)) {
       headRequests.applyResponses(snapshot.policy(), sink);
-      boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot.policy(), sink);
+      boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot, sink);
       checkTableTruncations(snapshot);
       boolean isReading = isFetching || headRequests.isAwaitingResponses();
       boolean needsCheck = reportHeads(snapshot, sink);
@@ -112,6 +116,15 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns whether a shard is at its head, but needs a newer check of the topic ID. */
   private boolean reportHeads(Snapshot snapshot, SourceSink sink) {
+    if (hasTruncations) {
+      // An unread part of any partition may hold a truncation of the whole table.
+      int partitionCount = snapshot.description().partitions().size();
+      List<PartitionLog> presentLogs =
+          logs.stream().filter(log -> log.getPartition().partition() < partitionCount).toList();
+      if (!presentLogs.stream().allMatch(log -> log.canReportHead(snapshot.requestedNanos()))) {
+        return presentLogs.stream().allMatch(PartitionLog::isAtHead);
+      }
+    }
     boolean needsCheck = false;
     for (PartitionLog log : logs) {
       log.reportHead(snapshot.requestedNanos(), sink);

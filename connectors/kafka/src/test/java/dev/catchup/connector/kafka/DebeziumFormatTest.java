@@ -15,6 +15,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DebeziumFormatTest {
+  @Test
+  void keepsTheShardsOfDebeziumTopicOnTheSameAgents() {
+    KafkaSourceConnector connector = new KafkaSourceConnector();
+    assertThat(connector.hasCrossShardEntries(new MapOptions(Map.of("format", "debezium"))))
+        .isTrue();
+    assertThat(connector.hasCrossShardEntries(new MapOptions(Map.of()))).isFalse();
+  }
+
   /** An expected change is {@code key=document}, with no document if it is undecodable. */
   @ParameterizedTest
   @CsvSource(

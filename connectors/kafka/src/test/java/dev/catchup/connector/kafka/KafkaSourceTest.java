@@ -12,8 +12,10 @@ import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +34,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaSourceTest extends SourceConnectorContract {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
+  private static final Map<String, String> SOON_COMPACTED =
+      Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
 
   private static TestCluster cluster;
   private static Admin admin;
@@ -82,6 +88,7 @@ class KafkaSourceTest extends SourceConnectorContract {
 
   @Test
   void deliversOnlyCommittedTransactionsAndPassesMarkers() throws Exception {
+    useNewTopic(List.of(0), Map.of("cleanup.policy", "compact", "segment.ms", "300000"));
     try (SourceReader reader = openReader(Map.of());
         var producer = cluster.createProducer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
@@ -102,17 +109,8 @@ class KafkaSourceTest extends SourceConnectorContract {
 
   @Test
   void marksCompactedLogThroughItsHead() throws Exception {
-    useNewTopic(
-        List.of(0),
-        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> {
-              commitEntry(0, "key", DOCUMENT);
-              ShardState shard = readAndClose(Map.of());
-              return shard.entries.size() <= shard.head;
-            });
+    useNewTopic(List.of(0), SOON_COMPACTED);
+    waitForCompaction();
     assertThat(sink.getShard(0).compactedPosition).isEqualTo(sink.getShard(0).head);
     assertThat(sink.getShard(0).firstPosition).isZero();
     assertThat(sink.getCompactionAge()).isZero();
@@ -137,14 +135,16 @@ class KafkaSourceTest extends SourceConnectorContract {
 
   @Test
   void rebuildsWhenResumePointIsOlderThanTombstoneRetention() throws Exception {
+    useNewTopic(List.of(0), SOON_COMPACTED);
     commitEntry(0, "a", DOCUMENT);
-    ShardState oldShard = readAndClose(Map.of());
-    commitEntry(0, "b", DOCUMENT);
+    String historyId = readAndClose(Map.of()).historyId;
+    waitForCompaction();
+    ShardState oldShard = sink.getShard(0);
     long timeMillis = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
     String token = new ResumeToken(1, 0, timeMillis).formatToken();
-    ShardState shard = readAndClose(Map.of(0, new ResumePoint(oldShard.historyId, 0, token)));
+    ShardState shard = readAndClose(Map.of(0, new ResumePoint(historyId, 0, token)));
     assertThat(shard).isNotSameAs(oldShard);
-    assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+    assertThat(shard.entries).startsWith("a=" + DOCUMENT).endsWith("key=" + DOCUMENT);
   }
 
   @Test
@@ -193,20 +193,61 @@ class KafkaSourceTest extends SourceConnectorContract {
     }
   }
 
-  @Test
-  void stopsAtBatchWhoseBaseOffsetLiesPastTheHead() throws Exception {
-    commitEntry(0, "a", DOCUMENT);
-    commitEntry(0, "b", DOCUMENT);
+  /** Batch N has the offsets 4N to 4N + 3. Each bit moves one down, up, or past the head. */
+  @ParameterizedTest
+  @CsvSource({
+    "compact, 0, 6",
+    "compact, 3, 2",
+    "compact, 3, 3",
+    "compact, 1, 0",
+    "compact, 1, 3",
+    "compact, 2, 4",
+    "delete, 3, 3",
+    "delete, 1, 3"
+  })
+  void stopsAtBatchWithFlippedBaseOffset(String cleanupPolicy, int batchIndex, int bitIndex)
+      throws Exception {
+    useNewTopic(List.of(0), Map.of("cleanup.policy", cleanupPolicy));
+    List<String> expectedEntries = new ArrayList<>();
     Path segment = cluster.getFirstSegment(0, topic, 0);
-    LogDirectory.flipBit(segment, Long.BYTES - 1, 4);
+    List<Long> batchPositions = new ArrayList<>();
+    try (var producer = cluster.createProducer(Map.of("linger.ms", "10000"))) {
+      for (int batch = 0; batch < 8; batch++) {
+        batchPositions.add(Files.size(segment));
+        for (int index = 0; index < 4; index++) {
+          String key = batch + "-" + index;
+          var _ = producer.send(new ProducerRecord<>(topic, 0, key, DOCUMENT));
+          expectedEntries.add(key + "=" + DOCUMENT);
+        }
+        producer.flush();
+      }
+    }
+    long byteIndex = batchPositions.get(batchIndex) + Long.BYTES - 1;
+    LogDirectory.flipBit(segment, byteIndex, bitIndex);
     try (SourceReader reader = openReader(Map.of())) {
       sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
-      assertThat(sink.getShard(0).unavailableDetail).contains("corrupt base offset 16");
-      assertThat(sink.getShard(0).entries).isEmpty();
+      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
 
-      LogDirectory.flipBit(segment, Long.BYTES - 1, 4);
-      assertThat(sink.readToHead(reader, 0).entries)
-          .containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+      LogDirectory.flipBit(segment, byteIndex, bitIndex);
+      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
+    }
+  }
+
+  @Test
+  void reportsNoDebeziumHeadWhileAnotherPartitionIsUnread() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, "damaged-key", DOCUMENT);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    LogDirectory.flipBit(segment, "damaged-key");
+    Source source = configureDebeziumSource();
+    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      reader.readEntries(sink, Duration.ofSeconds(1));
+      assertThat(sink.getShard(1).head).isEqualTo(Positions.NONE);
+
+      LogDirectory.flipBit(segment, "damagdd-key");
+      assertThat(sink.readToHead(reader, 1).head).isEqualTo(Positions.BEFORE_FIRST);
     }
   }
 
@@ -214,15 +255,7 @@ class KafkaSourceTest extends SourceConnectorContract {
   void failsEveryShardAfterTableTruncationInOneOfSeveralPartitions() throws Exception {
     useNewTopic(List.of(0), Map.of());
     commitEntry(0, null, "{\"op\":\"t\"}");
-    Map<String, Object> options =
-        Map.of(
-            "bootstrap_servers",
-            cluster.getBootstrapServers(),
-            "topic",
-            topic,
-            "format",
-            "debezium");
-    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    Source source = configureDebeziumSource();
     try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
       sink.readUntil(reader, () -> sink.getLastFailure() != null);
       assertThatThrownBy(() -> reader.readEntries(sink, TIMEOUT))
@@ -315,6 +348,30 @@ class KafkaSourceTest extends SourceConnectorContract {
         .configure(
             new MapOptions(
                 Map.of("bootstrap_servers", servers, "topic", topic, "properties", properties)));
+  }
+
+  private Source configureDebeziumSource() {
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getBootstrapServers(),
+            "topic",
+            topic,
+            "format",
+            "debezium");
+    return new KafkaSourceConnector().configure(new MapOptions(options));
+  }
+
+  /** Overwrites one key until the cleaner has removed an entry. */
+  private void waitForCompaction() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              commitEntry(0, "key", DOCUMENT);
+              ShardState shard = readAndClose(Map.of());
+              return shard.entries.size() <= shard.head;
+            });
   }
 
   private void useNewTopic(List<Integer> firstShardReplicas, Map<String, String> config)

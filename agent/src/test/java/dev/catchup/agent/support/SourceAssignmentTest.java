@@ -1,0 +1,40 @@
+package dev.catchup.agent.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.agent.InMemorySource;
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.SourceConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SourceAssignmentTest {
+  private static final int SHARD_COUNT = 64;
+
+  @Test
+  void spreadsShardsUnlessAnEntryCanAffectSeveral() {
+    assertThat(countShardsByAgent(false)).allMatch(count -> count > 0 && count < SHARD_COUNT);
+    assertThat(countShardsByAgent(true)).containsExactlyInAnyOrder(SHARD_COUNT, SHARD_COUNT, 0, 0);
+  }
+
+  private static List<Integer> countShardsByAgent(boolean hasCrossShardEntries) {
+    Address address = new Address("127.0.0.1", 1);
+    List<AgentConfig> agents =
+        Stream.of("a", "b", "c", "d")
+            .map(name -> new AgentConfig(name, address, address, Path.of(name), true, 1, List.of()))
+            .toList();
+    SourceConfig source =
+        new SourceConfig(
+            "test", SHARD_COUNT, 2, new InMemorySource(), "test", hasCrossShardEntries);
+    SourceAssignment assignment =
+        new SourceAssignment(
+            new ClusterConfig(
+                "test", 1, AuditConfig.DEFAULT, List.of(), source, List.of(), agents));
+    return agents.stream().map(agent -> assignment.listShards(agent).size()).toList();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.catchup.connector.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains the offsets that one poll of a partition skipped, from the headers of the batches around
+ * them. A consumer sees the same hole for a transaction marker, for a compacted entry, and for a
+ * batch whose base offset is corrupt; the CRC does not cover that field.
+ */
+final class HoleInspection {
+  private record Hole(long startOffset, long endOffset) {}
+
+  private record Header(long baseOffset, long nextOffset, long checksum) {}
+
+  private static final int STEP_GROWTH_FACTOR = 16;
+
+  private final long logStartOffset;
+  private final boolean isTopicCompacted;
+
+  /** The holes that no batch has explained yet, in order. */
+  private final Deque<Hole> holes = new ArrayDeque<>();
+
+  private long fetchOffset;
+  private long backwardStep = 1;
+  private @Nullable Header lastBatch;
+  private boolean isPredecessorChecked;
+
+  /** A batch that has moved up looks like one after compaction, until its successor overlaps it. */
+  private boolean needsSuccessor;
+
+  private boolean hasCompaction;
+  private @Nullable String failure;
+  private boolean isCorrupt;
+
+  HoleInspection(long logStartOffset, boolean isTopicCompacted) {
+    this.logStartOffset = logStartOffset;
+    this.isTopicCompacted = isTopicCompacted;
+  }
+
+  /** Holes must be added in order, before the first page. An empty one is ignored. */
+  void addHole(long startOffset, long endOffset) {
+    if (startOffset < endOffset) {
+      if (holes.isEmpty()) {
+        fetchBefore(startOffset);
+      }
+      holes.add(new Hole(startOffset, endOffset));
+    }
+  }
+
+  boolean isComplete() {
+    return failure != null || (holes.isEmpty() && !needsSuccessor);
+  }
+
+  long getFetchOffset() {
+    return fetchOffset;
+  }
+
+  boolean hasCompaction() {
+    return hasCompaction;
+  }
+
+  /** Returns why the poll's records must not be delivered. */
+  @Nullable String getFailure() {
+    return failure;
+  }
+
+  boolean isCorrupt() {
+    return isCorrupt;
+  }
+
+  void recordFailure(String cause) {
+    failure = "cannot explain the offsets that the consumer skipped: " + cause;
+  }
+
+  /** Takes the batches from {@link #getFetchOffset} on. Returns false if that changed nothing. */
+  boolean acceptPage(Iterable<? extends RecordBatch> batches, long highWatermark) {
+    int batchCount = 0;
+    boolean hasNewBatch = false;
+    for (RecordBatch batch : batches) {
+      Header header = new Header(batch.baseOffset(), batch.nextOffset(), batch.checksum());
+      if (batchCount++ > 0 || !header.equals(lastBatch)) {
+        hasNewBatch = true;
+        if (!acceptBatch(batch, header, highWatermark) || isComplete()) {
+          return true;
+        }
+      }
+    }
+    if (lastBatch == null) {
+      return false;
+    }
+    if (lastBatch.nextOffset() >= highWatermark && holes.isEmpty()) {
+      needsSuccessor = false;
+    } else if (batchCount > 0) {
+      // Pages overlap, because a broker skips batches that have moved below the fetch offset.
+      long previousOffset = fetchOffset;
+      fetchOffset =
+          hasNewBatch ? Math.max(logStartOffset, lastBatch.baseOffset()) : lastBatch.nextOffset();
+      return hasNewBatch || fetchOffset != previousOffset;
+    }
+    return isComplete();
+  }
+
+  /** Returns false if the rest of the page is of no use. */
+  private boolean acceptBatch(RecordBatch batch, Header header, long highWatermark) {
+    Header previous = lastBatch;
+    if (header.nextOffset() > highWatermark
+        || (previous != null && header.baseOffset() < previous.nextOffset())) {
+      recordCorruption(header, "overlaps its predecessor or ends past the high watermark");
+      return false;
+    }
+    if (previous == null && header.baseOffset() > fetchOffset && fetchOffset > logStartOffset) {
+      // A broker that meets a batch that has moved down can skip the batch before it too.
+      backwardStep *= STEP_GROWTH_FACTOR;
+      fetchOffset = Math.max(logStartOffset, fetchOffset - backwardStep);
+      return false;
+    }
+    if (previous != null && !isPredecessorChecked) {
+      isPredecessorChecked = true;
+      if (header.baseOffset() > previous.nextOffset()) {
+        // The first batch may itself have moved down, by less than its length.
+        fetchBefore(previous.baseOffset());
+        lastBatch = null;
+        return false;
+      }
+    }
+    lastBatch = header;
+    needsSuccessor = false;
+    while (!holes.isEmpty() && holes.getFirst().startOffset() < header.nextOffset()) {
+      explainHole(holes.removeFirst(), batch, header);
+    }
+    return true;
+  }
+
+  private void explainHole(Hole hole, RecordBatch batch, Header header) {
+    if (hole.startOffset() < header.baseOffset()) {
+      hasCompaction = true;
+      needsSuccessor = true;
+      if (!isTopicCompacted) {
+        recordCorruption(header, "follows absent offsets, and the topic is not compacted");
+      }
+    }
+    if (hole.endOffset() > header.baseOffset()) {
+      Integer recordCount = batch.countOrNull();
+      if (recordCount == null || recordCount < header.nextOffset() - header.baseOffset()) {
+        hasCompaction = true;
+      } else if (!batch.isTransactional()) {
+        recordFailure("the leader has a complete batch at offset " + header.baseOffset());
+      }
+    }
+    if (hole.endOffset() > header.nextOffset()) {
+      holes.addFirst(new Hole(header.nextOffset(), hole.endOffset()));
+    }
+  }
+
+  private void fetchBefore(long offset) {
+    fetchOffset = Math.max(logStartOffset, offset - 1);
+  }
+
+  private void recordCorruption(Header header, String symptom) {
+    isCorrupt = true;
+    failure =
+        "a base offset is corrupt: the batch at offset %d %s"
+            .formatted(header.baseOffset(), symptom);
+  }
+}
