@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A PostgreSQL server on loopback, from the programs that scripts/install-servers.sh installs. */
-final class TestServer implements AutoCloseable {
+public final class TestServer implements AutoCloseable {
   private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("catchup.home"));
 
   private final Path directory = Files.createTempDirectory("catchup-postgresql-");
@@ -29,7 +29,7 @@ final class TestServer implements AutoCloseable {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
   }
 
-  static TestServer startPrimary() throws Exception {
+  public static TestServer startPrimary() throws Exception {
     runCommand(List.of(PROJECT_DIRECTORY + "/scripts/install-servers.sh", "postgresql"));
     TestServer server = new TestServer();
     server.runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
@@ -58,7 +58,7 @@ final class TestServer implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "jdbc:postgresql://" + getAddress() + "/postgres?user=postgres";
   }
 
@@ -85,10 +85,10 @@ final class TestServer implements AutoCloseable {
   }
 
   /** Runs each of {@code commands} in a transaction of its own. */
-  void executeSql(String... commands) throws SQLException {
+  public void executeSql(String... commands) throws SQLException {
     try (Connection connection = openConnection()) {
       for (String command : commands) {
-        Database.executeStatement(connection, command);
+        connection.createStatement().execute(command);
       }
     }
   }
@@ -100,7 +100,7 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  long queryLong(String query) throws SQLException {
+  public long queryLong(String query) throws SQLException {
     return Long.parseLong(queryText(query));
   }
 

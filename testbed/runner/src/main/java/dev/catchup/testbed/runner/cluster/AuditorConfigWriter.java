@@ -19,15 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Writes the one configuration file that all monitors and agents share. */
 record AuditorConfigWriter(
-    Scenario scenario,
-    ClusterLayout layout,
-    Placement placement,
-    @Nullable Integer agentsPerShard) {
+    Scenario scenario, ClusterLayout layout, Placement placement, ClusterOptions options) {
   private static final YAMLMapper YAML = new YAMLMapper();
 
   synchronized void writeConfig() throws IOException {
@@ -69,20 +65,29 @@ record AuditorConfigWriter(
   }
 
   private Map<String, Object> declareSource() {
-    Map<String, Object> source = new LinkedHashMap<>();
-    source.put("connector", "kafka");
-    source.put("shards", scenario.topology().shardCount());
-    if (agentsPerShard != null) {
-      source.put("agents_per_shard", agentsPerShard);
-    }
-    source.put(
-        "options",
+    Map<String, Object> source =
         new TreeMap<>(
-            Map.of("bootstrap_servers", layout.getBootstrapServers(), "topic", SourceTopic.NAME)));
+            options.postgres() == null ? declareKafka() : options.postgres().declareSource());
+    source.put("shards", scenario.topology().shardCount());
+    if (options.agentsPerShard() != null) {
+      source.put("agents_per_shard", options.agentsPerShard());
+    }
     return source;
   }
 
-  private Map<String, Object> declareViews() {
+  private Map<String, Object> declareKafka() {
+    return Map.of(
+        "connector",
+        "kafka",
+        "options",
+        new TreeMap<>(
+            Map.of("bootstrap_servers", layout.getBootstrapServers(), "topic", SourceTopic.NAME)));
+  }
+
+  Map<String, Object> declareViews() {
+    if (options.postgres() != null) {
+      return options.postgres().declareViews();
+    }
     Map<String, Object> views = new LinkedHashMap<>();
     for (View view : View.values()) {
       views.put(view.getName(), view.createViewDeclaration(scenario.getApplierSettings(view)));
@@ -114,6 +119,9 @@ record AuditorConfigWriter(
   }
 
   private List<Map<String, Object>> declareCopies(Node copyHost) {
+    if (options.postgres() != null) {
+      return options.postgres().declareCopies();
+    }
     String healthUrl = layout.createCopyHostClient(copyHost).getHealthUrl();
     List<Map<String, Object>> copies = new ArrayList<>();
     for (View view : View.values()) {

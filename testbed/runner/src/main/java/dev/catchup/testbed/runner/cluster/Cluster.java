@@ -36,7 +36,7 @@ public final class Cluster implements AutoCloseable {
   private final ClusterLayout layout;
   private final Placement placement;
   private final AuditorConfigWriter auditorConfigWriter;
-  private final SourceTopic topic;
+  private final @Nullable SourceTopic topic;
   private final MonitorClient monitorClient;
   private final @Nullable RemoteMachines remoteMachines;
 
@@ -49,8 +49,7 @@ public final class Cluster implements AutoCloseable {
     this.launcher = launcher;
     layout = new ClusterLayout(scenario, options, ports);
     placement = new Placement(scenario.topology());
-    auditorConfigWriter =
-        new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard());
+    auditorConfigWriter = new AuditorConfigWriter(scenario, layout, placement, options);
     NodePrograms localPrograms = new NodePrograms(scenario, options, layout, placement, launcher);
     HostList hosts = options.hosts();
     MonitorAccess access = MonitorAccess.PLAINTEXT;
@@ -71,7 +70,10 @@ public final class Cluster implements AutoCloseable {
     for (Node node : layout.listNodes(Role.values())) {
       nodes.put(node, new ManagedNode(node, programs, layout));
     }
-    topic = new SourceTopic(scenario.topology(), layout.getBootstrapServers());
+    topic =
+        options.postgres() == null
+            ? new SourceTopic(scenario.topology(), layout.getBootstrapServers())
+            : null;
   }
 
   void startProxies() throws IOException {
@@ -105,7 +107,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public SourceTopic getTopic() {
-    return topic;
+    return requireNonNull(topic);
   }
 
   /** Returns the other machines, if the testbed runs on several. */
@@ -130,6 +132,10 @@ public final class Cluster implements AutoCloseable {
     nodes.forEach(
         (node, managedNode) -> managedNode.findPid().ifPresent(pid -> nodesByPid.put(pid, node)));
     return nodesByPid;
+  }
+
+  int countAuditedViewShards() {
+    return scenario.topology().shardCount() * auditorConfigWriter.declareViews().size();
   }
 
   /** Publishes the present placement; monitors and agents reload the file. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param javaOptions additional JVM options by role, which override the testbed's own
  * @param hosts the machines that run the nodes, or null if all run on this one
  * @param agentsPerShard the auditor's {@code source.agents_per_shard}, or null for its default
+ * @param postgres the stores to audit, or null for the testbed's own
  */
 public record ClusterOptions(
     Path projectDirectory,
@@ -22,13 +23,20 @@ public record ClusterOptions(
     @Nullable Integer apiPort,
     Map<Role, List<String>> javaOptions,
     @Nullable HostList hosts,
-    @Nullable Integer agentsPerShard) {
+    @Nullable Integer agentsPerShard,
+    @Nullable PostgresServers postgres) {
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
-        projectDirectory, workDirectory, apiPort, javaOptions, newHosts, agentsPerShard);
+        projectDirectory, workDirectory, apiPort, javaOptions, newHosts, agentsPerShard, postgres);
   }
 
   public ClusterOptions withAgentsPerShard(int count) {
-    return new ClusterOptions(projectDirectory, workDirectory, apiPort, javaOptions, hosts, count);
+    return new ClusterOptions(
+        projectDirectory, workDirectory, apiPort, javaOptions, hosts, count, postgres);
+  }
+
+  public ClusterOptions withPostgres(@Nullable PostgresServers servers) {
+    return new ClusterOptions(
+        projectDirectory, workDirectory, apiPort, javaOptions, hosts, agentsPerShard, servers);
   }
 }

@@ -30,10 +30,7 @@ public final class ClusterStartup {
   public ClusterStartup(Cluster cluster) {
     this.cluster = cluster;
     viewShardCount = cluster.getScenario().topology().shardCount() * View.values().length;
-    auditedViewShardCount =
-        viewShardCount
-            + cluster.getScenario().topology().shardCount()
-                * cluster.getSourceReplicas().listViews().size();
+    auditedViewShardCount = cluster.countAuditedViewShards();
     timeout =
         BASE_TIMEOUT.plusSeconds(
             cluster.getScenario().workload().initialRecordCount() / MIN_RECORDS_PER_SECOND);

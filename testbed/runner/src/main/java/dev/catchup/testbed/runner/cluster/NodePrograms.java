@@ -73,7 +73,7 @@ public final class NodePrograms implements NodeStarter {
   /** Stores the coordinator's files for {@code node}, and the configuration that refers to them. */
   public void installCredentials(Node node, Credentials credentials) throws IOException {
     credentials.writeFiles(layout.findSecurityDirectory().orElseThrow(), node);
-    new AuditorConfigWriter(scenario, layout, placement, options.agentsPerShard()).writeConfig();
+    new AuditorConfigWriter(scenario, layout, placement, options).writeConfig();
   }
 
   /** Has the product issue a CA and the certificates of all nodes in the configuration. */

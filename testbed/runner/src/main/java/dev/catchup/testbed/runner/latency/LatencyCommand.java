@@ -4,17 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
-import dev.catchup.testbed.runner.Testbed;
 import dev.catchup.testbed.runner.TestbedOptions;
 import dev.catchup.testbed.runner.WorkDirectory;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
+import dev.catchup.testbed.runner.cluster.PostgresServers;
 import dev.catchup.testbed.runner.multihost.HostList;
 import dev.catchup.testbed.runner.multihost.HostOptions;
 import dev.catchup.testbed.runner.multihost.MachineServer;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -30,9 +29,6 @@ import picocli.CommandLine.Parameters;
         "Compares the source's write latency with auditing on and off, and prints the result as JSON.",
     footer = LatencyReport.EXIT_CODE_HELP)
 public final class LatencyCommand implements Callable<Integer> {
-  /** Kafka's default; a longer delay in the producer would hide the brokers' latency. */
-  private static final Duration LINGER = Duration.ofMillis(5);
-
   /** With fewer blocks, the bootstrap's interval is far too narrow. */
   private static final int MIN_BLOCK_COUNT = 10;
 
@@ -57,10 +53,41 @@ public final class LatencyCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable HostOptions hostOptions;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable PostgresOptions postgresOptions;
+
+  private static final class PostgresOptions {
+    @Option(
+        names = "--primary",
+        required = true,
+        paramLabel = "URL",
+        description = "Measures this PostgreSQL server, given as a pgJDBC URL, instead of Kafka.")
+    private @Nullable String primaryUrl;
+
+    @Option(
+        names = "--subscriber",
+        required = true,
+        paramLabel = "URL",
+        description = "The PostgreSQL server that receives a copy of the primary's table.")
+    private @Nullable String subscriberUrl;
+
+    PostgresServers getServers() {
+      return new PostgresServers(requireNonNull(primaryUrl), requireNonNull(subscriberUrl));
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.parseFile(requireNonNull(scenarioFile));
-    WindowPlan plan = new WindowPlan(scenario.duration(), scenario.seed());
+    PostgresServers postgres = postgresOptions == null ? null : postgresOptions.getServers();
+    if (postgres != null) {
+      PostgresTarget.checkScenario(scenario);
+    }
+    WindowPlan plan =
+        new WindowPlan(
+            postgres == null ? KafkaTarget.TIMING : PostgresTarget.TIMING,
+            scenario.duration(),
+            scenario.seed());
     int blockCount = plan.getHistograms().selectArm(WindowPlan.Arm.ON).size();
     if (blockCount < MIN_BLOCK_COUNT) {
       throw new TestbedException(
@@ -74,13 +101,17 @@ public final class LatencyCommand implements Callable<Integer> {
           options
               .createClusterOptions(workDirectory, null)
               .withHosts(hosts)
-              .withAgentsPerShard(agentsPerShard);
+              .withAgentsPerShard(agentsPerShard)
+              .withPostgres(postgres);
       if (!isCoordinator) {
         MachineServer.serveRun(scenario, clusterOptions);
         return 0;
       }
-      try (Testbed testbed = new Testbed(scenario, clusterOptions, LINGER)) {
-        LatencyReport.Run run = new LatencyExperiment(testbed, plan).runExperiment();
+      try (LatencyTarget target =
+          postgres == null
+              ? new KafkaTarget(scenario, clusterOptions)
+              : new PostgresTarget(scenario, clusterOptions, postgres)) {
+        LatencyReport.Run run = new LatencyExperiment(target, plan).runExperiment();
         LatencyReport report = new LatencyReport(plan.getHistograms(), run);
         System.out.println(report.formatJson());
         if (histogramFile != null) {

@@ -1,69 +1,51 @@
 package dev.catchup.testbed.runner.latency;
 
-import dev.catchup.testbed.common.events.Node;
-import dev.catchup.testbed.common.events.Node.Role;
-import dev.catchup.testbed.runner.Testbed;
 import dev.catchup.testbed.runner.cluster.Cluster;
-import dev.catchup.testbed.runner.cluster.ManagedNode;
 import dev.catchup.testbed.runner.latency.WindowPlan.Arm;
-import dev.catchup.testbed.runner.support.Concurrency;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Runs a scenario's load and faults while it stops and resumes all agents by a {@link WindowPlan}.
- */
+/** Runs a target's workload while it stops and starts all agents by a {@link WindowPlan}. */
 final class LatencyExperiment {
   private static final Logger LOGGER = LoggerFactory.getLogger(LatencyExperiment.class);
 
-  private final Testbed testbed;
+  private final LatencyTarget target;
   private final Cluster cluster;
   private final WindowPlan plan;
   private final DoubleSummaryStatistics knownFractions = new DoubleSummaryStatistics();
   private int missingCount;
-  private boolean isAuditing = true;
 
-  LatencyExperiment(Testbed testbed, WindowPlan plan) {
-    this.testbed = testbed;
+  LatencyExperiment(LatencyTarget target, WindowPlan plan) {
+    this.target = target;
     this.plan = plan;
-    cluster = testbed.getCluster();
+    cluster = target.getCluster();
   }
 
   LatencyReport.Run runExperiment() throws IOException, InterruptedException {
-    testbed.startStores();
-    testbed.startAuditor();
-    testbed.getLoad().setLatencyListener(plan::recordLatency);
+    target.startNodes();
     long startNanos = System.nanoTime();
-    testbed.startWorkload((_, _, _, _, _) -> {}, _ -> {});
+    target.startWorkload(plan::recordLatency);
+    boolean isAuditing = true;
     for (WindowPlan.Window window : plan.listWindows()) {
       sleepUntil(startNanos, window.startTime());
-      setAuditing(window.arm() == Arm.ON);
-      sleepUntil(startNanos, window.startTime().plus(WindowPlan.WINDOW_LENGTH));
+      if (isAuditing != (window.arm() == Arm.ON)) {
+        isAuditing = !isAuditing;
+        target.setAuditing(isAuditing);
+      }
+      sleepUntil(startNanos, window.endTime());
       LOGGER.info(
           "{}: p99 {} ms", window.arm(), window.latencyMicros().getValueAtPercentile(99) / 1e3);
       if (isAuditing) {
         recordVerdicts();
       }
-      testbed.requireNoFailure();
+      target.requireNoFailure();
     }
     sleepUntil(startNanos, cluster.getScenario().duration());
-    return new LatencyReport.Run(
-        knownFractions.getAverage(), missingCount, testbed.getLoad().stopLoad());
-  }
-
-  private void setAuditing(boolean shouldAudit) throws IOException, InterruptedException {
-    if (shouldAudit != isAuditing) {
-      isAuditing = shouldAudit;
-      List<Node> agents = cluster.getLayout().listNodes(Role.SOURCE_AGENT, Role.COPY_AGENT);
-      Concurrency.runForEach(
-          agents.stream().map(cluster::getNode).toList(),
-          shouldAudit ? ManagedNode::resumeNode : ManagedNode::pauseNode);
-    }
+    return new LatencyReport.Run(knownFractions.getAverage(), missingCount, target.stopLoad());
   }
 
   /** An auditor that is not at work in its windows would make the comparison meaningless. */

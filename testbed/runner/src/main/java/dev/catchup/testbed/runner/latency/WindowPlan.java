@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
@@ -14,15 +17,11 @@ import org.HdrHistogram.SynchronizedHistogram;
  * in random order, so that slow changes of the machines affect all arms alike. Thread-safe.
  */
 final class WindowPlan {
-  /** The start of a window is not measured, because resumed agents first read their backlog. */
-  static final Duration SETTLING_PERIOD = Duration.ofMillis(2_500);
-
-  static final Duration WINDOW_LENGTH = SETTLING_PERIOD.plusSeconds(3);
-
   /** Lets all JVMs compile their hot paths, with auditing on. */
   static final Duration WARM_UP_PERIOD = Duration.ofSeconds(30);
 
-  private final List<Window> windows = new ArrayList<>();
+  /** By the start of their measured period, in seconds. */
+  private final NavigableMap<Double, Window> windows = new TreeMap<>();
 
   /** Auditing is off in {@code CONTROL} too, so its ratio to {@code OFF} shows the noise. */
   enum Arm {
@@ -31,41 +30,51 @@ final class WindowPlan {
     CONTROL
   }
 
-  /** {@code startTime} counts from the start of the load. */
-  record Window(Arm arm, Duration startTime, Histogram latencyMicros) {}
+  /** A window has a settling period, which depends on its arm, and then a measured period. */
+  record Timing(Duration onSettlingPeriod, Duration offSettlingPeriod, Duration measuredPeriod) {
+    Duration getWindowLength(Arm arm) {
+      return measuredPeriod.plus(arm == Arm.ON ? onSettlingPeriod : offSettlingPeriod);
+    }
+  }
 
-  WindowPlan(Duration loadDuration, long seed) {
+  /** Times count from the start of the load. */
+  record Window(Arm arm, Duration startTime, Duration endTime, Histogram latencyMicros) {}
+
+  WindowPlan(Timing timing, Duration loadDuration, long seed) {
     List<Arm> arms = new ArrayList<>(List.of(Arm.values()));
-    long blockCount =
-        loadDuration.minus(WARM_UP_PERIOD).dividedBy(WINDOW_LENGTH.multipliedBy(arms.size()));
+    Duration blockLength =
+        arms.stream().map(timing::getWindowLength).reduce(Duration.ZERO, Duration::plus);
+    long blockCount = loadDuration.minus(WARM_UP_PERIOD).dividedBy(blockLength);
     Random random = new Random(seed);
+    Duration startTime = WARM_UP_PERIOD;
     for (long block = 0; block < blockCount; block++) {
       Collections.shuffle(arms, random);
       for (Arm arm : arms) {
-        Duration startTime = WARM_UP_PERIOD.plus(WINDOW_LENGTH.multipliedBy(windows.size()));
+        Duration endTime = startTime.plus(timing.getWindowLength(arm));
         Histogram latencyMicros = new SynchronizedHistogram(3);
         latencyMicros.setTag(arm.name());
-        windows.add(new Window(arm, startTime, latencyMicros));
+        windows.put(
+            Durations.convertToSeconds(endTime.minus(timing.measuredPeriod())),
+            new Window(arm, startTime, endTime, latencyMicros));
+        startTime = endTime;
       }
     }
   }
 
   List<Window> listWindows() {
-    return List.copyOf(windows);
+    return List.copyOf(windows.values());
   }
 
   ArmHistograms getHistograms() {
-    return new ArmHistograms(windows.stream().map(Window::latencyMicros).toList());
+    return new ArmHistograms(windows.values().stream().map(Window::latencyMicros).toList());
   }
 
   /** A write belongs to the window in which it was scheduled, however late it completes. */
   void recordLatency(double scheduledSeconds, long latencyMicros) {
-    double seconds = scheduledSeconds - Durations.convertToSeconds(WARM_UP_PERIOD);
-    double windowSeconds = Durations.convertToSeconds(WINDOW_LENGTH);
-    int index = (int) (seconds / windowSeconds);
-    if (index < windows.size()
-        && seconds % windowSeconds >= Durations.convertToSeconds(SETTLING_PERIOD)) {
-      windows.get(index).latencyMicros().recordValue(latencyMicros);
+    Map.Entry<Double, Window> entry = windows.floorEntry(scheduledSeconds);
+    if (entry != null
+        && scheduledSeconds < Durations.convertToSeconds(entry.getValue().endTime())) {
+      entry.getValue().latencyMicros().recordValue(latencyMicros);
     }
   }
 }

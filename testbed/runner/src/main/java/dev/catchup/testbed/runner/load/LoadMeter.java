@@ -44,13 +44,18 @@ final class LoadMeter {
         write.write().key,
         write.write().value);
     if (write.isScheduled()) {
-      double time = getTime();
-      long micros = (long) ((time - write.time()) * 1e6);
-      latencyMicros.recordValue(micros);
-      latencyListener.recordLatency(write.time(), micros);
-      if (!isGracePeriodOver(time)) {
-        acknowledgedCount.increment();
-      }
+      recordLatency(write.time());
+    }
+  }
+
+  /** Counts the acknowledgement of a write that was scheduled for {@code scheduledTime}. */
+  void recordLatency(double scheduledTime) {
+    double time = getTime();
+    long micros = (long) ((time - scheduledTime) * 1e6);
+    latencyMicros.recordValue(micros);
+    latencyListener.recordLatency(scheduledTime, micros);
+    if (!isGracePeriodOver(time)) {
+      acknowledgedCount.increment();
     }
   }
 

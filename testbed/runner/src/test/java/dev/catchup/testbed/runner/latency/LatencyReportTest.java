@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class LatencyReportTest {
-  private final WindowPlan plan = new WindowPlan(Duration.ofMinutes(6), 1);
+  private final WindowPlan plan = new WindowPlan(KafkaTarget.TIMING, Duration.ofMinutes(6), 1);
 
   @ParameterizedTest
   @CsvSource({"1.01, 0.01, WITHIN_LIMIT", "1.20, 0.01, OVER_LIMIT", "1.01, 2.0, UNDECIDED"})
@@ -33,7 +33,7 @@ class LatencyReportTest {
 
   @Test
   void poolsTheBlocksOfSeveralRuns(@TempDir Path directory) throws IOException {
-    WindowPlan slowerPlan = new WindowPlan(Duration.ofMinutes(6), 2);
+    WindowPlan slowerPlan = new WindowPlan(KafkaTarget.TIMING, Duration.ofMinutes(6), 2);
     fillWindows(plan, 1, 0);
     fillWindows(slowerPlan, 2, 0);
     List<Path> files = List.of(directory.resolve("a.hlog"), directory.resolve("b.hlog"));

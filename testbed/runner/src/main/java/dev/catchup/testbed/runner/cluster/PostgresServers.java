@@ -1,0 +1,30 @@
+package dev.catchup.testbed.runner.cluster;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Two running PostgreSQL servers, as pgJDBC URLs, which the auditor reads in place of the testbed's
+ * brokers and copy hosts.
+ */
+public record PostgresServers(String primaryUrl, String subscriberUrl) {
+  /** The name of the table, and of its publication and subscription. */
+  public static final String TABLE = "catchup_latency";
+
+  private static final String CONNECTOR = "postgresql";
+  private static final String VIEW = "subscriber";
+
+  Map<String, Object> declareSource() {
+    return Map.of("connector", CONNECTOR, "options", Map.of("url", primaryUrl, "table", TABLE));
+  }
+
+  Map<String, Object> declareViews() {
+    return Map.of(VIEW, Map.of("watermark", "contiguous"));
+  }
+
+  List<Map<String, Object>> declareCopies() {
+    Map<String, String> options =
+        Map.of("url", subscriberUrl, "table", TABLE, "watermark_source", "subscription");
+    return List.of(Map.of("view", VIEW, "connector", CONNECTOR, "options", options));
+  }
+}

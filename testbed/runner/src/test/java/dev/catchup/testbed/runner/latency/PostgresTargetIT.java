@@ -1,0 +1,87 @@
+package dev.catchup.testbed.runner.latency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.postgresql.TestServer;
+import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.common.scenario.ScenarioParser;
+import dev.catchup.testbed.runner.cluster.ClusterOptions;
+import dev.catchup.testbed.runner.cluster.PostgresServers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class PostgresTargetIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String SLOT_COUNT_QUERY = "SELECT count(*) FROM pg_replication_slots";
+  private static final String TABLE_COUNT_QUERY = "SELECT count(*) FROM pg_stat_user_tables";
+
+  @TempDir private Path directory;
+
+  @Test
+  void leavesNoAgentSlotWhileAuditingIsOff() throws Exception {
+    try (TestServer primary = TestServer.startPrimary();
+        TestServer subscriber = TestServer.startPrimary()) {
+      try (LatencyTarget target = createTarget(primary, subscriber)) {
+        LongAdder writeCount = new LongAdder();
+        target.startNodes();
+        target.startWorkload((_, _) -> writeCount.increment());
+
+        target.setAuditing(false);
+        await().atMost(TIMEOUT).until(() -> primary.queryLong(SLOT_COUNT_QUERY) == 1);
+        target.setAuditing(true);
+
+        await().atMost(TIMEOUT).until(() -> primary.queryLong(SLOT_COUNT_QUERY) == 3);
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    target.getCluster().getMonitorClient().describeSummary(0).equals("1 MISSING"));
+        target.requireNoFailure();
+        assertThat(writeCount.sum()).isPositive();
+      }
+      assertThat(primary.queryLong(TABLE_COUNT_QUERY)).isZero();
+      assertThat(subscriber.queryLong(TABLE_COUNT_QUERY)).isZero();
+    }
+  }
+
+  @Test
+  void keepsExistingTable() throws Exception {
+    try (TestServer server = TestServer.startPrimary()) {
+      server.executeSql("CREATE TABLE " + PostgresServers.TABLE + " (id int)");
+
+      try (LatencyTarget target = createTarget(server, server)) {
+        assertThatThrownBy(target::startNodes).hasMessageContaining("already exists");
+      }
+
+      assertThat(server.queryLong(TABLE_COUNT_QUERY)).isOne();
+    }
+  }
+
+  private LatencyTarget createTarget(TestServer primary, TestServer subscriber) throws Exception {
+    Scenario scenario =
+        ScenarioParser.parseFile(
+            Files.writeString(
+                directory.resolve("scenario.yaml"),
+                """
+                duration: 10m
+                topology: {shards: 1, source_nodes: 2, copy_hosts: 1, monitors: 1}
+                workload: {initial_records: 5000, writes_per_second: 100}
+                """));
+    PostgresServers servers = new PostgresServers(primary.getUrl(), subscriber.getUrl());
+    Path projectDirectory = Path.of(System.getProperty("catchup.home"));
+    return new PostgresTarget(
+        scenario,
+        new ClusterOptions(projectDirectory, directory, null, Map.of(), null, 2, servers),
+        servers);
+  }
+}
