@@ -29,8 +29,32 @@ Witnesses are told before the append, not after the commit, so no client can rea
 been offered. The cost is one round trip per batch, and a wait for the absent monitor if the announced entry
 was never replicated. Their record is in memory on purpose: a restored disk cannot make it old.
 
-When every disk is behind the witnesses, waiting would not bring anything back. Agents still hold the confirmed
-gaps, so the monitors continue, skip the witnessed finding IDs and withhold each verdict until it is rebuilt.
+## When every disk has lost entries
+
+Waiting would not bring anything back, so the monitors continue, skip the witnessed finding IDs and rebuild the
+findings from reports. The first design failed P4 in three ways (generated seed 4, and `auditor-disks.yaml` under load):
+
+| First design | Failure | Now |
+|---|---|---|
+| A loss was assumed only if a witness knew a later entry | With the witnesses down or wiped, wiped monitors took themselves for new | A loss is assumed unless it is excluded. An empty inventory always starts a rebuild |
+| All answers were withheld for at most 15 s, by a flag in memory | The list then omitted a dead agent's findings; a restart would have cleared the flag too | `RebuildTable` is replicated and has no timeout. It withholds single view-shards, and the lists that select them |
+| Any result ended a view-shard's rebuild | A new tracker's first result has the old gaps as young, unconfirmed ones, so the copy was `LAGGING` | The result must be settled: the gaps of the session's first complete round are confirmed or closed |
+
+Only the leader can record a loss, so monitors pass a suspicion on in their status. It is named by the position of
+the newest log, so that several monitors cause one entry.
+
+Rejected:
+
+- Witness records on disk, to recognize a first start. In the failing run one witness was wiped and the other
+  returned with an old disk. The price of not recognizing it: until its first audit, a view-shard of a new cluster says
+  `no_quorum`, and names the failed link only in `reason_detail`.
+- Waiting for a result without any unconfirmed gap. A busy copy may never have one.
+- Waiting until the copy has passed the source head of the time of the loss. That would also cover a rewound
+  watermark, but a stalled copy of a new cluster would never be reported as `LAGGING`.
+- A rebuild after every restart of a majority. It needs no witnesses, but each restart of a single monitor would
+  withhold a dead host's view-shards.
+
+The simulation covers the initial rebuild only; it never takes the disks of a majority.
 
 ## What Ratis needed
 

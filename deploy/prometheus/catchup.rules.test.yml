@@ -66,6 +66,25 @@ tests:
               runbook_url: docs/runbook.md#no_quorum
       - {eval_time: 26m, alertname: CatchupMissing, exp_alerts: []}
 
+  - name: a view-shard whose findings may be lost alerts although the monitors have a quorum
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x10}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x10}
+      - series: >-
+          catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="no_quorum",
+          view="search", host="copy-0"}
+        values: 4x10
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CatchupUnknown
+        exp_alerts:
+          - exp_labels:
+              {job: catchup, severity: critical, status: UNKNOWN, reason: no_quorum, view: search, host: copy-0}
+            exp_annotations:
+              summary: "4 view-shard(s) of view search on host copy-0 cannot be verified: no_quorum."
+              runbook_url: docs/runbook.md#no_quorum
+
   - name: a job without targets counts as a dead auditor
     alert_rule_test:
       - {eval_time: 2m, alertname: CatchupAuditorDown, exp_alerts: *auditor_down_alerts}

@@ -33,8 +33,14 @@ groups:
             of view {{ $labels.view }} on host {{ $labels.host }}.
           runbook_url: docs/runbook.md#missing
 
+      # A monitor that has a quorum states no_quorum for view-shards whose findings may be lost.
       - alert: CatchupUnknown
-        expr: catchup:incident_view_shards:max{status="UNKNOWN", reason!~"no_quorum|rebuilding|paused"}
+        expr: |
+          catchup:incident_view_shards:max{status="UNKNOWN", reason!~"no_quorum|rebuilding|paused"}
+          or (
+            catchup:incident_view_shards:max{reason="no_quorum"}
+              and ignoring (instance, status, reason, view, host) catchup_quorum == 1
+          )
         for: 2m
         labels: {severity: critical}
         annotations: &unknown_annotations

@@ -29,6 +29,7 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                 0,
                 0,
                 true,
+                true,
                 shard,
                 1,
                 List.of(),

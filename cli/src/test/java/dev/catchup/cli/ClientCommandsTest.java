@@ -158,7 +158,18 @@ class ClientCommandsTest {
             f-1  search  7      closed  stale  10 to 90   3        2027-01-07T09:14:03Z  -          -
             """);
     assertThat(monitors.getFirst().getRequestTargets())
-        .containsExactly("/api/v1/findings?state=all");
+        .containsExactly("/api/v1/findings?state=all&partial=true");
+  }
+
+  @Test
+  void failsForAnIncompleteListOfFindings() throws IOException {
+    String url = startMonitor(200, "{\"problem\": \"not audited\", \"findings\": []}");
+
+    CommandResult result = runCommand("findings", "list", "--url", url);
+
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.output()).isEmpty();
+    assertThat(result.errorOutput()).contains("incomplete: not audited");
   }
 
   @Test

@@ -82,8 +82,9 @@ class ExplainTest extends ClusterTestBase {
   @Test
   void tellsUnconfirmedGapFromFinding() throws IOException {
     cluster.watermarkMode = WatermarkMode.MAX_APPLIED;
-    cluster.skipWrite(0, "slow");
     cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+    cluster.skipWrite(0, "slow");
 
     cluster.waitForOutput("Not confirmed yet", "explain", "--key=slow");
 

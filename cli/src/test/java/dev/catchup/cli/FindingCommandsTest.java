@@ -24,7 +24,10 @@ class FindingCommandsTest extends ClusterTestBase {
     cluster.replica.putRecord(1, "only-in-copy-2", DOCUMENT, 0);
     cluster.startNodes();
     cluster.waitForCommand(
-        result -> countRecords(result) == keyCount + 2, "findings", "list", "--json");
+        result -> result.exitCode() == 0 && countRecords(result) == keyCount + 2,
+        "findings",
+        "list",
+        "--json");
 
     List<JsonNode> rows =
         exportRows("--view=replica").stream().map(ClusterTestBase::parseJson).toList();

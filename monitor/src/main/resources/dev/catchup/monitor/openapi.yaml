@@ -84,6 +84,7 @@ paths:
         - $ref: '#/components/parameters/View'
         - $ref: '#/components/parameters/Shard'
         - {name: state, in: query, schema: {type: string, enum: [open, closed, all], default: open}}
+        - {name: partial, in: query, schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/Limit'
       responses:
         '200':
@@ -458,9 +459,10 @@ components:
         acknowledgement: {oneOf: [{$ref: '#/components/schemas/Acknowledgement'}, {type: 'null'}]}
     FindingList:
       type: object
-      required: [total_count, findings]
+      required: [total_count, problem, findings]
       properties:
         total_count: {type: integer}
+        problem: {type: [string, 'null'], description: Why the list may be incomplete; only with partial=true}
         findings: {type: array, items: {$ref: '#/components/schemas/FindingEntry'}}
     FindingKey:
       type: object

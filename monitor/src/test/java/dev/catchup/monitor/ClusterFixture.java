@@ -51,6 +51,10 @@ abstract class ClusterFixture {
         });
   }
 
+  void waitForQuorum(int index) {
+    waitUntilAsserted(() -> assertThat(cluster.get(index, "/readyz").statusCode()).isEqualTo(200));
+  }
+
   /** Returns the first verdict whose reason is not no_quorum. */
   JsonNode waitForAnswer(int index, int shard) {
     AtomicReference<JsonNode> verdict = new AtomicReference<>();
@@ -66,6 +70,14 @@ abstract class ClusterFixture {
 
   void assertFindingsAfterRestart(int index, int shard, JsonNode expectedFindings) {
     assertThat(waitForAnswer(index, shard).get("findings")).isEqualTo(expectedFindings);
+  }
+
+  /** Without a witness or a report, the findings are listed but cannot be shown to be complete. */
+  void assertUnprovenFindings(int index, int shard, JsonNode expectedFindings) throws Exception {
+    waitForQuorum(index);
+    JsonNode verdict = cluster.getVerdict(index, shard);
+    assertThat(verdict.get("findings")).isEqualTo(expectedFindings);
+    assertThat(verdict.get("reason").asString()).isEqualTo("no_quorum");
   }
 
   /** Observes for longer than the wait for witnesses and several elections together. */

@@ -73,7 +73,7 @@ class MonitorClusterTest extends ClusterFixture {
     cluster.startMonitors(0, 1, 2);
 
     for (int index = 0; index < 3; index++) {
-      assertFindingsAfterRestart(index, 2, findings);
+      assertUnprovenFindings(index, 2, findings);
     }
     cluster.getAgent().start();
     waitForStatus(0, 2, "MISSING");

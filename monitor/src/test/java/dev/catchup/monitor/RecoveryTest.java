@@ -55,7 +55,7 @@ class RecoveryTest extends ClusterFixture {
 
     assertNoQuorumPersists(1, 1, 2);
     cluster.startMonitors(0);
-    assertFindingsAfterRestart(2, 1, findings);
+    assertUnprovenFindings(2, 1, findings);
   }
 
   @ParameterizedTest
@@ -133,6 +133,28 @@ class RecoveryTest extends ClusterFixture {
     assertReopened(waitForAnswer(0, 1), lostFinding);
   }
 
+  /** The only witness is down and has lost its record, so nothing shows the loss. */
+  @ParameterizedTest
+  @EnumSource
+  void withholdsTheViewShardsOfAnAbsentAgentWhenEveryDiskLostTheirFindings(Disk disk)
+      throws Exception {
+    startClusterAndSaveDisks(3);
+    openFinding(0, 1);
+    cluster.stopMonitors(0, 1, 2);
+    cluster.getAgent().close();
+    damageDisks(disk, 0, 1, 2);
+
+    cluster.startMonitors(0, 1, 2);
+    assertFindingsAreWithheld();
+    cluster.stopMonitors(0, 1, 2);
+    cluster.startMonitors(0, 1, 2);
+    assertFindingsAreWithheld();
+
+    cluster.getAgent().start();
+    assertThat(waitForAnswer(0, 1).get("findings")).hasSize(1);
+    assertThat(cluster.get(0, "/api/v1/findings").body().get("findings")).hasSize(1);
+  }
+
   /** Monitor 0 returns with entries of a history that all disks had lost. */
   @Test
   void replacesADivergedLog() throws Exception {
@@ -152,6 +174,18 @@ class RecoveryTest extends ClusterFixture {
 
     assertFindingsAfterRestart(0, 1, findings);
     assertThat(cluster.getNode(0).dataDirectory().resolve("raft.diverged")).isDirectory();
+  }
+
+  private void assertFindingsAreWithheld() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      waitForQuorum(index);
+      assertThat(cluster.getVerdict(index, 1).get("reason").asString()).isEqualTo("no_quorum");
+      assertThat(cluster.get(index, "/api/v1/findings").statusCode()).isEqualTo(503);
+      JsonNode partial = cluster.get(index, "/api/v1/findings?partial=true").body();
+      assertThat(partial.get("problem").asString()).contains("4 view-shard(s)");
+      JsonNode summary = cluster.get(index, "/api/v1/findings/export").body().get("summary");
+      assertThat(summary.get("complete").asBoolean()).isFalse();
+    }
   }
 
   private void startClusterAndSaveDisks(int monitorCount) throws IOException {

@@ -33,7 +33,7 @@ class StorageTest extends ClusterFixture {
     cluster.startMonitors(0, 1, 2);
 
     for (int index = 0; index < 3; index++) {
-      assertFindingsAfterRestart(index, 1, findings);
+      assertUnprovenFindings(index, 1, findings);
     }
   }
 
@@ -63,7 +63,8 @@ class StorageTest extends ClusterFixture {
     cluster.stopMonitors(0);
     cluster.startMonitors(0);
 
-    JsonNode after = waitForAnswer(0, 0);
+    waitForQuorum(0);
+    JsonNode after = cluster.getVerdict(0, 0);
     assertThat(after.get("status").asString()).isEqualTo("UNKNOWN");
     assertThat(after.get("source")).isEqualTo(before.get("source"));
     assertThat(after.get("age_seconds").asDouble())

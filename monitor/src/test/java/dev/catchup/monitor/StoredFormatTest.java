@@ -99,12 +99,12 @@ class StoredFormatTest extends ClusterFixture {
   private void startAndAssertFindings() throws Exception {
     cluster.getAgent().setReporting(false);
     cluster.startMonitors(0);
-    waitForAnswer(0, 0);
+    waitForQuorum(0);
     assertFindings();
   }
 
   private void assertFindings() throws Exception {
-    JsonNode open = cluster.get(0, "/api/v1/findings?state=open").body().get("findings");
+    JsonNode open = cluster.get(0, "/api/v1/findings?partial=true").body().get("findings");
     JsonNode closed = cluster.get(0, "/api/v1/findings?state=closed").body().get("findings");
     assertThat(open.findValuesAsString("id")).containsExactlyInAnyOrder("f-1", "f-2");
     assertThat(open.findValuesAsString("first_key")).containsExactly("key-41", "key-41");

@@ -51,7 +51,7 @@ public final class RecoveryCodec {
     return new LogPosition(proto.getTerm(), proto.getIndex());
   }
 
-  private static LogPositionProto encodePosition(LogPosition position) {
+  public static LogPositionProto encodePosition(LogPosition position) {
     return LogPositionProto.newBuilder()
         .setTerm(position.term())
         .setIndex(position.index())

@@ -69,6 +69,7 @@ public final class ReportCodec {
             .setLagMillis(result.lagMillis())
             .setLagEntryCount(result.lagEntryCount())
             .setIsComplete(result.isComplete())
+            .setIsSettled(result.isSettled())
             .setTrackerId(result.trackerId())
             .setRoundNumber(result.roundNumber())
             .setTransientGapCount(result.transientGapCount());
@@ -89,6 +90,7 @@ public final class ReportCodec {
         proto.getLagMillis(),
         proto.getLagEntryCount(),
         proto.getIsComplete(),
+        proto.getIsSettled(),
         proto.getTrackerId(),
         proto.getRoundNumber(),
         proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),

@@ -1,5 +1,6 @@
 package dev.catchup.cli.client;
 
+import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -47,20 +48,26 @@ final class ListFindingsCommand implements Runnable {
     String stateName = state.name().toLowerCase(Locale.ROOT);
     Map<String, String> parameters = options.createParameters();
     parameters.put("state", stateName);
+    parameters.put("partial", "true");
     JsonNode response =
         options
             .createClient()
             .fetchJson(new MonitorClient.Request("/api/v1/findings", parameters, "findings"));
     PrintWriter writer = spec.commandLine().getOut();
     JsonNode findings = response.path("findings");
+    boolean isComplete = !response.hasNonNull("problem");
     if (options.isJson) {
       ConnectionOptions.printJson(writer, response);
-    } else if (findings.isEmpty()) {
-      writer.println(state == StateFilter.ALL ? "No findings." : "No " + stateName + " findings.");
-    } else {
+    } else if (!findings.isEmpty()) {
       List<List<String>> rows = new ArrayList<>(List.of(HEADER));
       findings.forEach(finding -> rows.add(formatRow(finding)));
       TerminalText.printTable(writer, rows);
+    } else if (isComplete) {
+      writer.println(state == StateFilter.ALL ? "No findings." : "No " + stateName + " findings.");
+    }
+    if (!isComplete) {
+      writer.flush();
+      throw new CommandException("the list is incomplete: " + response.path("problem").asString());
     }
   }
 

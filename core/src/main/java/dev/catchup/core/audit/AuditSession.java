@@ -192,6 +192,7 @@ public final class AuditSession {
       tracker.acceptKnownGaps(previous.listGroups(nowNanos, this::findKeyName), nowNanos);
       previous.releaseLimits();
     }
+    tracker.beginSession();
     start = newStart;
     round = null;
     undecidedCount = 0;
@@ -246,6 +247,7 @@ public final class AuditSession {
             isLagKnown ? lag.entryCount() : -1,
             // A deferred key may belong to a finding of which this tracker was never told.
             isComplete && !judge.hasDeferredKey(),
+            tracker.isSettled(),
             tracker.getId(),
             tracker.getRoundNumber(),
             gaps,

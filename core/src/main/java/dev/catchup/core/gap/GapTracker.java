@@ -57,6 +57,11 @@ public final class GapTracker {
   private long inheritedAppliedPosition = Positions.NONE;
   private long transientGapCount;
 
+  /** The first round of the present session whose groups accounted for every gap. */
+  private long firstCoveringRound = Long.MAX_VALUE;
+
+  private boolean isSettled;
+
   public GapTracker(long id, GapRules rules, GapLimits limits) {
     this.id = id;
     this.rules = rules;
@@ -74,6 +79,17 @@ public final class GapTracker {
 
   public long getTransientGapCount() {
     return transientGapCount;
+  }
+
+  /** See {@link dev.catchup.core.report.AuditResult#isSettled}. */
+  public boolean isSettled() {
+    return isSettled;
+  }
+
+  /** Another tracker may have confirmed gaps since this one's last round. */
+  public void beginSession() {
+    firstCoveringRound = Long.MAX_VALUE;
+    isSettled = false;
   }
 
   /** Returns whether gaps exceed the key limit, or did so and are not all accounted for yet. */
@@ -227,6 +243,10 @@ public final class GapTracker {
       inheritedGaps.clear();
       inheritedAppliedPosition = Positions.NONE;
     }
+    if (!isSettled && (isComplete || isUntrackedRangeListed())) {
+      firstCoveringRound = Math.min(firstCoveringRound, roundNumber);
+      isSettled = areEarlierGapsDecided();
+    }
     return isComplete;
   }
 
@@ -251,7 +271,7 @@ public final class GapTracker {
    */
   public Optional<GapGroup> findGap(KeyId key, long nowNanos) {
     return Optional.ofNullable(gaps.get(key))
-        .filter(gap -> gap.isConfirmed || isModelProven || gap.evidence.isStated())
+        .filter(gap -> gap.isConfirmed || isCertain(gap))
         .map(gap -> GapGrouping.describeGap(gap, nowNanos));
   }
 
@@ -266,6 +286,21 @@ public final class GapTracker {
   /** Lists every tracked key, in no particular order. */
   public Stream<TrackedKey> streamKeys() {
     return gaps.values().stream().map(Gap::toTrackedKey);
+  }
+
+  private boolean isUntrackedRangeListed() {
+    return untrackedRange != null && gaps.values().stream().anyMatch(gap -> gap.isConfirmed);
+  }
+
+  /** Ignores later gaps, because a busy or decaying copy has an unconfirmed one in every round. */
+  private boolean areEarlierGapsDecided() {
+    return gaps.values().stream()
+        .noneMatch(
+            gap -> !gap.isConfirmed && isCertain(gap) && gap.firstSeenRound <= firstCoveringRound);
+  }
+
+  private boolean isCertain(Gap gap) {
+    return isModelProven || gap.evidence.isStated();
   }
 
   private void dateUntrackedRange() {
@@ -302,7 +337,7 @@ public final class GapTracker {
   }
 
   private boolean isReadyToConfirm(Gap gap) {
-    boolean isCertain = isModelProven || gap.evidence.isStated();
+    boolean isCertain = isCertain(gap);
     inheritedGaps.forEach(inherited -> inherited.applyTo(gap, isCertain));
     // Under a lower watermark, the copy may be applying the entry again.
     gap.wasApplied |=

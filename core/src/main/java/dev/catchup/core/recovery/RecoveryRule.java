@@ -60,8 +60,7 @@ public final class RecoveryRule {
         replicas.stream()
             .mapToLong(ReplicaStatus::term)
             .reduce(witnessed.position().term(), Math::max);
-    if (responders.containsAll(membership.listNames())
-        || membership.intersectsEveryQuorum(selectNames(ReplicaStatus::isRecovered))) {
+    if (responders.containsAll(membership.listNames()) || areRecoveredReplicasSufficient()) {
       return new RecoveryFloor(term, newestReplica.lastPosition());
     }
     if (mayUseWitnesses
@@ -74,11 +73,21 @@ public final class RecoveryRule {
   }
 
   /**
-   * Returns whether committed entries may be on no disk any more. Meaningful once there is a floor.
-   * A live leader is ahead of its own log at the witnesses while it appends.
+   * Returns true unless the responses prove that the newest log has every committed entry. A silent
+   * or restarted witness proves nothing. Meaningful once there is a floor.
    */
   public boolean isLossSuspected() {
-    return isBehindWitnesses() && replicas.stream().noneMatch(ReplicaStatus::isLeader);
+    long witnessedTerm = witnessed.position().term();
+    // A live leader is ahead of its own log at the witnesses while it appends.
+    boolean hasCurrentLeader =
+        replicas.stream()
+            .anyMatch(replica -> replica.isLeader() && replica.term() >= witnessedTerm);
+    // A leader that was elected after a loss outranks the witnessed entry without holding it.
+    boolean holdsWitnessedEntry =
+        hasWitnessMajority
+            && !isBehindWitnesses()
+            && newestReplica.lastPosition().term() == witnessedTerm;
+    return !hasCurrentLeader && !holdsWitnessedEntry && !areRecoveredReplicasSufficient();
   }
 
   public Membership getMembership() {
@@ -87,6 +96,10 @@ public final class RecoveryRule {
 
   public long getLastFindingId() {
     return witnessed.lastFindingId();
+  }
+
+  private boolean areRecoveredReplicasSufficient() {
+    return getMembership().intersectsEveryQuorum(selectNames(ReplicaStatus::isRecovered));
   }
 
   private boolean isBehindWitnesses() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param lagEntryCount the number of entries above the same position; -1 if unknown
  * @param isComplete whether {@code gaps} covers every key that is not correct through the lower of
  *     {@code watermark} and {@code head}; only a complete result can show a repair
+ * @param isSettled whether every gap that existed when the audit session began is in a confirmed
+ *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed
  * @param trackerId identifies the source agent's table of gaps for this view-shard
  * @param roundNumber increases with each snapshot that one tracker judges
  * @param gaps the confirmed and the unconfirmed groups
@@ -31,6 +33,7 @@ public record AuditResult(
     long lagMillis,
     long lagEntryCount,
     boolean isComplete,
+    boolean isSettled,
     long trackerId,
     long roundNumber,
     List<GapGroup> gaps,
@@ -46,6 +49,7 @@ public record AuditResult(
         lagMillis,
         lagEntryCount,
         isComplete,
+        isSettled,
         trackerId,
         roundNumber,
         newGaps,

@@ -1,5 +1,7 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.recovery.LogPosition;
+
 /** One change to the replicated state. */
 public sealed interface Command {
   /** Adds a view-shard to the inventory, or changes its owner. */
@@ -18,6 +20,12 @@ public sealed interface Command {
   record SetThrottle(Throttle throttle) implements Command {}
 
   record RemoveThrottle(String view) implements Command {}
+
+  /** Starts a rebuild of all view-shards, because entries after {@code position} may be lost. */
+  record RecordLoss(LogPosition position) implements Command {}
+
+  /** States that the findings of a view-shard reflect a settled result. */
+  record FinishRebuild(ViewShard viewShard) implements Command {}
 
   /** Closes a finding on the evidence of {@code round}. */
   record CloseFinding(ViewShard viewShard, long findingId, Resolution resolution, Round round)

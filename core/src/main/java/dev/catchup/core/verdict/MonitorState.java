@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
@@ -47,6 +48,7 @@ public final class MonitorState {
   private long reservedFindingId;
 
   private long plannedFindingId;
+  private LogPosition suspectedLoss = LogPosition.EMPTY;
 
   public MonitorState(Settings settings, long nowNanos) {
     this.settings = settings;
@@ -74,7 +76,8 @@ public final class MonitorState {
       AuditResult result = report.result();
       if (result != null
           && (result.gaps().stream().anyMatch(GapGroup::isConfirmed)
-              || !replicated.getFindings().getOpenFindings(viewShard).isEmpty())) {
+              || !replicated.getFindings().getOpenFindings(viewShard).isEmpty()
+              || replicated.getRebuilds().isPending(viewShard))) {
         unreconciled.add(viewShard);
       }
     }
@@ -97,6 +100,7 @@ public final class MonitorState {
   /** Returns whether {@link #planBatch} may return a batch. */
   public boolean hasPendingChanges() {
     return !unreconciled.isEmpty()
+        || hasUnrecordedLoss()
         || replicated.getThrottles().hasExpiringThrottle()
         || !inventoryReconciler.isInventoryEqual();
   }
@@ -118,7 +122,10 @@ public final class MonitorState {
    */
   public Optional<Batch> planBatch(long nowNanos, long timeMillis, boolean mayChangeInventory) {
     List<Command> commands =
-        mayChangeInventory ? inventoryReconciler.planCommands(nowNanos) : List.of();
+        hasUnrecordedLoss() ? List.of(new Command.RecordLoss(suspectedLoss)) : List.of();
+    if (commands.isEmpty() && mayChangeInventory) {
+      commands = inventoryReconciler.planCommands(nowNanos);
+    }
     if (commands.isEmpty()) {
       commands = replicated.getThrottles().planExpiries(timeMillis);
     }
@@ -203,14 +210,16 @@ public final class MonitorState {
     backlog.clear();
   }
 
-  /** Makes every view-shard UNKNOWN until its findings agree with a report from its owner. */
-  public void recordLogLoss(long nowNanos) {
-    recovery.recordLoss(settings.owners().keySet(), nowNanos);
+  /** Plans a {@link Command.RecordLoss}, unless the log has one for {@code position} or later. */
+  public void suspectLoss(LogPosition position) {
+    if (suspectedLoss.isBefore(position)) {
+      suspectedLoss = position;
+    }
   }
 
-  /** Ends the effect of {@link #recordLogLoss} where it can. Returns whether it has ended. */
-  public boolean checkFindingsRebuilt() {
-    return recovery.removeRebuilt(this::isRebuilt);
+  /** Returns whether verdicts do not yet reflect {@link #suspectLoss}, and must not be served. */
+  public boolean hasUnrecordedLoss() {
+    return replicated.getRebuilds().getLossPosition().isBefore(suspectedLoss);
   }
 
   /** Returns empty if neither the inventory nor the configuration has {@code viewShard}. */
@@ -244,6 +253,18 @@ public final class MonitorState {
    */
   public boolean hasViewShard(Predicate<ViewShard> filter) {
     return listExpectedViewShards().keySet().stream().anyMatch(filter);
+  }
+
+  /** Returns, in order, the view-shards whose open findings may not all be listed. */
+  public List<ViewShard> listIncompleteViewShards() {
+    RebuildTable rebuilds = replicated.getRebuilds();
+    if (!rebuilds.isRebuilding()) {
+      return List.of();
+    }
+    return listExpectedViewShards().entrySet().stream()
+        .filter(entry -> rebuilds.mayLackFindings(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public List<Finding> listOpenFindings() {
@@ -307,14 +328,21 @@ public final class MonitorState {
   private List<Command> reconcileFindings(
       ViewShard viewShard, LongSupplier findingIds, long timeMillis) {
     Evidence evidence = findDecisiveEvidence(viewShard);
-    return evidence == null
-        ? List.of()
-        : FindingReconciler.reconcile(
-            viewShard,
-            evidence.result(),
-            replicated.getFindings().getOpenFindings(viewShard),
-            findingIds,
-            timeMillis);
+    if (evidence == null) {
+      return List.of();
+    }
+    List<Command> commands =
+        new ArrayList<>(
+            FindingReconciler.reconcile(
+                viewShard,
+                evidence.result(),
+                replicated.getFindings().getOpenFindings(viewShard),
+                findingIds,
+                timeMillis));
+    if (canFinishRebuild(viewShard, evidence)) {
+      commands.add(new Command.FinishRebuild(viewShard));
+    }
+    return commands;
   }
 
   /** Returns the owner's evidence, unless the findings already reflect a newer result. */
@@ -328,11 +356,13 @@ public final class MonitorState {
         : null;
   }
 
-  private boolean isRebuilt(ViewShard viewShard) {
-    String owner = settings.owners().getOrDefault(viewShard, Assignment.NO_OWNER);
-    return owner.equals(Assignment.NO_OWNER)
-        || (findDecisiveEvidence(viewShard) != null
-            && reconcileFindings(viewShard, () -> 0, 0).isEmpty());
+  /** The rebuild must outlast the inventory's batches, so that it covers the last of them too. */
+  private boolean canFinishRebuild(ViewShard viewShard, Evidence evidence) {
+    RebuildTable rebuilds = replicated.getRebuilds();
+    return rebuilds.isPending(viewShard)
+        && evidence.result().isSettled()
+        && evidence.earliestNanos() - rebuilds.getStartNanos() > 0
+        && inventoryReconciler.isInventoryEqual();
   }
 
   private void recordInventoryChange(long nowNanos) {
@@ -345,12 +375,6 @@ public final class MonitorState {
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
-    return new VerdictEvaluator(
-        settings,
-        evidenceTable,
-        replicated.getFindings(),
-        replicated.getThrottles(),
-        recovery,
-        time);
+    return new VerdictEvaluator(settings, evidenceTable, replicated, recovery, time);
   }
 }

@@ -15,10 +15,4 @@ public record ReadTime(long nowNanos, OptionalLong noQuorumSinceNanos) {
       new Problem(
           Reason.NO_QUORUM,
           "this monitor cannot confirm with a majority of the monitors that its findings are current");
-
-  public static final Problem FINDINGS_LOST =
-      new Problem(
-          Reason.NO_QUORUM,
-          "the monitors' disks lack entries that agents witnessed; waiting for the copy agents'"
-              + " reports to open the findings again");
 }

@@ -3,12 +3,14 @@ package dev.catchup.core.verdict;
 import java.util.TreeMap;
 
 /**
- * The state that every monitor derives from the replicated log: inventory, findings and throttles.
+ * The state that every monitor derives from the replicated log: inventory, findings, throttles and
+ * rebuilds.
  */
 final class ReplicatedState {
   private final Inventory inventory = new Inventory();
   private final FindingTable findings;
   private final ThrottleTable throttles = new ThrottleTable();
+  private final RebuildTable rebuilds = new RebuildTable(inventory);
   private long version;
 
   ReplicatedState() {
@@ -19,6 +21,7 @@ final class ReplicatedState {
     snapshot.inventory().forEach(inventory::assign);
     findings = new FindingTable(snapshot, nowNanos);
     snapshot.throttles().forEach(throttle -> throttles.putThrottle(throttle, nowNanos));
+    rebuilds.restoreSnapshot(snapshot, nowNanos);
     version = snapshot.version();
   }
 
@@ -30,10 +33,13 @@ final class ReplicatedState {
     version++;
     for (Command command : batch.commands()) {
       switch (command) {
-        case Command.AssignOwner(ViewShard viewShard, String owner) ->
-            inventory.assign(viewShard, new Assignment(owner, version));
+        case Command.AssignOwner(ViewShard viewShard, String owner) -> {
+          rebuilds.recordAssignment(viewShard, nowNanos);
+          inventory.assign(viewShard, new Assignment(owner, version));
+        }
         case Command.RemoveViewShard(ViewShard viewShard) -> {
           inventory.remove(viewShard);
+          rebuilds.removeViewShard(viewShard);
           findings.archiveFindings(viewShard, batch.timeMillis());
         }
         case Command.PutFinding(Finding finding) -> {
@@ -44,6 +50,8 @@ final class ReplicatedState {
             findings.acknowledgeFinding(acknowledge, batch.timeMillis());
         case Command.SetThrottle(Throttle throttle) -> throttles.putThrottle(throttle, nowNanos);
         case Command.RemoveThrottle(String view) -> throttles.removeThrottle(view);
+        case Command.RecordLoss loss -> rebuilds.recordLoss(loss.position(), nowNanos);
+        case Command.FinishRebuild(ViewShard viewShard) -> rebuilds.removeViewShard(viewShard);
         case Command.CloseFinding close ->
             findings.closeFinding(close, batch.timeMillis(), nowNanos);
       }
@@ -60,7 +68,9 @@ final class ReplicatedState {
         findings.listOpenFindings(),
         findings.listClosedFindings(),
         findings.listAnnotations(),
-        throttles.listThrottles());
+        throttles.listThrottles(),
+        rebuilds.listPendingViewShards(),
+        rebuilds.getLossPosition());
   }
 
   Inventory getInventory() {
@@ -73,6 +83,10 @@ final class ReplicatedState {
 
   ThrottleTable getThrottles() {
     return throttles;
+  }
+
+  RebuildTable getRebuilds() {
+    return rebuilds;
   }
 
   long getVersion() {

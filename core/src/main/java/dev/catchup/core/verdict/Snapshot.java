@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.recovery.LogPosition;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param lastChanges the result that last changed a finding of each view-shard
  * @param closedFindings from the oldest to the newest
  * @param annotations by finding ID
+ * @param lossPosition of the latest {@link Command.RecordLoss}
  */
 public record Snapshot(
     long version,
@@ -19,4 +21,6 @@ public record Snapshot(
     List<Finding> openFindings,
     List<ClosedFinding> closedFindings,
     Map<Long, Annotation> annotations,
-    List<Throttle> throttles) {}
+    List<Throttle> throttles,
+    List<ViewShard> pendingRebuilds,
+    LogPosition lossPosition) {}

@@ -23,21 +23,22 @@ final class VerdictEvaluator {
   private final EvidenceTable evidenceTable;
   private final FindingTable findingTable;
   private final ThrottleTable throttleTable;
+  private final RebuildTable rebuildTable;
   private final RecoveryState recovery;
   private final ReadTime time;
 
   VerdictEvaluator(
       Settings settings,
       EvidenceTable evidenceTable,
-      FindingTable findingTable,
-      ThrottleTable throttleTable,
+      ReplicatedState replicated,
       RecoveryState recovery,
       ReadTime time) {
     this.recovery = recovery;
-    this.throttleTable = throttleTable;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
-    this.findingTable = findingTable;
+    findingTable = replicated.getFindings();
+    throttleTable = replicated.getThrottles();
+    rebuildTable = replicated.getRebuilds();
     this.time = time;
   }
 
@@ -56,7 +57,7 @@ final class VerdictEvaluator {
             ? listUnconfirmedGaps(evidence.result(), findings)
             : List.of();
 
-    Failure failure = recovery.findFailure(viewShard, time);
+    Failure failure = recovery.findFailure(time);
     if (failure == null) {
       failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
     }
@@ -73,6 +74,12 @@ final class VerdictEvaluator {
       } else {
         status = isLagging(viewShard, evidence.result()) ? Status.LAGGING : Status.CAUGHT_UP;
       }
+    }
+    if (time.noQuorumSinceNanos().isEmpty()
+        && rebuildTable.mayLackFindings(viewShard, assignment)) {
+      status = Status.UNKNOWN;
+      failure = rebuildTable.createFailure(failure);
+      evidenceFailure = failure;
     }
     return new Verdict(
         viewShard,

@@ -49,6 +49,24 @@ class GapConfirmationTest {
   }
 
   @Test
+  void settlesOnceTheGapsOfTheSessionsFirstRoundAreConfirmed() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, 77);
+    assertThat(fixture.runRound().isSettled()).isTrue();
+
+    fixture.replaceSession(null);
+    assertThat(fixture.runRounds(40).isSettled()).isFalse();
+    fixture.skipWrite(6, 77);
+    assertThat(fixture.runRounds(6).isSettled()).isFalse();
+
+    AuditResult result = fixture.runRound();
+    assertThat(result.isSettled()).isTrue();
+    assertThat(result.gaps()).extracting(GapGroup::isConfirmed).containsExactly(true, false);
+    fixture.copy.endSession();
+    assertThat(fixture.runRound().isSettled()).isFalse();
+  }
+
+  @Test
   void countsGapThatClosesBeforeConfirmation() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, 77);

@@ -22,7 +22,27 @@ class RecoveryRuleTest {
             1);
 
     assertThat(rule.decideFloor(false)).isEqualTo(new RecoveryFloor(7, new LogPosition(1, 9)));
-    assertThat(rule.isLossSuspected()).isFalse();
+  }
+
+  @Test
+  void suspectsALossUnlessWitnessesOrRecoveredMonitorsExcludeIt() {
+    ReplicaStatus a = createStatus("a", 5, false, THREE);
+    ReplicaStatus b = createStatus("b", 5, false, THREE);
+    ReplicaStatus c = createStatus("c", 5, true, THREE);
+    WitnessRecord current = new WitnessRecord(new LogPosition(1, 5), 0);
+
+    assertThat(isLossSuspected(List.of(a, b, c), current, current)).isFalse();
+    assertThat(isLossSuspected(List.of(a, createStatus("b", 5, true, THREE), c))).isFalse();
+    assertThat(isLossSuspected(List.of(a, b, c))).isTrue();
+    assertThat(isLossSuspected(List.of(a, b, c), current, WitnessRecord.NONE)).isTrue();
+  }
+
+  @Test
+  void suspectsALossIfTheNewestLogOutranksTheWitnessedEntryByItsTermAlone() {
+    ReplicaStatus elected = new ReplicaStatus("a", 2, new LogPosition(2, 3), false, false, THREE);
+    WitnessRecord record = new WitnessRecord(new LogPosition(1, 5), 0);
+
+    assertThat(isLossSuspected(List.of(elected), record, record)).isTrue();
   }
 
   @Test
@@ -90,6 +110,10 @@ class RecoveryRuleTest {
   private static RecoveryRule.Decision decideFloor(
       List<ReplicaStatus> replicas, WitnessRecord... records) {
     return new RecoveryRule(replicas, List.of(records), 3).decideFloor(true);
+  }
+
+  private static boolean isLossSuspected(List<ReplicaStatus> replicas, WitnessRecord... records) {
+    return new RecoveryRule(replicas, List.of(records), 3).isLossSuspected();
   }
 
   private static ReplicaStatus createStatus(

@@ -22,11 +22,19 @@ final class MonitorFixture {
   static final String OWNER = "copy-0";
   static final long HEAD = 1_000;
 
-  final MonitorState state = new MonitorState(createSettings(Map.of(VIEW_SHARD, OWNER)), 0);
+  final MonitorState state;
   long nowNanos;
 
+  /** Creates a monitor that has committed its inventory and finished the initial rebuild. */
   MonitorFixture() {
+    this(Map.of(VIEW_SHARD, OWNER));
     commitBatches();
+    state.applyBatch(new Batch(1, 0, List.of(new Command.FinishRebuild(VIEW_SHARD))), 0);
+  }
+
+  /** Creates a monitor with an empty log. */
+  MonitorFixture(Map<ViewShard, String> owners) {
+    state = new MonitorState(createSettings(owners), 0);
   }
 
   static Settings createSettings(Map<ViewShard, String> owners) {
@@ -101,6 +109,7 @@ final class MonitorFixture {
     private long lagMillis;
     private boolean isComplete = true;
     private Problem problem;
+    private boolean isSettled = true;
 
     ResultBuilder(Round round, List<GapGroup> gaps) {
       this.round = round;
@@ -132,6 +141,11 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withSettled(boolean value) {
+      isSettled = value;
+      return this;
+    }
+
     AuditResult build() {
       long verifiedPosition =
           isComplete
@@ -148,6 +162,7 @@ final class MonitorFixture {
           lagMillis,
           0,
           isComplete,
+          isSettled,
           round.trackerId(),
           round.number(),
           gaps,

@@ -180,7 +180,7 @@ class VerdictTest {
   @Test
   void delaysRevertingAnInventoryFromANewerConfiguration() {
     monitor.state.applyBatch(
-        new Batch(1, 0, List.of(new Command.AssignOwner(VIEW_SHARD, "copy-1"))), monitor.nowNanos);
+        new Batch(2, 0, List.of(new Command.AssignOwner(VIEW_SHARD, "copy-1"))), monitor.nowNanos);
 
     assertThat(monitor.commitBatches()).isZero();
     monitor.advanceMillis(InventoryReconciler.REVERT_DELAY.toMillis());

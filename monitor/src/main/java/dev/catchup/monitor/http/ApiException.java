@@ -28,14 +28,17 @@ final class ApiException extends RuntimeException {
   /** Throws a 503 unless the read barrier has passed. */
   static void requireQuorum(OptionalLong noQuorumSinceNanos) {
     if (noQuorumSinceNanos.isPresent()) {
-      throw new ApiException(
-          HttpStatus.SERVICE_UNAVAILABLE, ReadTime.NO_QUORUM.detail(), Reason.NO_QUORUM);
+      throw createNoQuorumError(ReadTime.NO_QUORUM.detail());
     }
+  }
+
+  static ApiException createNoQuorumError(String message) {
+    return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, message, Reason.NO_QUORUM);
   }
 
   /** Replaces the general text of {@link #requireQuorum} with what the monitor waits for. */
   ApiException withOutageCause(Problem cause) {
-    return reason == Reason.NO_QUORUM
+    return ReadTime.NO_QUORUM.detail().equals(getMessage())
         ? new ApiException(HttpStatus.valueOf(statusCode), cause.detail(), cause.reason())
         : this;
   }

@@ -18,6 +18,7 @@ import dev.catchup.monitor.operator.KeyExporter;
 import dev.catchup.monitor.operator.OperatorContext;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,8 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
       throws InterruptedException {
     Query query = new Query(context, "id", "view", "shard", "format");
     ExportFormat format = query.findEnum("format", ExportFormat.class).orElse(ExportFormat.JSONL);
-    List<Finding> findings = selectFindings(query);
+    List<String> problems = new ArrayList<>();
+    List<Finding> findings = selectFindings(query, problems);
     HttpResponseWriter stream = HttpResponse.streaming();
     stream.write(
         ResponseHeaders.builder(HttpStatus.OK)
@@ -65,9 +67,8 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
                 }
               });
       exporter.exportKeys(findings, Long.MAX_VALUE);
-      writeChunk(
-          stream,
-          output -> format.writeSummary(output, exporter.getKeyCount(), exporter.getProblems()));
+      problems.addAll(exporter.getProblems());
+      writeChunk(stream, output -> format.writeSummary(output, exporter.getKeyCount(), problems));
       stream.close();
     } catch (InterruptedException | RuntimeException e) {
       stream.abort(e); // The client must not see the regular end of a response.
@@ -75,7 +76,8 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     }
   }
 
-  private List<Finding> selectFindings(Query query) {
+  /** Adds to {@code problems} why the selection may be incomplete. */
+  private List<Finding> selectFindings(Query query, List<String> problems) {
     Predicate<ViewShard> filter = query.createViewShardFilter();
     String id = query.findText("id").orElse(null);
     if (id != null) {
@@ -88,6 +90,7 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     if (!operator.state().read(state -> state.hasViewShard(filter))) {
       throw query.createNoMatchError();
     }
+    FindingsEndpoint.describeIncompleteness(operator.state(), filter).ifPresent(problems::add);
     return operator.state().read(MonitorState::listOpenFindings).stream()
         .filter(finding -> filter.test(finding.viewShard()))
         .toList();

@@ -8,7 +8,9 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.operator.FindingEntry;
+import dev.catchup.monitor.state.SharedState;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -22,7 +24,8 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    Query query = new Query(context, "view", "shard", "state", "limit");
+    Query query = new Query(context, "view", "shard", "state", "limit", "partial");
+    boolean acceptsPartial = query.isEnabled("partial");
     int limit = query.findNumber("limit").orElse(Integer.MAX_VALUE);
     Predicate<ViewShard> filter = query.createViewShardFilter();
     StateFilter stateFilter = query.findEnum("state", StateFilter.class).orElse(StateFilter.OPEN);
@@ -30,6 +33,14 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
         api.listExecutor(),
         noQuorumSinceNanos -> {
           ApiException.requireQuorum(noQuorumSinceNanos);
+          String problem =
+              stateFilter == StateFilter.CLOSED
+                  ? null
+                  : describeIncompleteness(api.state(), filter).orElse(null);
+          if (problem != null && !acceptsPartial) {
+            throw ApiException.createNoQuorumError(
+                problem + "; partial=true lists the known findings");
+          }
           List<FindingEntry> rows =
               api.state().read(state -> listRows(state, stateFilter)).stream()
                   .filter(row -> filter.test(row.finding().viewShard()))
@@ -41,6 +52,7 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
               HttpStatus.OK,
               json -> {
                 json.writeNumberProperty("total_count", rows.size());
+                json.writeStringProperty("problem", problem);
                 Json.writeObjects(
                     json,
                     "findings",
@@ -48,6 +60,22 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
                     row -> FindingJson.writeEntry(json, row));
               });
         });
+  }
+
+  /**
+   * Returns why the open findings that pass {@code filter} may be incomplete. Must be called before
+   * they are read, because a rebuild may finish in between.
+   */
+  static Optional<String> describeIncompleteness(SharedState state, Predicate<ViewShard> filter) {
+    List<ViewShard> viewShards =
+        state.read(MonitorState::listIncompleteViewShards).stream().filter(filter).toList();
+    return viewShards.stream()
+        .findFirst()
+        .map(
+            first ->
+                ("findings may be unlisted for %d view-shard(s), such as %s shard %d, that have not"
+                        + " been audited since the monitors started with an empty or possibly old log")
+                    .formatted(viewShards.size(), first.view(), first.shard()));
   }
 
   private static List<FindingEntry> listRows(MonitorState state, StateFilter stateFilter) {

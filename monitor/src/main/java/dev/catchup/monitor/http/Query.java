@@ -68,6 +68,15 @@ final class Query {
     return Optional.ofNullable(parameters.get(name)).filter(value -> !value.isEmpty());
   }
 
+  /** Reads {@code true} or {@code false}, which is the default. */
+  boolean isEnabled(String name) {
+    String value = findText(name).orElse("false");
+    if (!value.matches("(?i)true|false")) {
+      throw createError(name + " must be true or false, but is '" + value + "'");
+    }
+    return Boolean.parseBoolean(value);
+  }
+
   Optional<Integer> findNumber(String name) {
     return findText(name).map(value -> parseNumber(name, value));
   }

@@ -50,9 +50,13 @@ final class LeaderTasks {
       return;
     }
     lastRunNanos = nowNanos;
-    context.witnesses.writeRecord(
-        new WitnessRecord(replica.getLastPosition(), context.recoveryTarget.getLastFindingId()));
     List<PeerStatus> statuses = context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false);
+    context.adoptSuspectedLosses(statuses);
+    // Until the log records a loss, the witnesses' older record is the only trace of it.
+    if (!context.recoveryTarget.hasUnrecordedLoss()) {
+      context.witnesses.writeRecord(
+          new WitnessRecord(replica.getLastPosition(), context.recoveryTarget.getLastFindingId()));
+    }
     connections.reconnectSilentFollowers(PeerStatuses.selectNames(statuses, _ -> true));
     if (pendingChange.isDone()) {
       followConfig(statuses);

@@ -131,6 +131,7 @@ final class RatisReplica implements AutoCloseable {
           status
               .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
               .setInventoryFingerprint(context.getInventoryFingerprint())
+              .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
               .addAllConfiguredMonitors(context.listConfiguredNames())
               .build());
     } catch (IllegalStateException | IllegalArgumentException e) {

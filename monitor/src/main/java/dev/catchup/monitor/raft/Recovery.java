@@ -6,7 +6,6 @@ import dev.catchup.core.recovery.RecoveryRule;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
@@ -32,8 +31,11 @@ final class Recovery {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** After a loss, a copy agent that is down withholds all answers for no longer than this. */
-  private static final Duration REBUILD_TIMEOUT = Duration.ofSeconds(15);
+  private static final Problem LOSS_UNRECORDED =
+      new Problem(
+          Reason.NO_QUORUM,
+          "the monitors cannot show that their disks hold every committed entry, and wait for a"
+              + " leader to start rebuilding the findings");
 
   private final ReplicaContext context;
   private final RatisReplica replica;
@@ -42,7 +44,6 @@ final class Recovery {
   private boolean isMatchIndexReset;
   private boolean isRecovered;
   private boolean areElectionsResumed;
-  private boolean isRebuilt;
 
   Recovery(ReplicaContext context, RatisReplica replica) {
     this.context = context;
@@ -63,9 +64,8 @@ final class Recovery {
     if (!areElectionsResumed && replica.getMembership().current().contains(context.node.name())) {
       resumeElections();
     }
-    isRebuilt = isRebuilt || context.recoveryTarget.checkFindingsRebuilt();
-    if (!isRebuilt && !hasElapsed(REBUILD_TIMEOUT, floorNanos)) {
-      return Optional.of(ReadTime.FINDINGS_LOST);
+    if (context.recoveryTarget.hasUnrecordedLoss()) {
+      return Optional.of(LOSS_UNRECORDED);
     }
     replica.joinReadQuorum();
     return Optional.empty();
@@ -102,8 +102,10 @@ final class Recovery {
   private RecoveryRule collectResponses() throws IOException, InterruptedException {
     List<WitnessRecord> records = context.witnesses.readRecords();
     PeerStatus local = replica.findStatus().orElseThrow(() -> new IOException("the log is closed"));
+    List<PeerStatus> statuses = context.collectStatuses(local, STATUS_TIMEOUT, _ -> false);
+    context.adoptSuspectedLosses(statuses);
     return new RecoveryRule(
-        context.collectStatuses(local, STATUS_TIMEOUT, _ -> false).stream()
+        statuses.stream()
             .map(status -> RecoveryCodec.decodeReplicaStatus(status.getReplica()))
             .toList(),
         records,
@@ -121,8 +123,7 @@ final class Recovery {
     floorNanos = System.nanoTime();
     context.recoveryTarget.reserveFindingIds(rule.getLastFindingId());
     if (rule.isLossSuspected()) {
-      LOG.warn("{}", ReadTime.FINDINGS_LOST.detail());
-      context.recoveryTarget.recordLogLoss();
+      context.suspectLoss(floor.position());
     }
     replica.requests.raiseTerm(floor.term());
     replica.gate.setFloor(floor);

@@ -3,6 +3,8 @@ package dev.catchup.monitor.raft;
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
 import dev.catchup.protocol.v1.PeerStatus;
@@ -27,6 +29,7 @@ public final class ReplicaContext implements AutoCloseable {
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
+  private volatile LogPosition suspectedLoss = LogPosition.EMPTY;
 
   public ReplicaContext(
       ClusterConfig config,
@@ -59,6 +62,24 @@ public final class ReplicaContext implements AutoCloseable {
 
   String getInventoryFingerprint() {
     return inventoryFingerprint;
+  }
+
+  LogPosition getSuspectedLoss() {
+    return suspectedLoss;
+  }
+
+  synchronized void suspectLoss(LogPosition position) {
+    if (suspectedLoss.isBefore(position)) {
+      suspectedLoss = position;
+      recoveryTarget.suspectLoss(position);
+    }
+  }
+
+  /** Only the leader can record a loss, and it may not be the monitor that noticed it. */
+  void adoptSuspectedLosses(List<PeerStatus> statuses) {
+    statuses.stream()
+        .filter(PeerStatus::hasSuspectedLoss)
+        .forEach(status -> suspectLoss(RecoveryCodec.decodePosition(status.getSuspectedLoss())));
   }
 
   List<String> listConfiguredNames() {

@@ -1,6 +1,7 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,9 +34,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
     void reserveFindingIds(long lastFindingId);
 
-    void recordLogLoss();
+    void suspectLoss(LogPosition position);
 
-    boolean checkFindingsRebuilt();
+    boolean hasUnrecordedLoss();
   }
 
   /** Applies the monitors and the witnesses of {@code config}. */

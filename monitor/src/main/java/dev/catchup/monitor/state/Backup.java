@@ -56,16 +56,17 @@ public final class Backup {
    */
   public static int restoreBackup(Path file, ClusterConfig config, MonitorConfig node)
       throws IOException {
-    byte[] snapshot;
+    MonitorSnapshotProto snapshot;
     int findingCount;
     try (InputStream input = Files.newInputStream(file)) {
-      snapshot = readSnapshot(input);
-      findingCount =
-          StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(snapshot)).openFindings().size();
+      snapshot = MonitorSnapshotProto.parseFrom(readSnapshot(input));
+      findingCount = StateCodec.decodeSnapshot(snapshot).openFindings().size();
     } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new IOException("cannot read the backup " + file + ": " + e, e);
     }
-    RatisStorage.createFromSnapshot(config, node, snapshot);
+    // A position of the former log would outrank the losses of the new one.
+    RatisStorage.createFromSnapshot(
+        config, node, snapshot.toBuilder().clearLossPosition().build().toByteArray());
     return findingCount;
   }
 

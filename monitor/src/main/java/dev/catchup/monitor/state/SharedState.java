@@ -1,5 +1,6 @@
 package dev.catchup.monitor.state;
 
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.Command;
@@ -88,13 +89,13 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   }
 
   @Override
-  public void recordLogLoss() {
-    update(locked -> locked.recordLogLoss(System.nanoTime()));
+  public void suspectLoss(LogPosition position) {
+    update(locked -> locked.suspectLoss(position));
   }
 
   @Override
-  public boolean checkFindingsRebuilt() {
-    return compute(MonitorState::checkFindingsRebuilt);
+  public boolean hasUnrecordedLoss() {
+    return read(MonitorState::hasUnrecordedLoss);
   }
 
   private <T> T callLocked(Lock heldLock, Function<MonitorState, T> function) {

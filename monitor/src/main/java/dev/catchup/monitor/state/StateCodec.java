@@ -1,6 +1,7 @@
 package dev.catchup.monitor.state;
 
 import com.google.common.collect.Maps;
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.verdict.Annotation;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Batch;
@@ -13,6 +14,7 @@ import dev.catchup.core.verdict.Snapshot;
 import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.AcknowledgeFindingProto;
 import dev.catchup.protocol.v1.AnnotationProto;
@@ -58,7 +60,11 @@ final class StateCodec {
         MonitorSnapshotProto.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setVersion(snapshot.version())
-            .setLastFindingId(snapshot.lastFindingId());
+            .setLastFindingId(snapshot.lastFindingId())
+            .setLossPosition(RecoveryCodec.encodePosition(snapshot.lossPosition()));
+    snapshot
+        .pendingRebuilds()
+        .forEach(viewShard -> proto.addPendingRebuilds(encodeViewShard(viewShard)));
     snapshot
         .inventory()
         .forEach(
@@ -110,7 +116,11 @@ final class StateCodec {
         proto.getOpenFindingsList().stream().map(StateCodec::decodeFinding).toList(),
         proto.getClosedFindingsList().stream().map(StateCodec::decodeClosedFinding).toList(),
         Map.copyOf(Maps.transformValues(proto.getAnnotationsMap(), StateCodec::decodeAnnotation)),
-        proto.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList());
+        proto.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList(),
+        proto.getPendingRebuildsList().stream().map(StateCodec::decodeViewShard).toList(),
+        proto.hasLossPosition()
+            ? RecoveryCodec.decodePosition(proto.getLossPosition())
+            : LogPosition.EMPTY);
   }
 
   static void checkFormatVersion(int formatVersion) throws IOException {
@@ -137,6 +147,10 @@ final class StateCodec {
       case Command.SetThrottle(Throttle throttle) ->
           proto.setSetThrottle(OperatorCodec.encodeThrottle(throttle));
       case Command.RemoveThrottle(String view) -> proto.setRemoveThrottle(view);
+      case Command.RecordLoss(LogPosition position) ->
+          proto.setRecordLoss(RecoveryCodec.encodePosition(position));
+      case Command.FinishRebuild(ViewShard viewShard) ->
+          proto.setFinishRebuild(encodeViewShard(viewShard));
       case Command.CloseFinding close ->
           proto.setCloseFinding(
               ClosureProto.newBuilder()
@@ -173,6 +187,9 @@ final class StateCodec {
       case SET_THROTTLE ->
           new Command.SetThrottle(OperatorCodec.decodeThrottle(proto.getSetThrottle()));
       case REMOVE_THROTTLE -> new Command.RemoveThrottle(proto.getRemoveThrottle());
+      case RECORD_LOSS ->
+          new Command.RecordLoss(RecoveryCodec.decodePosition(proto.getRecordLoss()));
+      case FINISH_REBUILD -> new Command.FinishRebuild(decodeViewShard(proto.getFinishRebuild()));
       case COMMAND_NOT_SET -> throw new IllegalArgumentException("unknown command in a batch");
     };
   }

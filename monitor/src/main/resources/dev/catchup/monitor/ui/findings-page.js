@@ -6,14 +6,15 @@ const MAX_ROW_COUNT = 200;
 export const findingsPage = {
   loadData: async (parameters) => {
     const state = parameters.get('state') === 'closed' ? 'closed' : 'open';
-    return {state, ...(await getJson(`findings?state=${state}&limit=${MAX_ROW_COUNT}`))};
+    return {state, ...(await getJson(`findings?state=${state}&limit=${MAX_ROW_COUNT}&partial=true`))};
   },
-  renderData: ({state, findings, total_count: totalCount}) => {
+  renderData: ({state, findings, problem, total_count: totalCount}) => {
     const otherState = state === 'open' ? 'closed' : 'open';
     return [
-      createElement('h1', {}, formatCount(totalCount, `${state} finding`), ' ',
+      createElement('h1', {}, formatCount(totalCount, `${problem ? 'known ' : ''}${state} finding`), ' ',
         createElement('small', {}, createElement('a', {href: `#/findings?state=${otherState}`}, `show ${otherState}`))),
-      createFindingsSection(findings, totalCount, {}),
+      ...(problem ? [createElement('section', {}, `The list is incomplete: ${problem}.`)] : []),
+      ...(problem && !findings.length ? [] : [createFindingsSection(findings, totalCount, {})]),
     ];
   },
 };

@@ -47,6 +47,7 @@ class ScenarioIT {
   @ValueSource(
       strings = {
         "node-faults",
+        "auditor-disks",
         "network-faults",
         "data-faults",
         "source-replicas",

@@ -1,0 +1,101 @@
+package dev.catchup.core.verdict;
+
+import static dev.catchup.core.verdict.MonitorFixture.OWNER;
+import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
+import static dev.catchup.core.verdict.MonitorFixture.buildResult;
+import static dev.catchup.core.verdict.MonitorFixture.createGap;
+import static dev.catchup.core.verdict.MonitorFixture.createGroup;
+import static dev.catchup.core.verdict.MonitorFixture.createReport;
+import static dev.catchup.core.verdict.MonitorFixture.createSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Reason;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Verdicts after a start with an empty or possibly old log. */
+class RebuildTest {
+  private static final ViewShard OTHER = new ViewShard("search", 1);
+  private static final LogPosition LOG_END = new LogPosition(2, 8);
+
+  @Test
+  void withholdsOnlyTheViewShardsOfAnAbsentAgentEvenAfterARestart() {
+    MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER, OTHER, "copy-1"));
+    assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD, OTHER);
+    monitor.commitBatches();
+    monitor.state.recordCallFailure(OWNER, "connection refused", 0);
+    monitor.recordReport("copy-1", createReport(OTHER, buildResult(1, 1).build(), 0));
+    monitor.commitBatches();
+
+    monitor.advanceMillis(3_600_000);
+    monitor.state.restoreSnapshot(monitor.state.createSnapshot(), monitor.nowNanos);
+
+    assertWithheld(monitor);
+    assertThat(monitor.getVerdict().problem().detail())
+        .startsWith("copy_agent_unreachable: connection refused");
+  }
+
+  @Test
+  void waitsUntilTheGapsOfANewTrackerAreConfirmed() {
+    MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
+    monitor.commitBatches();
+
+    monitor.commitResult(buildResult(1, 1, createGroup(0, 41, 41, false, 0)).withSettled(false));
+    assertWithheld(monitor);
+    monitor.recordResult(buildResult(1, 2, createGap(1, 41)));
+    assertWithheld(monitor);
+    monitor.commitBatches();
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+    assertThat(monitor.state.listIncompleteViewShards()).isEmpty();
+  }
+
+  @Test
+  void recordsALossOnceAndIgnoresEarlierEvidence() {
+    MonitorFixture monitor = new MonitorFixture();
+    monitor.recordResult(buildResult(1, 1));
+
+    monitor.state.suspectLoss(LOG_END);
+    assertThat(monitor.state.hasUnrecordedLoss()).isTrue();
+    monitor.commitBatches();
+    monitor.recordReport(OWNER, createReport(VIEW_SHARD, buildResult(1, 1).build(), 500));
+    monitor.commitBatches();
+    assertWithheld(monitor);
+
+    monitor.commitResult(buildResult(1, 2));
+    monitor.state.restoreSnapshot(monitor.state.createSnapshot(), monitor.nowNanos);
+    assertThat(monitor.state.hasUnrecordedLoss()).isFalse();
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+  }
+
+  @Test
+  void coversEveryBatchOfTheInventory() {
+    Map<ViewShard, String> owners = new HashMap<>();
+    for (int shard = 0; shard <= Batch.MAX_COMMAND_COUNT; shard++) {
+      owners.put(new ViewShard("search", shard), OWNER);
+    }
+    MonitorFixture monitor = new MonitorFixture(owners);
+
+    assertThat(monitor.commitBatches()).isEqualTo(2);
+    assertThat(monitor.state.listIncompleteViewShards()).hasSameSizeAs(owners.keySet());
+  }
+
+  @Test
+  void doesNotWithholdAViewShardThatIsAddedLater() {
+    MonitorFixture monitor = new MonitorFixture();
+
+    monitor.state.applySettings(createSettings(Map.of(VIEW_SHARD, OWNER, OTHER, OWNER)));
+    monitor.commitBatches();
+
+    assertThat(monitor.state.listIncompleteViewShards()).isEmpty();
+  }
+
+  private static void assertWithheld(MonitorFixture monitor) {
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.NO_QUORUM);
+    assertThat(monitor.getVerdict().canProveKeys()).isFalse();
+    assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD);
+  }
+}
