@@ -25,12 +25,13 @@ public final class BenchCommand implements Callable<Integer> {
     TRAFFIC,
     SOURCE,
     COPY,
+    LUCENE,
     MONITOR
   }
 
   @Parameters(
       paramLabel = "NAME",
-      description = "index, projection, traffic, source, copy or monitor.")
+      description = "index, projection, traffic, source, copy, lucene or monitor.")
   List<Name> names = List.of(Name.values());
 
   @Option(names = "--shards", description = "The shards in 'index' and 'copy'.")
@@ -38,7 +39,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--records-per-shard",
-      description = "The records per shard in 'index' and 'copy'.")
+      description = "The records per shard in 'index' and 'copy', and in all in 'lucene'.")
   int recordsPerShard = 2_000_000;
 
   @Option(names = "--applies-per-second", description = "The offered rate in 'copy'.")
@@ -77,6 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
           case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
           case COPY ->
               CopyHostBenchmark.runBenchmark(workload, appliesPerSecond, duration, directory);
+          case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
           case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);
         }
       } finally {

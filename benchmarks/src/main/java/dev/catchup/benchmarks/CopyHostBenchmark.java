@@ -3,11 +3,11 @@ package dev.catchup.benchmarks;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.net.httpserver.HttpServer;
 import dev.catchup.agent.Agent;
+import dev.catchup.benchmarks.Workload.Distribution;
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
 import dev.catchup.config.SourceConfig;
-import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -39,9 +40,11 @@ final class CopyHostBenchmark {
   /** A host has one store for each of five views. */
   private static final int STORE_COUNT = 5;
 
-  private static final int WRITER_COUNT = 8;
+  /** Divides the 33 shards, so that all of them get the same rate. */
+  private static final int WRITER_COUNT = 11;
+
   private static final int BATCH_SIZE = 500;
-  private static final Duration WARMUP = Duration.ofSeconds(10);
+  private static final Duration WARMUP = Duration.ofSeconds(5);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(15);
 
   private final Workload workload;
@@ -111,6 +114,26 @@ final class CopyHostBenchmark {
       throws Exception {
     Measurements.printFigure(
         "copy host, first verdicts", waitForReports(CopyHostBenchmark::areCaughtUp), "s");
+    Measurements.printFigure(
+        "copy host, first scrub after",
+        waitForReports(
+            reports -> reports.stream().allMatch(report -> report.storageCheckedAgeMillis() >= 0)),
+        "s more");
+    measureLoad(Distribution.UNIFORM, rate, duration, executor);
+    log.switchToZipfKeys();
+    measureLoad(Distribution.ZIPF, rate, duration, executor);
+    waitForReports(CopyHostBenchmark::areCaughtUp);
+    long lastPosition = log.commitEntries(0, 0) - 1;
+    writer.deleteRecord(0, lastPosition);
+    Measurements.printFigure(
+        "copy host, deleted record confirmed",
+        waitForReports(reports -> hasConfirmedGap(reports, lastPosition)),
+        "s");
+  }
+
+  private void measureLoad(
+      Distribution distribution, int rate, Duration duration, ExecutorService executor)
+      throws Exception {
     RateLimiter limiter = RateLimiter.create(rate);
     long endNanos = System.nanoTime() + WARMUP.plus(duration).toNanos();
     List<Future<Integer>> writers =
@@ -121,38 +144,32 @@ final class CopyHostBenchmark {
     double startCpuSeconds = agent.getCpuSeconds();
     appliedCount.reset();
     long maxAgeMillis = 0;
+    long maxScrubAgeMillis = 0;
+    long reportCount = 0;
+    long unknownCount = 0;
     while (System.nanoTime() - endNanos < 0) {
       for (ViewShardReport report : collectReports()) {
-        AuditResult result = report.result();
         Measurements.checkResult(
-            result != null
-                && result.gaps().isEmpty()
-                && report.scrubProblem() == null
-                && report.failure() == null,
-            report);
+            report.result() != null && report.result().gaps().isEmpty(), report);
         maxAgeMillis = Math.max(maxAgeMillis, report.resultAgeMillis());
+        maxScrubAgeMillis = Math.max(maxScrubAgeMillis, report.storageCheckedAgeMillis());
+        reportCount++;
+        unknownCount += report.scrubProblem() == null && report.failure() == null ? 0 : 1;
       }
       Thread.sleep(500);
     }
-    double cpuSeconds = agent.getCpuSeconds() - startCpuSeconds;
-    Measurements.printFigure(
-        "copy host, achieved rate",
-        (double) appliedCount.sum() / duration.toSeconds(),
-        "applies/s");
-    Measurements.printFigure("copy host, agent CPU", cpuSeconds / duration.toSeconds(), "cores");
-    Measurements.printFigure("copy host, oldest verdict", maxAgeMillis / 1000.0, "s");
-    Measurements.printFigure(
-        "copy host, agent memory",
+    System.out.printf(
+        Locale.ROOT,
+        "copy host, %s: %d applies/s, %.2f cores, %.1f bytes per record,"
+            + " oldest verdict %.1f s, oldest scrub %.1f s, %.1f%% failed or overdue%n",
+        distribution,
+        appliedCount.sum() / duration.toSeconds(),
+        (agent.getCpuSeconds() - startCpuSeconds) / duration.toSeconds(),
         (double) agent.readAnonymousBytes() / workload.shardCount / workload.recordsPerShard,
-        "bytes per record");
+        maxAgeMillis / 1000.0,
+        maxScrubAgeMillis / 1000.0,
+        100.0 * unknownCount / reportCount);
     awaitTasks(writers);
-    waitForReports(CopyHostBenchmark::areCaughtUp);
-    long lastPosition = log.commitEntries(0, 0) - 1;
-    writer.deleteRecord(0, lastPosition);
-    Measurements.printFigure(
-        "copy host, deleted record confirmed",
-        waitForReports(reports -> hasConfirmedGap(reports, lastPosition)),
-        "s");
   }
 
   private int writeUntil(int writerIndex, RateLimiter limiter, long endNanos) throws Exception {

@@ -9,20 +9,23 @@ import dev.catchup.benchmarks.Workload.Distribution;
 import dev.catchup.core.copy.ChangeBatch;
 import dev.catchup.core.copy.ChangeBatch.Operation;
 import dev.catchup.core.copy.CopySession;
+import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Digest;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Judgement;
 import dev.catchup.spi.KeyId;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Hash, index and digest update per write, with one round per 30,000 writes of a shard. */
 final class IndexBenchmark {
   private static final Hasher128 HASHER = Hashing.xxh3_128(1);
-  private static final int OPERATION_COUNT = 1 << 22;
+  private static final int OPERATION_COUNT = 1 << 21;
   private static final int WRITES_PER_ROUND = 30_000;
   private static final Judgement JUDGEMENT =
       new Judgement(
@@ -35,6 +38,7 @@ final class IndexBenchmark {
   private final ChangeBatch[] batches;
   private final long[] positions;
   private final int keyCount;
+  private final List<int[]> writtenKeys = new ArrayList<>();
 
   private IndexBenchmark(Workload workload, int shardCount) {
     this.workload = workload;
@@ -49,6 +53,10 @@ final class IndexBenchmark {
   static void runBenchmark(Workload workload) {
     new IndexBenchmark(workload, 1).measureRates();
     new IndexBenchmark(workload, workload.shardCount).measureRates();
+    Measurements.printFigure(
+        "Cassandra's Merkle hashing",
+        CassandraMerkleHashing.measureRate(workload) / 1e6,
+        "M/CPU-s");
   }
 
   private void measureRates() {
@@ -59,26 +67,52 @@ final class IndexBenchmark {
       writeProduct(allKeys);
       for (Distribution distribution : Distribution.values()) {
         int[] keys = Workload.sampleKeys(distribution, keyCount, OPERATION_COUNT);
+        double[] rates =
+            Measurements.measureRates(
+                keys.length, () -> writeProduct(keys), () -> writeRoofline(roofline, keys));
         Measurements.printRate(
-            "index, %dM keys, %s"
-                .formatted(keyCount / 1_000_000, distribution.name().toLowerCase(Locale.ROOT)),
-            Measurements.measureRate(keys.length, () -> writeProduct(keys)),
-            Measurements.measureRate(keys.length, () -> writeRoofline(roofline, keys)));
+            "index, %dM keys, %s".formatted(keyCount / 1_000_000, distribution),
+            rates[0],
+            rates[1]);
       }
     }
-    for (int shard = 0; shard < sessions.length; shard++) {
-      Snapshot snapshot = finishRound(shard);
-      Measurements.checkResult(
-          snapshot.root().count() == workload.recordsPerShard, snapshot.root());
-      sessions[shard].reset();
+    checkDigests();
+  }
+
+  /** Compares each root with one that is computed from the last write of each key. */
+  private void checkDigests() {
+    int[] lastPositions = new int[keyCount];
+    int[] heads = new int[sessions.length];
+    for (int[] keys : writtenKeys) {
+      for (int key : keys) {
+        lastPositions[key] = ++heads[key % sessions.length];
+      }
     }
+    IntStream.range(0, sessions.length)
+        .parallel()
+        .forEach(
+            shard -> {
+              BucketDigests expected = new BucketDigests();
+              for (int key = shard; key < keyCount; key += sessions.length) {
+                long fingerprint = Fingerprints.computeRowTerm(hashDocument(lastPositions[key]));
+                expected.addRecord(mixKey(key), key, lastPositions[key], fingerprint);
+              }
+              Digest root = finishRound(shard).root();
+              Measurements.checkResult(root.equals(expected.computeRoot()), root);
+              sessions[shard].reset();
+            });
+  }
+
+  private long hashDocument(long position) {
+    return HASHER.hashBytesTo128Bits(workload.getDocument(position)).getAsLong();
   }
 
   private void writeProduct(int[] keys) {
+    writtenKeys.add(keys);
     for (int key : keys) {
       int shard = key % sessions.length;
       long position = ++positions[shard];
-      long rowHash = HASHER.hashBytesTo128Bits(workload.getDocument(position)).getAsLong();
+      long rowHash = hashDocument(position);
       KeyId id = new KeyId(mixKey(key), key);
       if (batches[shard].addChange(
           Operation.PUT_RECORD, ChangeBatch.NO_ID, id, position, rowHash)) {

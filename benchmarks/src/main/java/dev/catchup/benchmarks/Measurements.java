@@ -1,6 +1,7 @@
 package dev.catchup.benchmarks;
 
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -13,15 +14,27 @@ final class Measurements {
 
   /** Returns the median number of operations per second of the calling thread's CPU time. */
   static double measureRate(long operationCount, Runnable run) {
-    double[] rates = new double[RUN_COUNT];
+    return measureRates(operationCount, run)[0];
+  }
+
+  /** Alternates the runs, so that a change in the machine's load affects all of them. */
+  static double[] measureRates(long operationCount, Runnable... runs) {
+    double[][] rates = new double[runs.length][RUN_COUNT];
     for (int index = -WARMUP_COUNT; index < RUN_COUNT; index++) {
-      long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      run.run();
-      long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-      rates[Math.max(index, 0)] = 1e9 * operationCount / nanos;
+      for (int run = 0; run < runs.length; run++) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        runs[run].run();
+        long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        rates[run][Math.max(index, 0)] = 1e9 * operationCount / nanos;
+      }
     }
-    Arrays.sort(rates);
-    return rates[RUN_COUNT / 2];
+    return Arrays.stream(rates)
+        .mapToDouble(samples -> Arrays.stream(samples).sorted().toArray()[RUN_COUNT / 2])
+        .toArray();
+  }
+
+  static double getCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().map(Duration::toMillis).orElseThrow() / 1000.0;
   }
 
   static void printFigure(String name, double value, String unit) {

@@ -5,7 +5,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +33,7 @@ final class ProductProcess implements AutoCloseable {
   }
 
   double getCpuSeconds() {
-    return process.info().totalCpuDuration().map(Duration::toMillis).orElseThrow() / 1000.0;
+    return Measurements.getCpuSeconds(process.toHandle());
   }
 
   /** Returns the resident memory that no file backs. */

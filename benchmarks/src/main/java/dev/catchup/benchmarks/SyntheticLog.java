@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * A source whose entries are computed from their positions, so that it sustains any rate. The first
@@ -21,12 +22,15 @@ final class SyntheticLog implements Source {
   private static final long FIRST_KEY_NUMBER = 1_000_000_000;
 
   private final Workload workload;
-  private final int[] keySamples;
+  private final int[] uniformKeys;
+  private final int[] zipfKeys;
   private final AtomicLongArray endPositions;
+  private volatile long firstZipfPosition = Long.MAX_VALUE;
 
   SyntheticLog(Workload workload) {
     this.workload = workload;
-    keySamples = Workload.sampleKeys(Distribution.UNIFORM, workload.recordsPerShard, SAMPLE_COUNT);
+    uniformKeys = Workload.sampleKeys(Distribution.UNIFORM, workload.recordsPerShard, SAMPLE_COUNT);
+    zipfKeys = Workload.sampleKeys(Distribution.ZIPF, workload.recordsPerShard, SAMPLE_COUNT);
     endPositions = new AtomicLongArray(workload.shardCount);
     for (int shard = 0; shard < workload.shardCount; shard++) {
       endPositions.set(shard, workload.recordsPerShard);
@@ -38,8 +42,15 @@ final class SyntheticLog implements Source {
     return endPositions.getAndAdd(shard, entryCount);
   }
 
+  /** Gives the entries above the present heads Zipf keys. No commit may be concurrent. */
+  void switchToZipfKeys() {
+    firstZipfPosition =
+        IntStream.range(0, workload.shardCount).mapToLong(endPositions::get).max().orElseThrow();
+  }
+
   /** All keys have the same length, so that the initial ones are sorted. */
   String getKey(long position) {
+    int[] keySamples = position < firstZipfPosition ? uniformKeys : zipfKeys;
     long key =
         position < workload.recordsPerShard
             ? position

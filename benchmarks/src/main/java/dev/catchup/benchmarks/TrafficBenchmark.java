@@ -19,7 +19,6 @@ import dev.catchup.protocol.AuditCodec;
 import dev.catchup.spi.KeyId;
 import java.lang.foreign.Arena;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -72,9 +71,7 @@ final class TrafficBenchmark {
         runRound();
       }
     }
-    String name =
-        "traffic, %d records, %s"
-            .formatted(recordCount, distribution.name().toLowerCase(Locale.ROOT));
+    String name = "traffic, %d records, %s".formatted(recordCount, distribution);
     Measurements.printFigure(name, (double) byteCount / keys.length, "bytes per write");
     byteCount = 0;
     runRound();

@@ -2,6 +2,7 @@ package dev.catchup.benchmarks;
 
 import dev.catchup.testbed.common.document.DocumentGenerator;
 import dev.catchup.testbed.common.document.KeyKind;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -9,7 +10,12 @@ import java.util.stream.IntStream;
 final class Workload {
   enum Distribution {
     UNIFORM,
-    ZIPF
+    ZIPF;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   private static final int DOCUMENT_COUNT = 1024;
