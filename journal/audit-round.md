@@ -68,6 +68,10 @@ under a watermark at least as high, so a rebuilding copy still gets its timeout.
 the source agent was simpler, but covers no failover. A flag for "this store fails its checksums" needs no state,
 but would confirm a slow entry of the same shard.
 
+A second scenario, with many deletes, missed five flips in RocksDB for the same sum. Each key had been deleted and
+re-created, so its absence equalled an older version, which is the sign of a replay. A scan that omits damaged rows
+now says so, and the gaps that appear in the round after it are not taken for a replay. The other conditions stand.
+
 ## Floods
 
 Gaps are tracked by key, which is what makes exact findings and exports possible, up to a third of the

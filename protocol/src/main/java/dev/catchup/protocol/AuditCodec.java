@@ -79,7 +79,8 @@ public final class AuditCodec {
               .setInstanceId(start.instanceId())
               .setIsWatermarkInferred(start.isWatermarkInferred())
               .setHistoryId(start.historyId())
-              .setIsPositionless(start.isPositionless()));
+              .setIsPositionless(start.isPositionless())
+              .setHasUnreadableRows(start.hasUnreadableRows()));
     }
     if (snapshot.knownGaps() != null) {
       proto.setKnownGaps(ReportCodec.encodeKnownGaps(snapshot.knownGaps()));
@@ -97,7 +98,8 @@ public final class AuditCodec {
                 start.getInstanceId(),
                 start.getIsWatermarkInferred(),
                 start.getHistoryId(),
-                start.getIsPositionless())
+                start.getIsPositionless(),
+                start.getHasUnreadableRows())
             : null,
         proto.getWatermark(),
         decodeFrontier(proto),

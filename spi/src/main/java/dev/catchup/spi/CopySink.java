@@ -31,6 +31,12 @@ public interface CopySink {
     throw new IOException("shard " + shard + ": " + detail);
   }
 
+  /**
+   * States that the scan since {@link #resetShard} omitted rows because their storage is damaged.
+   * Otherwise a lost record could be taken for the replay of an earlier delete, and reported late.
+   */
+  default void markRowsUnreadable(int shard) {}
+
   /** Replaces a record, in a store that cannot hold two rows for one key. */
   void putRecord(int shard, KeyId key, long position, long rowHash);
 

@@ -83,6 +83,10 @@ public final class AuditedShard {
     session.setWatermark(position);
   }
 
+  synchronized void markRowsUnreadable() {
+    session.markRowsUnreadable();
+  }
+
   /** Reports {@code problem} instead of auditing what the present read delivers. */
   synchronized void skipNextRound(Problem problem) {
     readProblem = problem;

@@ -49,6 +49,11 @@ final class IndexingSink implements CopySink {
   }
 
   @Override
+  public void markRowsUnreadable(int shard) {
+    shardsByNumber[shard].markRowsUnreadable();
+  }
+
+  @Override
   public void putRecord(int shard, KeyId key, long position, long rowHash) {
     addChange(shard, Operation.PUT_RECORD, NO_ID, key, position, rowHash);
   }

@@ -15,6 +15,12 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
     sink.markUnavailable(shard, detail);
   }
 
+  /** Needs no record, because the scrub finds the damage again after a restart. */
+  @Override
+  public void markRowsUnreadable(int shard) {
+    sink.markRowsUnreadable(shard);
+  }
+
   @Override
   public void resetShard(int shard) {
     passChange(new RowChange(Kind.RESET_SHARD, shard, NO_ID, NO_ID, 0, 0));

@@ -218,7 +218,9 @@ public final class AuditSession {
         new DeviationJudge(source, policy.projection(), watermark, context, expiry);
     Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
 
-    tracker.beginRound(context.arrivalNanos(), watermark, isModelProven);
+    SessionStart newStart = current.snapshot().start();
+    boolean hasUnreadableRows = newStart != null && newStart.hasUnreadableRows();
+    tracker.beginRound(context.arrivalNanos(), watermark, isModelProven, hasUnreadableRows);
     assessment.assessDeviations();
     boolean isComplete =
         tracker.finishRound(key -> judged.findValidUntil(judged.getState(key), true), nowNanos);

@@ -34,6 +34,7 @@ public final class CopySession {
   private long sequence;
   private boolean isJudged;
   private boolean isPositionless;
+  private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
   private long inferredWatermark = Positions.BEFORE_FIRST;
   private String historyId = "";
@@ -63,6 +64,12 @@ public final class CopySession {
   public void reset() {
     index.clear();
     storedWatermark = Positions.NONE;
+    hasUnreadableRows = false;
+  }
+
+  /** States that the rescan since {@link #reset} omitted rows whose storage is damaged. */
+  public void markRowsUnreadable() {
+    hasUnreadableRows = true;
   }
 
   /** Returns whether the next round starts a new session. */
@@ -83,7 +90,9 @@ public final class CopySession {
     SessionStart start = null;
     if (isStarting()) {
       isPositionless = index.isPositionless();
-      start = new SessionStart(instanceId, isWatermarkInferred(), historyId, isPositionless);
+      start =
+          new SessionStart(
+              instanceId, isWatermarkInferred(), historyId, isPositionless, hasUnreadableRows);
       index.takeSnapshot((high, low, oldPosition, position, fingerprint) -> {});
       if (!isWatermarkInferred()) {
         index.scanSnapshot(new FrontierCollector(watermark, frontier));

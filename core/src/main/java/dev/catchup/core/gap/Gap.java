@@ -19,6 +19,9 @@ final class Gap {
   /** Whether an earlier tracker saw the entry at this gap's position applied. */
   boolean wasApplied;
 
+  /** Whether the gap appeared with a scan that omitted damaged rows. */
+  boolean isAfterDamagedScan;
+
   boolean isConfirmed;
 
   /** Meaningful once the gap is confirmed. */

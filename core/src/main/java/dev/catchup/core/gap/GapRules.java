@@ -18,13 +18,14 @@ public record GapRules(boolean isWatermarkContiguous, Duration gapTimeout) {
 
   private boolean cannotBeInFlight(Gap gap, long nowNanos) {
     GapEvidence evidence = gap.evidence;
-    boolean isReplay = gap.wasVerified && evidence.isOlderVersion();
-    if (evidence.hasLaterWrite() || isReplay) {
+    // A record that lost its rows equals the version that an earlier delete wrote.
+    boolean mayBeReplay = evidence.isOlderVersion() && !gap.isAfterDamagedScan;
+    if (evidence.hasLaterWrite() || (gap.wasVerified && mayBeReplay)) {
       return false;
     }
     Long lastWriteNanos = evidence.lastWriteNanos();
     boolean isAtRest = lastWriteNanos == null || hasTimedOut(lastWriteNanos, nowNanos);
-    boolean wasCorrect = gap.wasVerified || (gap.wasApplied && !evidence.isOlderVersion());
+    boolean wasCorrect = gap.wasVerified || (gap.wasApplied && !mayBeReplay);
     return isWatermarkContiguous || (wasCorrect && isAtRest);
   }
 

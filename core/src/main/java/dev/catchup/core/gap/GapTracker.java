@@ -51,6 +51,7 @@ public final class GapTracker {
   private long previousReplyNanos;
   private long watermark;
   private boolean isModelProven;
+  private boolean isAfterDamagedScan;
   private boolean hasUnjudgedFinding;
   private boolean hasUnjudgedInheritedGap;
   private long verifiedWatermark = Positions.NONE;
@@ -146,8 +147,11 @@ public final class GapTracker {
    *
    * @param arrivalNanos when the snapshot arrived; gaps are dated from then
    * @param isProven whether the root digests matched, so that an unobserved key is correct
+   * @param hasUnreadableRows whether the snapshot follows a scan that omitted damaged rows
    */
-  public void beginRound(long arrivalNanos, long roundWatermark, boolean isProven) {
+  public void beginRound(
+      long arrivalNanos, long roundWatermark, boolean isProven, boolean hasUnreadableRows) {
+    isAfterDamagedScan = hasUnreadableRows;
     roundNumber++;
     roundNanos = arrivalNanos;
     watermark = roundWatermark;
@@ -170,8 +174,9 @@ public final class GapTracker {
               && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
               && !(wasVerified && evidence.isOlderVersion());
       long firstSeenNanos = wasUntracked ? untrackedSinceNanos : roundNanos;
-      gaps.put(
-          evidence.key(), new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified));
+      Gap newGap = new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified);
+      newGap.isAfterDamagedScan = isAfterDamagedScan;
+      gaps.put(evidence.key(), newGap);
       return true;
     }
     gap.lastSeenRound = roundNumber;

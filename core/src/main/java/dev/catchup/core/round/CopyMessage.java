@@ -54,7 +54,12 @@ public sealed interface CopyMessage {
    * @param isWatermarkInferred the copy stores no watermark; the snapshot carries the last one that
    *     a source agent inferred, in the history {@code historyId}
    * @param isPositionless no record claims a position, so the digests are computed without them
+   * @param hasUnreadableRows the last scan of the store omitted rows whose storage is damaged
    */
   record SessionStart(
-      long instanceId, boolean isWatermarkInferred, String historyId, boolean isPositionless) {}
+      long instanceId,
+      boolean isWatermarkInferred,
+      String historyId,
+      boolean isPositionless,
+      boolean hasUnreadableRows) {}
 }

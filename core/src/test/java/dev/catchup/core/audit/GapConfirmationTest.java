@@ -14,6 +14,8 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GapConfirmationTest {
   private static final int RECORD_COUNT = 100;
@@ -131,6 +133,23 @@ class GapConfirmationTest {
 
     assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
     assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void takesNoUnreadableRecordForTheReplayOfADelete(boolean isUnreadable, int confirmedCount) {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.skipWrite(5, null);
+    fixture.replicateWrite(5, 77);
+    fixture.runRound();
+
+    fixture.deleteRecord(5);
+    fixture.copy.endSession();
+    if (isUnreadable) {
+      fixture.copy.markRowsUnreadable();
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(confirmedCount);
   }
 
   @Test

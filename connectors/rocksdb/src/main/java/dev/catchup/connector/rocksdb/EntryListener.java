@@ -9,6 +9,9 @@ interface EntryListener {
 
   void deleteEntry(int shard, Bytes key);
 
+  /** States that some rows of a shard that was just reset are in damaged blocks. */
+  default void markEntriesUnreadable(int shard) {}
+
   /** States that the watermark of a shard that was just reset is in a damaged block. */
   default void markWatermarkUnreadable(int shard) {}
 }

@@ -73,6 +73,11 @@ final class RowDecoder {
         }
       }
 
+      @Override
+      public void markEntriesUnreadable(int shard) {
+        sink.markRowsUnreadable(shard);
+      }
+
       // Keeps the last claim, so that lost records are reported as missing and not as lag.
       @Override
       public void markWatermarkUnreadable(int shard) {

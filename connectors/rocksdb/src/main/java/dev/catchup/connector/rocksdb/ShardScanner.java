@@ -49,6 +49,9 @@ final class ShardScanner {
         };
     listener.resetShard(shard);
     boolean areRowsReadable = snapshot.readRange(keySpace.getRowRange(shard), consumer);
+    if (!areRowsReadable) {
+      listener.markEntriesUnreadable(shard);
+    }
     Optional<byte[]> watermarkKey = keySpace.findWatermarkKey(shard);
     if (watermarkKey.isPresent() && !snapshot.readKey(watermarkKey.get(), consumer)) {
       listener.markWatermarkUnreadable(shard);

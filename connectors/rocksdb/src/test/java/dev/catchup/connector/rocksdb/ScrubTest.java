@@ -37,6 +37,7 @@ class ScrubTest extends StoreTestBase {
       assertThat(mirror.readEntries())
           .hasSizeLessThan(previousCount)
           .isEqualTo(store.readServableEntries(keys));
+      assertThat(mirror.damagedShards).contains(text.startsWith("sparse") ? 1 : 0);
     }
   }
 

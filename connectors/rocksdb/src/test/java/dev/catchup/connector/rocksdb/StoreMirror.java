@@ -24,6 +24,7 @@ final class StoreMirror implements EntryListener, Closeable {
   static final int SHARD_COUNT = 4;
 
   final List<Integer> resetShards = new ArrayList<>();
+  final List<Integer> damagedShards = new ArrayList<>();
   long entryCallCount;
 
   private final Map<Integer, Map<String, String>> entriesByShard = new HashMap<>();
@@ -39,6 +40,7 @@ final class StoreMirror implements EntryListener, Closeable {
   /** Reads once and returns all entries. The counters then describe that read. */
   Map<String, String> readEntries() throws IOException {
     resetShards.clear();
+    damagedShards.clear();
     entryCallCount = 0;
     follower.readChanges(this);
     Map<String, String> entries = new TreeMap<>();
@@ -72,6 +74,11 @@ final class StoreMirror implements EntryListener, Closeable {
   public void resetShard(int shard) {
     resetShards.add(shard);
     entriesByShard.put(shard, new HashMap<>());
+  }
+
+  @Override
+  public void markEntriesUnreadable(int shard) {
+    damagedShards.add(shard);
   }
 
   @Override
