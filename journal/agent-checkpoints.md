@@ -48,5 +48,10 @@ have to be rewritten whole, and would be lost whole when the assignment changes.
 
 ## Not done
 
+The first scrub starts only after the first read, because the connectors' scrubs need what that read found.
+`large-shard.yaml` (figures in `docs/agents.md`) also showed the source agent falling over 3 s behind while a copy had
+600,000 to a million gaps. The likely cause is that a round holds the shard's lock for a time that grows with
+the gaps; full collections were not ruled out.
+
 After a failed read the index may hold half of that read, and the reader's state is unknown, so the
 store is scanned again. Reloading the checkpoint instead would cost a load per retry.

@@ -52,6 +52,15 @@ The checkpoint now holds each cursor and the checksums of the bytes before it. `
 value, so a resumed cursor begins a new range of its segment. The scrub that precedes a restored shard's first round
 compares those checksums, and so finds whatever changed during the downtime.
 
+The reader alone, on 4,000 partitions with 4M entries (1.2 GB, in the page cache) and three shared cores, in three
+alternating runs:
+
+| Start | Seconds |
+|---|---|
+| Scan on one thread, as before | 7.4, 8.3, 7.2 |
+| Scan on three threads | 4.6, 4.3, 3.4 |
+| Resume with nothing appended, and a scrub pass without `scrub_max_rate` | 0.7, 0.7, 0.6 |
+
 ## A lag that the checker called wrong
 
 The checker assumed that a broker has caught up 30 s after its return. To test that, a run with 12 shards killed a
