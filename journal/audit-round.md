@@ -72,6 +72,9 @@ A second scenario, with many deletes, missed five flips in RocksDB for the same 
 re-created, so its absence equalled an older version, which is the sign of a replay. A scan that omits damaged rows
 now says so, and the gaps that appear in the round after it are not taken for a replay. The other conditions stand.
 
+A third stalled a worker, and was `CAUGHT_UP` 3 s after a gap was first read. Beyond 32 unconfirmed gaps, those of
+2 s share a group, which has the age of its youngest so that no heir confirms early. The oldest now form their own.
+
 ## Floods
 
 Gaps are tracked by key, which is what makes exact findings and exports possible, up to a third of the

@@ -24,7 +24,10 @@ final class GapGrouping {
 
   private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Onset(GapKind kind, long period) {}
+  /**
+   * A group has the age of its youngest gap, so the oldest gaps, which set the status, stay apart.
+   */
+  private record Onset(GapKind kind, long period, boolean isOldest) {}
 
   private final SharedLimit.Share allowance;
   private final Map<GapKind, Long> overflowGroupIds = new EnumMap<>(GapKind.class);
@@ -72,6 +75,12 @@ final class GapGrouping {
       Collection<Gap> gaps, long nowNanos, Function<KeyId, @Nullable String> keyNames) {
     boolean isExact =
         gaps.stream().filter(gap -> !gap.isConfirmed).count() <= MAX_UNCONFIRMED_KEY_COUNT;
+    long maxAgeNanos =
+        gaps.stream()
+            .filter(gap -> !gap.isConfirmed)
+            .mapToLong(gap -> nowNanos - gap.firstSeenNanos)
+            .max()
+            .orElse(0);
     Map<Long, GroupBuilder> confirmed = new LinkedHashMap<>();
     Map<Object, GroupBuilder> unconfirmed = new LinkedHashMap<>();
     for (Gap gap : gaps) {
@@ -79,7 +88,12 @@ final class GapGrouping {
         confirmed.computeIfAbsent(gap.groupId, id -> new GroupBuilder(gap)).addGap(gap);
       } else {
         Object group =
-            isExact ? gap : new Onset(gap.evidence.kind(), gap.firstSeenNanos / ONSET_NANOS);
+            isExact
+                ? gap
+                : new Onset(
+                    gap.evidence.kind(),
+                    gap.firstSeenNanos / ONSET_NANOS,
+                    nowNanos - gap.firstSeenNanos == maxAgeNanos);
         unconfirmed.computeIfAbsent(group, id -> new GroupBuilder(gap)).addGap(gap);
       }
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GapConfirmationTest {
   private static final int RECORD_COUNT = 100;
@@ -150,6 +151,20 @@ class GapConfirmationTest {
     }
 
     assertThat(listConfirmed(fixture.runRounds(2))).hasSize(confirmedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void statesTheExactAgeOfTheOldestOfManyGaps(int startSeconds) {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.advanceTime(Duration.ofSeconds(startSeconds));
+    for (int round = 0; round < 4; round++) {
+      for (int i = 0; i < 40; i++) {
+        fixture.skipWrite(1000 + 40 * round + i, 1);
+      }
+      assertThat(fixture.runRound().gaps().stream().mapToLong(GapGroup::ageMillis).max())
+          .hasValue(1000L * round);
+    }
   }
 
   @Test
