@@ -14,7 +14,8 @@ scripts/install-browser.sh
 scripts/install-prometheus.sh
 
 # The tests of one module can start several servers, so each build thread gets four cores.
-thread_count=$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))
+# Unlike getconf, nproc counts only the cores that the CPU affinity allows.
+thread_count=$((($(nproc) + 3) / 4))
 ./mvnw --batch-mode --no-transfer-progress --threads "$thread_count" -Plint verify "$@"
 
 if (($# == 0)); then
