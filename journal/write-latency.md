@@ -25,10 +25,18 @@ auditing cannot plausibly speed up writes; treat that run's pass with caution.
 descriptions, twice a second, remain the first suspects, and grow with the partition count, which was only 256
 here. A decision needs quieter machines or a run of hours. PostgreSQL was not measured.
 
-## Pooled Kafka runs
+## Pooled runs
 
-**Rule, fixed before the runs.** Two sets of 11 machines each run `scenarios/write-latency.yaml` five times, with the
-seeds 100 to 104 and 110 to 114. The agents per shard are 2, 1, 2, 1, 2 on the first set and 2, 2, 1, 2, 1 on the second.
-For each agent count, `testbed pool-latency` concatenates the blocks of all runs that finish, and computes the same
-ratio and bootstrap as for one run. The four earlier runs kept no histograms and are not pooled. One long run was no
-option: at 10,000 writes/s a broker's log fills its disk in under two hours.
+An earlier rule called for ten Kafka runs on two sets of machines. That series was interrupted, and its results were
+not retained. Nor were those of a first attempt with PostgreSQL. The rule below replaces it and needs less machine time.
+
+**Rule, fixed before the runs.**
+
+- Kafka: one set of machines runs `scenarios/write-latency.yaml` four times, with the seeds 120 to 123 and 2, 1, 2 and 2
+  agents per shard. A pilot of 10 blocks comes first, to check that no machine is saturated; it is reported, but not pooled.
+- PostgreSQL: `scenarios/write-latency-postgresql.yaml` runs once with two agents and once with one.
+- For each source and agent count, `testbed pool-latency` concatenates the blocks of all runs that finish, and computes
+  the same ratio and bootstrap as for one run. The four earlier runs kept no histograms and are not pooled.
+- If a run shows a breach, the series for that source stops. After a fix, a new series is announced here and pooled by itself.
+
+One long Kafka run was no option: at 10,000 writes/s a broker's log fills its disk in under two hours.
