@@ -33,6 +33,24 @@ time, shared by all requests that arrived before it began; a request never joins
 The argument assumes that a monitor's log contains what that monitor acknowledged. A monitor with an old or
 empty disk does not count until it has caught up (monitor-recovery.md).
 
+## Disk writes that delayed reads
+
+At peak load on a saturated disk, monitors answered `no_quorum` for 1 to 3 s, about 160 s into the load. Ratis takes a
+snapshot every 4,096 entries, on the thread that applies the log and at the same index on every monitor, so a read
+waited for its encoding and two `fsync` calls. That this caused those outages is inferred, not observed: a later run
+that committed only 1,300 entries took no snapshot and had no outage at that time. In that run, sampling the monitors'
+threads five times a second found no log sync that lasted 0.6 s.
+
+| Was on a read's path | Now |
+|---|---|
+| Encoding, writing and syncing a snapshot | `SnapshotStore` copies the state and writes it on its own thread. Until it is durable, `takeSnapshot` returns -1, for which Ratis purges nothing and calls again after the next commit |
+| Deleting old snapshots | On the same thread, after the write |
+| Listing the snapshot directory, which Ratis does on every call for the latest snapshot until there is one: three times per read | The answer is cached |
+
+Ratis does not sync the directory after it renames a snapshot, so the log could be purged first; the store now does.
+Rolling and purging segments already ran on the log's own thread. They and the log's `fdatasync` delay the entry in
+flight, and with it the reads that wait for that entry.
+
 ## Measurement
 
 Three monitors, one fake agent with 20,000 view-shards and an open-loop HTTP/2 client ran in one JVM, on a

@@ -142,9 +142,11 @@ final class RatisReplica implements AutoCloseable {
 
   /** A snapshot may have replaced the whole log, and may not have been applied yet. */
   LogPosition getLastPosition() {
+    // The log is read first, because a snapshot is installed before the log is purged.
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
     return Stream.of(
-            division.getRaftLog().getLastEntryTermIndex(),
+            lastEntry,
             snapshot == null ? null : snapshot.getTermIndex(),
             stateMachine.getLastAppliedTermIndex())
         .filter(Objects::nonNull)
@@ -179,6 +181,7 @@ final class RatisReplica implements AutoCloseable {
   @Override
   public void close() {
     isOpen = false;
+    stateMachine.prepareStop();
     try {
       server.close();
     } catch (IOException e) {

@@ -77,7 +77,6 @@ final class RatisSettings {
   private static void configureCompaction(RaftProperties properties) {
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     // A follower that is down must not prevent purging; it receives a snapshot when it returns.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgeGap(properties, 1);

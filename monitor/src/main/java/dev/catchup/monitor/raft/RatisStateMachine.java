@@ -1,41 +1,32 @@
 package dev.catchup.monitor.raft;
 
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Passes committed entries and snapshots between Ratis and a {@link ReplicatedLog.Applier}. */
 final class RatisStateMachine extends BaseStateMachine {
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final SnapshotStore storage;
   private final ReplicatedLog.Applier applier;
   private final Object appliedSignal = new Object();
   private volatile @Nullable Throwable logFailure;
 
   RatisStateMachine(ReplicatedLog.Applier applier) {
     this.applier = applier;
+    storage = new SnapshotStore(applier);
   }
 
   /** Returns false if {@code position} is not applied by {@code deadlineNanos}. */
@@ -57,6 +48,10 @@ final class RatisStateMachine extends BaseStateMachine {
     return Optional.ofNullable(logFailure);
   }
 
+  void prepareStop() {
+    storage.prepareStop();
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     logFailure = cause;
@@ -70,9 +65,10 @@ final class RatisStateMachine extends BaseStateMachine {
     reinitialize();
   }
 
-  /** Ratis calls this for every chunk of a snapshot that it installs. */
+  /** Ratis calls this before it replaces the snapshot directory with one from the leader. */
   @Override
   public void pause() {
+    storage.suspendWrites();
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -80,7 +76,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
-    getLifeCycle().startAndTransition(this::restoreLatestSnapshot, IOException.class);
+    getLifeCycle()
+        .startAndTransition(
+            () -> storage.restoreLatestSnapshot().ifPresent(this::updateLastAppliedTermIndex),
+            IOException.class);
+  }
+
+  @Override
+  public void close() {
+    storage.suspendWrites();
   }
 
   @Override
@@ -116,36 +120,6 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex position = getLastAppliedTermIndex();
-    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    AtomicFileOutputStream output = new AtomicFileOutputStream(file);
-    try {
-      applier.writeSnapshot(output);
-    } catch (IOException | RuntimeException e) {
-      output.abort();
-      throw e;
-    }
-    output.close();
-    MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
-    return position.getIndex();
-  }
-
-  private void restoreLatestSnapshot() throws IOException {
-    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-    if (snapshot == null) {
-      return;
-    }
-    Path path = snapshot.getFile().getPath();
-    MD5Hash expectedChecksum = snapshot.getFile().getFileDigest();
-    if (expectedChecksum != null
-        && !expectedChecksum.equals(MD5FileUtil.computeMd5ForFile(path.toFile()))) {
-      throw new IOException("snapshot " + path + " does not match its checksum");
-    }
-    try (InputStream input = Files.newInputStream(path)) {
-      applier.restoreSnapshot(input);
-    }
-    updateLastAppliedTermIndex(snapshot.getTermIndex());
+    return storage.advanceWrite(getLastAppliedTermIndex());
   }
 }

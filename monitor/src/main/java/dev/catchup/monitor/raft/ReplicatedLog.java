@@ -17,13 +17,18 @@ public interface ReplicatedLog extends AutoCloseable {
   interface Applier {
     void applyEntry(byte[] entry) throws IOException;
 
-    void writeSnapshot(OutputStream output) throws IOException;
+    CapturedState captureState();
 
     /** Replaces the whole state. */
     void restoreSnapshot(InputStream input) throws IOException;
 
     /** Replaces the whole state with that of an empty log. */
     void resetState();
+  }
+
+  /** An immutable copy of the state, which any thread may write as a snapshot. */
+  interface CapturedState {
+    void writeTo(OutputStream output) throws IOException;
   }
 
   /** The part of a monitor's state that recovery needs; see {@code MonitorState}. */

@@ -35,7 +35,7 @@ public final class Backup {
   public static void writeBackup(JsonGenerator json, String clusterName, SharedState state) {
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     try (OutputStream output = new GZIPOutputStream(buffer)) {
-      state.writeSnapshot(output);
+      state.captureState().writeTo(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,7 +12,6 @@ import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -58,8 +57,9 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   }
 
   @Override
-  public void writeSnapshot(OutputStream output) throws IOException {
-    StateCodec.encodeSnapshot(read(MonitorState::createSnapshot)).writeTo(output);
+  public ReplicatedLog.CapturedState captureState() {
+    Snapshot snapshot = read(MonitorState::createSnapshot);
+    return output -> StateCodec.encodeSnapshot(snapshot).writeTo(output);
   }
 
   @Override

@@ -1,0 +1,162 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Problem;
+import dev.catchup.monitor.raft.RatisLog;
+import dev.catchup.monitor.raft.ReplicaContext;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.protocol.Transport;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A replicated log whose snapshot write is blocked or fails. */
+class SnapshotTest extends ClusterFixture {
+  /** Fills two log segments before the first snapshot. */
+  private static final byte[] ENTRY = new byte[4_096];
+
+  private static final int BATCH_SIZE = 64;
+
+  private final EntryCounter counter = new EntryCounter();
+
+  @Test
+  void servesReadsAndKeepsTheLogUntilTheSnapshotIsDurable() throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    int entryCount;
+    try (ReplicatedLog log = startLog()) {
+      try {
+        while (counter.writeCount.get() == 0) {
+          appendBatch(log);
+        }
+        appendBatch(log);
+
+        assertThat(log.awaitReadBarrier().get()).isEmpty();
+        assertThat(counter.writeCount).hasValue(1);
+        assertThat(listFileNames("current")).anyMatch(name -> name.startsWith("log_0-"));
+      } finally {
+        counter.writePermit.complete(true);
+      }
+      waitUntilAsserted(
+          () -> {
+            appendBatch(log);
+            assertThat(listFileNames("current")).noneMatch(name -> name.startsWith("log_0-"));
+          });
+      entryCount = counter.entryCount.get();
+      // Without a snapshot at the stop, the restart must combine the first one with the log.
+      counter.writePermit = CompletableFuture.completedFuture(false);
+    }
+
+    try (ReplicatedLog _ = startLog()) {
+      assertThat(counter.entryCount).hasValue(entryCount);
+    }
+  }
+
+  @Test
+  void keepsTheLogAndRetriesAfterAFailedWrite() throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    counter.writePermit.complete(false);
+    try (ReplicatedLog log = startLog()) {
+      while (counter.writeCount.get() < 2) {
+        appendBatch(log);
+      }
+
+      assertThat(listFileNames("current")).anyMatch(name -> name.startsWith("log_0-"));
+    }
+    assertThat(listFileNames("sm")).isEmpty();
+  }
+
+  private ReplicatedLog startLog() throws IOException {
+    ReplicatedLog log =
+        RatisLog.start(
+            new ReplicaContext(
+                cluster.createConfig(),
+                "",
+                cluster.getNode(0),
+                Transport.PLAINTEXT,
+                counter,
+                counter),
+            _ -> Long.MAX_VALUE);
+    waitUntilAsserted(
+        () -> assertThat(log.isLeader() && log.awaitReadBarrier().get().isEmpty()).isTrue());
+    return log;
+  }
+
+  private static void appendBatch(ReplicatedLog log) {
+    Stream.generate(() -> log.appendEntry(ENTRY))
+        .limit(BATCH_SIZE)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private List<String> listFileNames(String directoryName) {
+    File group = cluster.getNode(0).dataDirectory().resolve("raft").toFile().listFiles()[0];
+    return Arrays.asList(new File(group, directoryName).list());
+  }
+
+  /** A state that is the number of applied entries. */
+  private static final class EntryCounter
+      implements ReplicatedLog.Applier, ReplicatedLog.RecoveryTarget {
+    final AtomicInteger entryCount = new AtomicInteger();
+    final AtomicInteger writeCount = new AtomicInteger();
+
+    /** A write waits for this value, and fails if it is false. */
+    volatile CompletableFuture<Boolean> writePermit = new CompletableFuture<>();
+
+    @Override
+    public void applyEntry(byte[] entry) {
+      entryCount.incrementAndGet();
+    }
+
+    @Override
+    public ReplicatedLog.CapturedState captureState() {
+      int capturedCount = entryCount.get();
+      return output -> {
+        writeCount.incrementAndGet();
+        if (!writePermit.join()) {
+          throw new IOException("injected write failure");
+        }
+        new DataOutputStream(output).writeInt(capturedCount);
+      };
+    }
+
+    @Override
+    public void restoreSnapshot(InputStream input) throws IOException {
+      entryCount.set(new DataInputStream(input).readInt());
+    }
+
+    @Override
+    public void resetState() {
+      entryCount.set(0);
+    }
+
+    @Override
+    public void setOutageCause(Problem cause) {}
+
+    @Override
+    public long getLastFindingId() {
+      return 0;
+    }
+
+    @Override
+    public void reserveFindingIds(long lastFindingId) {}
+
+    @Override
+    public void suspectLoss(LogPosition position) {}
+
+    @Override
+    public boolean hasUnrecordedLoss() {
+      return false;
+    }
+  }
+}
