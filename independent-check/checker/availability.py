@@ -1,0 +1,103 @@
+"""Which links were down when, from the probes and the outage log.
+
+A set of instants is a set of tick numbers, so that set operations combine outages.
+"""
+
+import itertools
+import math
+
+from deployment.topology import COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
+
+TICK_SECONDS = 0.25
+# P2's clock resumes this long after a process accepts connections again.
+RECOVERY_SECONDS = 8
+# A host that records no probe for this long has lost power.
+MAX_PROBE_INTERVAL_SECONDS = 4
+
+
+def get_ticks(start, end):
+    return set(range(math.ceil(start / TICK_SECONDS), math.floor(end / TICK_SECONDS) + 1))
+
+
+class Availability:
+    def __init__(self, plan, probes, outages):
+        self._plan, self.outages = plan, outages
+        self._certain, self._possible, probes_by_link = {}, {}, {}
+        for probe in probes:
+            probes_by_link.setdefault((probe["host"], probe["process"]), []).append(probe)
+        for link, link_probes in probes_by_link.items():
+            certain, possible = self._certain.setdefault(link, set()), self._possible.setdefault(link, set())
+            for first, second in itertools.pairwise(link_probes):
+                is_continuous = second["time"] - first["time"] < MAX_PROBE_INTERVAL_SECONDS
+                if not (first["connected"] and second["connected"] and is_continuous):
+                    possible |= get_ticks(first["time"], second["time"] + RECOVERY_SECONDS)
+                if not first["connected"] and not second["connected"] and is_continuous:
+                    certain |= get_ticks(first["time"], second["time"])
+            for outage in outages:
+                if outage["process"] == link[1]:
+                    certain |= get_ticks(outage["start"], outage["end"])
+                    possible |= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
+        self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
+        self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
+        self._no_quorum_ticks = {
+            monitor: set.intersection(
+                *(self._get_link(self._certain, *pair) for pair in _list_majorities_with(monitor))
+            )
+            for monitor in MONITORS
+        }
+        self._monitor_ticks = {
+            monitor: set.union(*(self._get_link(self._possible, monitor, peer) for peer in MONITORS + [COPY_AGENT]))
+            for monitor in MONITORS
+        }
+
+    def count_clock_seconds(self, view, start, end):
+        """Returns how long P2's clock ran in the interval."""
+        return len(get_ticks(start, end) - self._stopped_ticks[view]) * TICK_SECONDS
+
+    def is_undisturbed(self, view, monitor, time):
+        tick = round(time / TICK_SECONDS)
+        return tick not in self._stopped_ticks[view] and tick not in self._monitor_ticks[monitor]
+
+    def is_store_unreachable(self, monitor, start, end):
+        """Tells whether one link between the monitor and the stores was down throughout the interval."""
+        ticks = get_ticks(start, end)
+        return any(ticks <= link_ticks for link_ticks in self._unreachable_ticks[monitor])
+
+    def is_quorum_lost(self, monitor, start, end):
+        return get_ticks(start, end) <= self._no_quorum_ticks[monitor]
+
+    def is_source_read_interrupted(self, start, end):
+        links = [self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS]
+        return not get_ticks(start, end).isdisjoint(set.union(*links))
+
+    def _get_link(self, ticks_by_link, caller, callee):
+        """A link is also down while its caller is, which the driver's host observes."""
+        caller_host = self._plan["addresses"][caller][0]
+        return ticks_by_link[caller_host, callee] | ticks_by_link[self._plan["driver_host"], caller]
+
+    def _get_source_path(self, ticks_by_link):
+        return set.intersection(
+            *(
+                self._get_link(ticks_by_link, COPY_AGENT, agent) | self._get_link(ticks_by_link, agent, SOURCE)
+                for agent in SOURCE_AGENTS
+            )
+        )
+
+    def _list_unreachable_ticks(self, monitor):
+        links = [(monitor, COPY_AGENT), (COPY_AGENT, COPY)]
+        return [self._get_link(self._certain, *link) for link in links] + [self._get_source_path(self._certain)]
+
+    def _compute_stopped_ticks(self, view):
+        def get_majority_ticks(first, second):
+            links = [(first, second), (second, first), (first, COPY_AGENT), (second, COPY_AGENT)]
+            return set.union(*(self._get_link(self._possible, *link) for link in links))
+
+        ticks = set.intersection(*(get_majority_ticks(*pair) for pair in itertools.combinations(MONITORS, 2)))
+        ticks |= self._get_source_path(self._possible) | self._get_link(self._possible, COPY_AGENT, COPY)
+        if self._plan["views"][view]["watermark"] == "group":
+            ticks |= self._get_link(self._possible, COPY_AGENT, SOURCE)
+        return ticks
+
+
+def _list_majorities_with(monitor):
+    return [(monitor, peer) for peer in MONITORS if peer != monitor]

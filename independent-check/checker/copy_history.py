@@ -1,0 +1,105 @@
+"""Replays the log of one view-shard against the source log.
+
+A key's *limit* is the highest position through which it is correct: the copy holds its projection as of that position.
+The copy's *progress* is the highest source position whose unique row it has applied; appliers work in order.
+"""
+
+import bisect
+import math
+from dataclasses import dataclass
+
+# A commit is in the change feed slightly before it is visible.
+VISIBILITY_SECONDS = 0.2
+# A watermark may exceed the progress by this many entries that left no unique row, such as deletes.
+WATERMARK_SLACK_ENTRY_COUNT = 12
+
+
+@dataclass
+class Gap:
+    key: str
+    row: tuple
+    limit: int
+    start: float
+    end: float
+
+
+class CopyHistory:
+    """certain_gaps held throughout their intervals; possible_gaps cover every instant at which one may have held."""
+
+    def __init__(self, source_log, project_row, polls, table, faulty_keys):
+        self.source_log, self._project_row = source_log, project_row
+        self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
+        self._limits, self._limit_changes = {}, {}
+        self._starts, self._ends, self._verified_positions = [], [], []
+        self._progress, self._source_index = -1, 0
+        previous_sent = 0
+        for poll in polls:
+            self._starts.append(previous_sent)
+            self._ends.append(poll["received"] + VISIBILITY_SECONDS)
+            self._replay_poll(poll, table)
+            self._track_gaps(faulty_keys, poll, previous_sent)
+            previous_sent = poll["sent"]
+
+    def get_verified_position(self, start, end):
+        """Returns the highest position through which every key was correct at one instant of the interval."""
+        first_index, end_index = self._select_polls(start, end)
+        return max(self._verified_positions[first_index:end_index], default=math.inf)
+
+    def get_key_limit(self, key, start, end):
+        first_index, end_index = self._select_polls(start, end)
+        changes = [(-1, self._compute_limit(key, None, 0)), *self._limit_changes.get(key, [])]
+        first, last = (bisect.bisect_left(changes, (index, -math.inf)) for index in (first_index, end_index))
+        return max(limit for _, limit in changes[first - 1 : last])
+
+    def list_certain_gaps(self, start, end):
+        """Yields the gaps that held throughout the interval."""
+        return (gap for gaps in self.certain_gaps.values() for gap in gaps if gap.start <= start and end <= gap.end)
+
+    def _select_polls(self, start, end):
+        return bisect.bisect_left(self._ends, start), bisect.bisect_right(self._starts, end)
+
+    def _replay_poll(self, poll, table):
+        entries = self.source_log.entries
+        while self._source_index < len(entries) and entries[self._source_index].earliest <= poll["received"]:
+            for key in entries[self._source_index].changes:
+                self._update_limit(key, poll["received"])
+            self._source_index += 1
+        verified_position = min(self._limits.values(), default=math.inf)
+        for entry in poll["entries"].get(table, []):
+            for key, row in entry["changes"].items():
+                self.rows[key] = row and tuple(row)
+                self._update_limit(key, poll["received"])
+                self._progress = max(self._progress, self.source_log.position_by_version.get(row and row[0], -1))
+            verified_position = max(verified_position, min(self._limits.values()))
+        self._verified_positions.append(verified_position)
+
+    def _update_limit(self, key, time):
+        limit = self._compute_limit(key, self.rows.get(key), time)
+        self._limit_changes.setdefault(key, []).append((len(self._starts) - 1, limit))
+        self._limits[key] = limit
+
+    def _compute_limit(self, key, row, time):
+        versions = self.source_log.get_versions(key)
+        index = bisect.bisect_right(versions, time, key=lambda entry: entry.earliest)
+        while index > 0 and self._project_row(versions[index - 1].changes[key]) != row:
+            index -= 1
+        if index < len(versions):
+            return versions[index].position - 1
+        return math.inf if versions or row is None else -1
+
+    def _track_gaps(self, faulty_keys, poll, previous_sent):
+        highest_watermark = self.source_log.get_entry_above(self._progress, WATERMARK_SLACK_ENTRY_COUNT).position
+        for key in faulty_keys:
+            limit, row = self._limits.get(key, math.inf), self.rows.get(key)
+            if limit < self._progress:
+                gaps = self.certain_gaps.setdefault(key, [])
+                if gaps and gaps[-1].end == previous_sent and (gaps[-1].row, gaps[-1].limit) == (row, limit):
+                    gaps[-1].end = poll["sent"]
+                else:
+                    gaps.append(Gap(key, row, limit, poll["received"] + VISIBILITY_SECONDS, poll["sent"]))
+            gaps = self.possible_gaps.setdefault(key, [])
+            if gaps and gaps[-1].end == math.inf:
+                if limit >= highest_watermark:
+                    gaps[-1].end = self._ends[-1]
+            elif limit < highest_watermark:
+                gaps.append(Gap(key, row, limit, previous_sent, math.inf))

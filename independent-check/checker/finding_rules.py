@@ -1,0 +1,101 @@
+"""P2, P4 and the life of a finding. Each rule yields (rule name, reply, detail) for each violation."""
+
+import math
+
+from checker.listings import list_named_keys
+from deployment.topology import MONITORS
+
+DETECTION_TIMEOUT_SECONDS = 60
+CLOSE_TIMEOUT_SECONDS = 15
+
+
+def measure_detection(truth, listings):
+    """Yields each gap with its view, its first listing or None, and the seconds on P2's clock until then."""
+    for (view, shard), history in truth.histories.items():
+        for gaps in history.certain_gaps.values():
+            for gap in gaps:
+                candidates = (item for item in listings[view, shard] if gap.start < item.reply["received"] < gap.end)
+                first = next((item for item in candidates if gap.key in item.keys), None)
+                end = first.reply["received"] if first else gap.end
+                yield gap, view, first, truth.availability.count_clock_seconds(view, gap.start, end)
+
+
+def check_findings(truth, listings):
+    for gap, view, first, clock_seconds in measure_detection(truth, listings):
+        if clock_seconds > DETECTION_TIMEOUT_SECONDS:
+            detail = {"view": view, "gap": gap, "clock_seconds": clock_seconds}
+            yield "P2 gap_not_reported", first and first.reply, detail
+    for (view, shard), history in truth.histories.items():
+        yield from _check_durability(view, history, listings[view, shard])
+        yield from _check_foundation(truth, view, history, listings[view, shard])
+    yield from _check_identity(truth, [listing for items in listings.values() for listing in items])
+
+
+def _check_durability(view, history, listings):
+    first_listing_times = {}
+    for listing in listings:
+        reply, named_keys = listing.reply, list_named_keys(listing)
+        for gap in history.list_certain_gaps(reply["sent"], reply["received"]):
+            if gap.key in named_keys:
+                first_listing_times.setdefault(id(gap), reply["received"])
+            elif gap.key not in listing.keys and listing.is_complete:
+                if first_listing_times.get(id(gap), math.inf) < reply["sent"]:
+                    yield "P4 finding_forgotten", reply, {"view": view, "gap": gap}
+
+
+def _check_foundation(truth, view, history, listings):
+    checked_findings = set()
+    for listing in listings:
+        reply = listing.reply
+        for key in list_named_keys(listing):
+            gaps = [gap for gap in history.possible_gaps.get(key, []) if gap.start <= reply["received"]]
+            if not gaps:
+                yield "P2 false_finding", reply, {"view": view, "key": key}
+            elif listing.is_complete and gaps[-1].end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
+                if truth.availability.count_clock_seconds(view, gaps[-1].end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
+                    yield "findings not_closed", reply, {"view": view, "gap": gaps[-1]}
+        for finding in listing.findings:
+            identity = tuple(
+                finding[name] for name in ("id", "first_key", "from_position", "to_position", "record_count")
+            )
+            if identity not in checked_findings:
+                checked_findings.add(identity)
+                if not _has_true_position(truth, history, finding, reply):
+                    yield "P2 wrong_position", reply, {"view": view, "finding": finding}
+                faulty_key_count = sum(
+                    gaps[0].start <= reply["received"] for gaps in history.possible_gaps.values() if gaps
+                )
+                if finding["record_count"] > faulty_key_count:
+                    yield "P2 false_finding", reply, {"view": view, "finding": finding}
+
+
+def _has_true_position(truth, history, finding, reply):
+    versions = history.source_log.get_versions(finding["first_key"])
+    if not versions or any(entry.position == finding["from_position"] for entry in versions):
+        return True
+    if not truth.availability.is_source_read_interrupted(versions[0].earliest, reply["received"]):
+        return False
+    # A source agent that missed a write knows it by its snapshot's position, and a delete not at all.
+    is_snapshot_position = truth.plan["source"] == "postgresql" and finding["from_position"] > versions[0].position
+    return is_snapshot_position or finding["kind"] == "unexpected"
+
+
+def _check_identity(truth, listings):
+    """An ID names one finding and keeps its acknowledgement, unless most monitors lose their disks."""
+    losses = [
+        outage["start"]
+        for outage in truth.availability.outages
+        if outage["process"] in MONITORS and outage["action"].endswith("_disk")
+    ]
+    resets = [time for time in losses if sum(abs(time - other) < 1 for other in losses) == len(MONITORS)]
+    first_seen_times, acknowledgement_times = {}, {}
+    for listing in sorted(listings, key=lambda item: item.reply["received"]):
+        reply = listing.reply
+        for finding in listing.findings if listing.is_complete or reply["request"][0].endswith("/ack") else []:
+            identity = sum(time < reply["sent"] for time in resets), finding["id"]
+            if first_seen_times.setdefault(identity, finding["first_seen"]) != finding["first_seen"]:
+                yield "findings id_reused", reply, finding
+            if finding.get("acknowledgement"):
+                acknowledgement_times.setdefault(identity, reply["received"])
+            elif "acknowledgement" in finding and acknowledgement_times.get(identity, math.inf) < reply["sent"]:
+                yield "findings acknowledgement_lost", reply, finding

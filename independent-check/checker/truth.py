@@ -1,0 +1,50 @@
+"""Everything that was true in a run. It depends on no reply of the product."""
+
+import functools
+
+from checker.availability import Availability
+from checker.copy_history import CopyHistory
+from checker.source_log import SourceLog
+from deployment.topology import get_table_name, list_view_shards, project_row
+from record import read_plan, read_records
+from workload.sources import get_shard
+
+
+class Truth:
+    def __init__(self, run_directory):
+        self.plan = plan = read_plan(run_directory)
+        (self.end,) = read_records(run_directory, "end")
+        self.faults = read_records(run_directory, "faults")
+        source_polls, copy_polls, writes, probes, outages = (
+            read_records(run_directory, name) for name in ["source-log", "copy-log", "writes", "probes-*", "outages-*"]
+        )
+        self.availability = Availability(plan, probes, outages)
+        self.source_logs = [SourceLog(shard, source_polls, writes) for shard in range(plan["shard_count"])]
+        self.histories = {}
+        for view, shard in list_view_shards(plan):
+            keys = {key for fault in self.faults if fault["view"] == view for key in fault["keys"]}
+            self.histories[view, shard] = CopyHistory(
+                self.source_logs[shard],
+                functools.partial(project_row, plan, view),
+                copy_polls,
+                get_table_name(plan, view, shard),
+                [key for key in keys if get_shard(plan, key) == shard],
+            )
+        self._assert_consistency(writes)
+
+    def _assert_consistency(self, writes):
+        """Raises if the logs miss a write, which would be an error of the harness or of a store."""
+        logged_versions = {version for log in self.source_logs for version in log.position_by_version}
+        for write in writes:
+            for key, row in dict(write["rows"]).items():
+                if row and row[0] > 0 and row[0] not in logged_versions:
+                    raise AssertionError(f"The source log lacks the acknowledged row {row} of key {key}")
+        for (view, shard), history in self.histories.items():
+            replayed_rows = {key: list(row) for key, row in history.rows.items() if row}
+            if replayed_rows != self.end["contents"][get_table_name(self.plan, view, shard)]:
+                raise AssertionError(f"The replay of view {view}, shard {shard} differs from its final contents")
+            if (
+                history.get_verified_position(self.end["end"] - 1, self.end["end"])
+                < history.source_log.entries[-1].position
+            ):
+                raise AssertionError(f"View {view}, shard {shard} differs from the source after all repairs")

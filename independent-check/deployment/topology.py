@@ -1,0 +1,84 @@
+"""The processes and views of a run, and the cluster file that describes them."""
+
+MONITORS = ["monitor-0", "monitor-1", "monitor-2"]
+SOURCE_AGENTS = ["source-agent-0", "source-agent-1"]
+COPY_AGENT = "copy-agent"
+PRODUCT_NODES = MONITORS + SOURCE_AGENTS + [COPY_AGENT]
+SOURCE, COPY = "source", "copy"
+PROCESSES = PRODUCT_NODES + [SOURCE, COPY]
+
+# The name of the source's table or topic.
+DOCUMENTS = "documents"
+
+# A filtered view omits archived documents. Views with an inferred watermark are not contiguous.
+POSTGRESQL_VIEWS = {
+    "subscriber": {"watermark": "subscription", "filtered": False},
+    "sink": {"watermark": "inferred", "filtered": True},
+}
+KAFKA_VIEWS = {
+    "consumer": {"watermark": "group", "filtered": False},
+    "sink": {"watermark": "inferred", "filtered": True},
+}
+
+
+def list_view_shards(plan):
+    return [(view, shard) for view in plan["views"] for shard in range(plan["shard_count"])]
+
+
+def get_table_name(plan, view, shard):
+    return DOCUMENTS if plan["views"][view]["watermark"] == "subscription" else f"{view}_{shard}"
+
+
+def project_row(plan, view, row):
+    """Returns what the view should hold for a source row [version, state, body]; None is no row."""
+    return None if row is None or (plan["views"][view]["filtered"] and row[1] == "archived") else tuple(row)
+
+
+def format_address(plan, process, port_offset=0):
+    """Each process has two ports: the second is for Raft, or for Kafka's controller."""
+    host, port = plan["addresses"][process]
+    return f"{host}:{port + port_offset}"
+
+
+def build_cluster_file(plan):
+    def build_table_options(process, table):
+        return {"url": f"jdbc:postgresql://{format_address(plan, process)}/postgres?user=postgres", "table": table}
+
+    def build_view(settings):
+        view = {"projection": {"fields": {"version": "integer", "state": "string", "body": "string"}}}
+        if settings["filtered"]:
+            view["projection"]["filter"] = "doc.state != 'archived'"
+        if settings["watermark"] != "inferred":
+            view["watermark"] = "contiguous"
+        return view
+
+    def build_copy(view, shard):
+        options = build_table_options(COPY, get_table_name(plan, view, shard))
+        copy = {"view": view, "shards": [shard], "connector": "postgresql", "options": options}
+        watermark = plan["views"][view]["watermark"]
+        if watermark == "subscription":
+            options["watermark_source"] = "subscription"
+        elif watermark == "group":
+            copy["watermark_source"] = {"connector": "kafka", "options": {**topic_options, "group": view}}
+        elif plan["source"] != "postgresql":
+            options["position_column"] = "source_position"
+        return copy
+
+    topic_options = {"bootstrap_servers": format_address(plan, SOURCE), "topic": DOCUMENTS}
+    if plan["source"] == "postgresql":
+        source = {"connector": "postgresql", "options": build_table_options(SOURCE, DOCUMENTS)}
+    else:
+        source = {"connector": "kafka", "shards": plan["shard_count"], "options": topic_options}
+    copies = [build_copy(view, shard) for view, shard in list_view_shards(plan)]
+    return {
+        "cluster": f"check-{plan['seed']}",
+        "data_directory": plan["data_directory"],
+        "source": source,
+        "views": {name: build_view(settings) for name, settings in plan["views"].items()},
+        "monitors": [
+            {"name": name, "http_address": format_address(plan, name), "raft_address": format_address(plan, name, 1)}
+            for name in MONITORS
+        ],
+        "agents": [{"name": name, "address": format_address(plan, name), "source": True} for name in SOURCE_AGENTS]
+        + [{"name": COPY_AGENT, "address": format_address(plan, COPY_AGENT), "copies": copies}],
+    }

@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Runs the load, the faults and the clients, and records them with the logs of the source and the copies."""
+
+import argparse
+import random
+import threading
+import time
+from pathlib import Path
+
+from clients.postgresql import PostgresqlClient
+from concurrency import retry_call, sleep_until, start_thread, wait_until
+from deployment.topology import COPY, get_table_name, list_view_shards
+from record import RecordWriter, read_plan
+from workload.copies import create_copies
+from workload.faults import FaultInjector
+from workload.load import COLD_KEYS, HOT_KEYS, Load
+from workload.recorder import Recorder
+from workload.sources import create_source
+from workload.tables import ChangeFeed, read_table
+
+CONVERGENCE_TIMEOUT_SECONDS = 90
+
+
+def record_log(poll_log, writer):
+    """An entry of one poll was committed after the previous poll was sent, and before this one was answered."""
+
+    def record_poll():
+        sent = time.time()
+        entries = poll_log()
+        writer.append(sent=sent, received=time.time(), entries=entries)
+
+    while True:
+        retry_call(record_poll)
+        time.sleep(0.15)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    parser.add_argument("--start-time", type=float, required=True, help="the Unix time at which the load starts")
+    arguments = parser.parse_args()
+    run_directory, start_time = arguments.run_directory, arguments.start_time
+    plan = read_plan(run_directory)
+    seeded_random = random.Random(plan["seed"])
+
+    source = create_source(plan)
+    copies = create_copies(plan, source)
+    copy_feed = ChangeFeed(PostgresqlClient(plan["addresses"][COPY]))
+    start_thread(record_log, source.poll_log, RecordWriter(run_directory, "source-log"))
+    start_thread(record_log, copy_feed.read_entries, RecordWriter(run_directory, "copy-log"))
+    for copy in copies:
+        copy.start_applier()
+    load = Load(run_directory, source, seeded_random)
+    load.write_initial_rows()
+    key_pools = list(COLD_KEYS), seeded_random.sample(HOT_KEYS, len(HOT_KEYS))
+
+    sleep_until(start_time)
+    stop_load = threading.Event()
+    load_thread = start_thread(load.write_until, stop_load)
+    recorder = Recorder(plan, run_directory, source, load)
+    recorder.start_clients()
+    fault_writer = RecordWriter(run_directory, "faults")
+    injectors = [FaultInjector(plan, source, load, copy, key_pools, recorder, fault_writer) for copy in copies]
+    for thread in [
+        start_thread(injector.inject_until, start_time + plan["duration_seconds"]) for injector in injectors
+    ]:
+        thread.join()
+
+    repair_time = time.time()
+    wait_until(lambda: recorder.is_caught_up_since(repair_time + 8), repair_time + CONVERGENCE_TIMEOUT_SECONDS)
+    converged = recorder.is_caught_up_since(repair_time + 8)
+    stop_load.set()
+    load_thread.join()
+    time.sleep(5)
+    client = PostgresqlClient(plan["addresses"][COPY])
+    tables = [get_table_name(plan, view, shard) for view, shard in list_view_shards(plan)]
+    contents = {table: read_table(client, table) for table in tables}
+    RecordWriter(run_directory, "end").append(start=start_time, end=time.time(), converged=converged, contents=contents)
+
+
+if __name__ == "__main__":
+    main()

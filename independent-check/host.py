@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""Runs the processes that the plan assigns to one host, with their outages, until SIGTERM or the end of the run."""
+
+import argparse
+import signal
+from pathlib import Path
+
+from concurrency import sleep_until, start_thread
+from deployment.prober import probe_process
+from deployment.supervisor import Supervisor
+from record import RecordWriter, read_plan
+
+# Exceeds the time for which drive.py waits for the copies to converge.
+SHUTDOWN_DELAY_SECONDS = 150
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    parser.add_argument("--host", required=True)
+    parser.add_argument("--start-time", type=float, required=True, help="the Unix time at which the load starts")
+    arguments = parser.parse_args()
+    run_directory, host = arguments.run_directory.absolute(), arguments.host
+    plan = read_plan(run_directory)
+    outage_writer = RecordWriter(run_directory, f"outages-{host}")
+    probe_writer = RecordWriter(run_directory, f"probes-{host}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    supervisors = []
+    try:
+        for process, address in plan["addresses"].items():
+            start_thread(probe_process, host, process, address, probe_writer)
+            if address[0] == host:
+                supervisors.append(Supervisor(plan, run_directory, process, outage_writer))
+                start_thread(supervisors[-1].run_schedule, arguments.start_time)
+        sleep_until(arguments.start_time + plan["duration_seconds"] + SHUTDOWN_DELAY_SECONDS)
+    except KeyboardInterrupt:
+        pass
+    finally:
+        for supervisor in supervisors:
+            supervisor.shut_down()
+
+
+if __name__ == "__main__":
+    main()

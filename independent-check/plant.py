@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Tests the checker: falsifies the replies of a recorded run in several ways, and expects the matching rule to fire.
+
+A falsification that the run offers no reply for is reported as skipped. Use a run with outages and dense faults.
+"""
+
+import argparse
+import copy
+import sys
+from collections import Counter
+from pathlib import Path
+
+from checker.rules import find_violations
+from checker.truth import Truth
+from checker.verdict_rules import list_verdicts
+from record import read_records
+
+# Only one reply in this many is used, which is faster.
+SAMPLE_INTERVAL = 10
+
+
+def change_verdicts(predicate, build_changes):
+    def falsify_reply(reply):
+        verdicts = [verdict for verdict in list_verdicts(reply) if predicate(verdict)]
+        for verdict in verdicts:
+            verdict.update(build_changes(verdict))
+        return bool(verdicts)
+
+    return falsify_reply
+
+
+def change_findings(predicate, changes):
+    def falsify_reply(reply):
+        is_list = reply["code"] == 200 and reply["request"][0] == "findings"
+        findings = [finding for finding in reply["body"]["findings"] if predicate(finding)] if is_list else []
+        for finding in findings[:1]:
+            finding.update(changes)
+        return bool(findings)
+
+    return falsify_reply
+
+
+def change_explanations(status, record_changes, answer_changes):
+    def falsify_reply(reply):
+        if reply["code"] != 200 or reply["request"][0] != "explain":
+            return False
+        record = reply["body"]["records"][0]
+        answers = [answer for answer in record["views"] if answer["status"] == status]
+        for answer in answers:
+            record.update(record_changes)
+            answer.update(answer_changes)
+        return bool(answers)
+
+    return falsify_reply
+
+
+def claim_wait_success(reply):
+    is_timeout = reply["code"] == 200 and reply["request"][0] == "wait" and not reply["body"]["verified"]
+    if is_timeout:
+        reply["body"]["verified"] = True
+    return is_timeout
+
+
+def remove_findings(reply):
+    if reply["code"] == 200 and reply["request"][0].startswith("findings"):
+        reply["code"] = 503
+    return change_verdicts(lambda verdict: verdict["findings"], lambda _: {"findings": []})(reply)
+
+
+def has_status(status):
+    return lambda verdict: verdict["status"] == status
+
+
+def has_reason(*reasons):
+    return lambda verdict: verdict["reason"] in reasons
+
+
+HEALTHY = {"status": "CAUGHT_UP", "reason": None, "findings": []}
+UNREACHABLE_REASONS = "copy_agent_unreachable", "copy_unreadable", "source_unreachable", "source_agent_unreachable"
+# The expected rule, and a function that falsifies a reply in place and returns whether it did.
+FALSIFICATIONS = {
+    "P1 verified_too_high": change_verdicts(
+        has_status("MISSING"),
+        lambda verdict: {"verified_position": min(item["from_position"] for item in verdict["findings"])},
+    ),
+    "P2 false_finding": change_findings(bool, {"first_key": "churn-1"}),
+    "P2 wrong_position": change_findings(
+        lambda finding: (finding["first_key"] or "").startswith("skipped"), {"from_position": 1}
+    ),
+    "P2 gap_not_reported": remove_findings,
+    "P3 age_understated": change_verdicts(
+        lambda verdict: (verdict["age_seconds"] or 0) > 1, lambda _: {"age_seconds": 0}
+    ),
+    "P3 expired_verdict": change_verdicts(has_status("CAUGHT_UP"), lambda _: {"age_seconds": 10.1}),
+    "P3 evidence_omitted": change_verdicts(has_status("MISSING"), lambda _: {"source": None}),
+    "P3 unreachable_not_unknown": change_verdicts(has_reason(*UNREACHABLE_REASONS), lambda _: HEALTHY),
+    "P4 finding_forgotten": change_verdicts(
+        has_status("MISSING"), lambda verdict: {"findings": verdict["findings"][1:]}
+    ),
+    "P4 answer_without_quorum": change_verdicts(has_reason("no_quorum"), lambda _: {"reason": "rebuilding"}),
+    "findings acknowledgement_lost": change_findings(
+        lambda finding: finding["acknowledgement"], {"acknowledgement": None}
+    ),
+    "findings id_reused": change_findings(bool, {"id": "f-1"}),
+    "status caught_up_while_behind": change_verdicts(has_status("LAGGING"), lambda _: HEALTHY),
+    "status healthy_with_gap": change_verdicts(has_status("MISSING"), lambda _: HEALTHY | {"status": "LAGGING"}),
+    "explain correct_for_wrong_record": change_explanations("MISSING", {}, {"status": "CAUGHT_UP"}),
+    "explain behind_for_lost_record": change_explanations("MISSING", {}, {"status": "LAGGING"}),
+    "explain missing_for_intact_record": change_explanations("CAUGHT_UP", {}, {"status": "MISSING"}),
+    "explain never_committed_for_live_key": change_explanations("CAUGHT_UP", {"source_state": "never_committed"}, {}),
+    "wait unfounded_success": claim_wait_success,
+}
+
+
+def count_violations(truth, replies):
+    return Counter(rule for rule, _, _ in find_violations(truth, replies))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    run_directory = parser.parse_args().run_directory
+    truth, replies = Truth(run_directory), read_records(run_directory, "replies")[::SAMPLE_INTERVAL]
+    baseline_counts, missed_count = count_violations(truth, replies), 0
+    for rule, falsify_reply in FALSIFICATIONS.items():
+        falsified_replies = copy.deepcopy(replies)
+        falsified_count = sum([falsify_reply(reply) for reply in falsified_replies])
+        caught_count = count_violations(truth, falsified_replies)[rule] - baseline_counts[rule]
+        outcome = "caught" if caught_count > 0 else "MISSED" if falsified_count else "skipped"
+        missed_count += outcome == "MISSED"
+        print(f"{outcome}: {rule}: {caught_count} violations in {falsified_count} falsified replies")
+    sys.exit(1 if missed_count else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,120 @@
+"""The views' tables on the copy server, and the appliers that fill them."""
+
+import threading
+import time
+
+from clients.postgresql import PostgresqlClient
+from concurrency import retry_call, start_thread
+from deployment.topology import COPY, DOCUMENTS, SOURCE, get_table_name, project_row
+from workload.sources import get_shard
+from workload.tables import format_create_table, format_write
+
+# A trigger drops the writes of listed keys, so that one mechanism makes any applier skip entries.
+_SKIP_FUNCTION = """
+CREATE TABLE skipped_keys (id text PRIMARY KEY, version bigint, table_name text);
+CREATE FUNCTION skip_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF EXISTS (SELECT FROM public.skipped_keys WHERE id = coalesce(NEW.id, OLD.id) AND table_name = TG_TABLE_NAME) THEN
+    RETURN NULL;
+  END IF;
+  RETURN coalesce(NEW, OLD);
+END $$"""
+_SKIP_TRIGGER = """
+CREATE TRIGGER skip_write BEFORE INSERT OR UPDATE OR DELETE ON {0} FOR EACH ROW EXECUTE FUNCTION skip_write();
+ALTER TABLE {0} ENABLE ALWAYS TRIGGER skip_write"""
+
+
+def create_copies(plan, source):
+    retry_call(PostgresqlClient(plan["addresses"][COPY]).execute_sql, _SKIP_FUNCTION)
+    return [
+        (SubscriberCopy if settings["watermark"] == "subscription" else ScriptCopy)(plan, view, source)
+        for view, settings in plan["views"].items()
+    ]
+
+
+class Copy:
+    """One view. Whoever pauses or rewinds its applier holds applier_lock."""
+
+    def __init__(self, plan, view, source):
+        self.view, self.applier_lock = view, threading.Lock()
+        self._plan, self._source = plan, source
+        self._has_position = plan["source"] != "postgresql" and plan["views"][view]["watermark"] == "inferred"
+        self._client = PostgresqlClient(plan["addresses"][COPY])
+        for shard in range(plan["shard_count"]):
+            table = get_table_name(plan, view, shard)
+            self._execute_sql(format_create_table(table, self._has_position) + _SKIP_TRIGGER.format(table))
+
+    def write_rows(self, rows):
+        """Writes (key, row, position) triples in one transaction, bypassing the source."""
+        statements = [
+            format_write(self._get_table(key), key, row, position if self._has_position else None)
+            for key, row, position in rows
+        ]
+        self._execute_sql("".join(statements))
+
+    def start_skipping(self, key):
+        self._execute_sql(
+            f"INSERT INTO skipped_keys VALUES ('{key}', 0, '{self._get_table(key)}') ON CONFLICT DO NOTHING"
+        )
+
+    def stop_skipping(self, key):
+        self._execute_sql(f"DELETE FROM skipped_keys WHERE id = '{key}'")
+
+    def _get_table(self, key):
+        return get_table_name(self._plan, self.view, get_shard(self._plan, key))
+
+    def _execute_sql(self, sql):
+        retry_call(self._client.execute_sql, sql)
+
+
+class SubscriberCopy(Copy):
+    """Applied by PostgreSQL's logical replication."""
+
+    def start_applier(self):
+        host, port = self._plan["addresses"][SOURCE]
+        # Synchronous commits put each row in the change feed before it is visible.
+        self._execute_sql(
+            f"CREATE SUBSCRIPTION {self.view} CONNECTION 'host={host} port={port} user=postgres keepalives_idle=2'"
+            f" PUBLICATION {DOCUMENTS} WITH (copy_data = false, synchronous_commit = local)"
+        )
+
+    def set_paused(self, is_paused):
+        self._execute_sql(f"ALTER SUBSCRIPTION {self.view} {'DISABLE' if is_paused else 'ENABLE'}")
+
+    def rewind_applier(self, entry_count):
+        """Does nothing: a subscription cannot replay."""
+
+
+class ScriptCopy(Copy):
+    """Applied in order, in batches, by a thread of this process."""
+
+    def start_applier(self):
+        self._is_paused, self._rewind_entry_count = False, 0
+        self._next_positions = [0] * self._plan["shard_count"]
+        start_thread(self._apply_entries)
+
+    def set_paused(self, is_paused):
+        self._is_paused = is_paused
+
+    def rewind_applier(self, entry_count):
+        self._rewind_entry_count = entry_count
+
+    def _apply_entries(self):
+        while True:
+            time.sleep(0.1)
+            entry_count, self._rewind_entry_count = self._rewind_entry_count, 0
+            for shard, position in enumerate(self._next_positions):
+                if entry_count:
+                    applied_entries = [entry for entry in self._source.logs[shard] if entry["position"] < position]
+                    self._set_position(shard, applied_entries[-entry_count:][0]["position"])
+                elif not self._is_paused and (entries := retry_call(self._source.consume_entries, shard, position)):
+                    self.write_rows(
+                        (key, project_row(self._plan, self.view, row), entry["position"])
+                        for entry in entries
+                        for key, row in entry["changes"].items()
+                    )
+                    self._set_position(shard, entries[-1]["position"] + 1)
+
+    def _set_position(self, shard, next_position):
+        self._next_positions[shard] = next_position
+        if self._plan["views"][self.view]["watermark"] == "group":
+            retry_call(self._source.commit_position, self.view, shard, next_position)

@@ -1,0 +1,67 @@
+"""Queries the monitors, and records every request and reply."""
+
+import random
+import time
+
+from clients.monitor import MonitorClient
+from concurrency import start_thread
+from deployment.topology import MONITORS, list_view_shards
+from record import RecordWriter
+from workload.load import CHURN_KEYS, COLD_KEYS, HOT_KEYS, TOGGLE_KEYS
+
+
+class Recorder:
+    def __init__(self, plan, run_directory, source, load):
+        self._plan, self._run_directory, self._source, self._load = plan, run_directory, source, load
+        self._writer = RecordWriter(run_directory, "replies")
+        self._random = random.Random(f"{plan['seed']} recorder")
+        self._open_finding_ids = []
+        self._caught_up_times = dict.fromkeys(MONITORS, 0)
+        self.faulty_keys, self.listed_keys = [], set()
+
+    def start_clients(self):
+        # Each function returns the arguments of MonitorClient.send_request.
+        clients = [
+            (lambda: ("status",), 0.25),
+            (lambda: (self._random.choice(["findings", "findings/export"]),), 0.7),
+            (self._draw_explain, 0.1),
+            (self._draw_wait, 0.3),
+            (self._draw_acknowledgement, 8),
+        ]
+        for monitor in MONITORS:
+            for draw_request, interval_seconds in clients:
+                start_thread(self._run_client, monitor, draw_request, interval_seconds)
+
+    def is_caught_up_since(self, start_time):
+        return min(self._caught_up_times.values()) > start_time
+
+    def _run_client(self, monitor, draw_request, interval_seconds):
+        client = MonitorClient(self._run_directory, self._plan["addresses"][monitor])
+        while True:
+            request, sent = draw_request(), time.time()
+            code, body = client.send_request(*request)
+            self._writer.append(monitor=monitor, request=request, sent=sent, received=time.time(), code=code, body=body)
+            if code == 200 and request[0] == "status":
+                findings = [finding for verdict in body["verdicts"] for finding in verdict["findings"]]
+                self._open_finding_ids = [finding["id"] for finding in findings]
+                self.listed_keys.update(finding["first_key"] for finding in findings)
+                if all(verdict["status"] == "CAUGHT_UP" for verdict in body["verdicts"]):
+                    self._caught_up_times[monitor] = sent
+            time.sleep(interval_seconds)
+
+    def _draw_explain(self):
+        inserted_keys = self._load.inserted_keys
+        key_lists = [self.faulty_keys[-20:]] * 3 + [inserted_keys[-1:], inserted_keys[-20:], inserted_keys[-100:]]
+        key_lists += [COLD_KEYS, HOT_KEYS, CHURN_KEYS, TOGGLE_KEYS]
+        key = self._random.choice(self._random.choice(key_lists) or ["never-written"])
+        return "explain", {"key": key}
+
+    def _draw_wait(self):
+        view, shard = self._random.choice(list_view_shards(self._plan))
+        log = self._source.logs[shard]
+        position = self._random.choice(self._random.choice([log[-1:], log[-200:], log]))["position"]
+        return "wait", {"view": view, "shard": shard, "position": position, "timeout_seconds": 1}
+
+    def _draw_acknowledgement(self):
+        finding_id = self._random.choice(self._open_finding_ids or ["f-1"])
+        return f"findings/{finding_id}/ack", None, {"note": "acknowledged"}
