@@ -1,8 +1,8 @@
-# Peak load: no baseline yet
+# Fresh verdicts at peak load
 
-No commit has passed `ledgerfield.yaml`, so none is tagged `baseline`. Every run on machines of its own failed only the
-freshness check. `docs/performance.md` has the three runs of `902f3b6` on one machine, and `separate-machines.md` those
-on fifteen.
+**Problem.** Up to `902f3b6`, every run of `ledgerfield.yaml` named all faults and failed one check: 99.9% of the verdicts
+must be known and at most 5 s old. Three runs on a 32-vCPU machine gave 97.56%, 96.05% and 99.51%, and those on fifteen
+machines are in [separate-machines.md](separate-machines.md).
 
 | Samples that were not fresh, at `902f3b6` | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -10,5 +10,17 @@ on fifteen.
 | In the first 30 s of load | 246,489 | 255,125 | 10,622 |
 | `no_quorum`, about 160 s into the load | 0 | 139,971 | 35,331 |
 
-The first runs of the write path compete with the JIT compilers of every process, which is a guess at the first cause.
-The second has no explanation yet; the next step is a garbage-collection and Raft log of the monitors at that time.
+**Diagnosis.** The scenario saturates the machine, and the JIT compilers of its processes take about 8 cores more when the
+load starts. Under that shortage, three things turned a delay into stale verdicts:
+
+| Cause | Change |
+|---|---|
+| The shard with 30,000 writes/s saturated its one projection thread, and every shard's head was a separate handoff between threads | `9bb1b0b`: one shard's entries are projected on several threads and applied in order; heads travel with the batches; fetches of 16 MiB |
+| G1 had grown the heaps to 105 GB in all (the runner: 21 GB, with 0.6 GB live), which left little for the page cache | `319edeb`: young generations of at most 256 MB, and huge pages |
+| The checker read the stores while appliers still wrote, and reported `journal_contradicted` | `4d6660a`: the appliers stop first |
+
+The changes were not timed one by one. Together they gave the [baseline](baseline.md): 98.02%, 99.97% and 99.99%.
+
+**What remained at the baseline.** In its failed run, 118,986 samples were older than 5 s, most in the first 30 s, and
+53,715 were `no_quorum`, about 170 s into the load. A Lucene merge of a million documents also stalled that store's read
+for 1.5 to 4.5 s.
