@@ -14,6 +14,7 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class DeviationJudge {
   private final int projection;
   private final long watermark;
   private final long head;
+  private final RoundContext context;
   private final ExpiryRule expiry;
   private final boolean isReadingCompactedLog;
   private @Nullable Problem problem;
@@ -39,8 +41,9 @@ final class DeviationJudge {
     this.source = source;
     this.projection = projection;
     this.watermark = watermark;
+    this.context = context;
     head = context.head();
-    isReadingCompactedLog = isReadingCompactedLog(source, watermark, context);
+    isReadingCompactedLog = mayBeCompactedAbove(watermark, context.snapshotNanos());
     if (source.getFirstPosition() > 0) {
       problem =
           new Problem(
@@ -108,7 +111,10 @@ final class DeviationJudge {
     }
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
     boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
-    if (isReadingCompactedLog && hasLaterWrite && isMissedWrite) {
+    if (isReadingCompactedLog
+        && hasLaterWrite
+        && isMissedWrite
+        && !wasMissedBeforeCompaction(deviation, tracker)) {
       hasDeferredKey = true;
       return null;
     }
@@ -144,6 +150,18 @@ final class DeviationJudge {
                     .hasFoundRecord(getFoundPosition(deviation), deviation.heldFingerprint))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Compaction cannot explain a write that was already missed while it was too young for that. */
+  private boolean wasMissedBeforeCompaction(Deviation deviation, GapTracker tracker) {
+    return tracker
+        .streamEarlierGaps(deviation.key)
+        .filter(gap -> gap.validUntil() == deviation.validUntil)
+        .anyMatch(
+            gap ->
+                !mayBeCompactedAbove(
+                    gap.validUntil(),
+                    context.snapshotNanos() - TimeUnit.MILLISECONDS.toNanos(gap.ageMillis())));
   }
 
   private static long getFoundPosition(Deviation deviation) {
@@ -219,19 +237,18 @@ final class DeviationJudge {
     }
   }
 
-  private static boolean isReadingCompactedLog(
-      SourceShard source, long watermark, RoundContext context) {
+  /** Returns whether a reader that was at {@code position} at {@code nanos} may miss entries. */
+  private boolean mayBeCompactedAbove(long position, long nanos) {
     Duration compactionAge = context.compactionAge();
     ChangeHistory history = source.getHistory();
-    long entry = history.findIndexAbove(watermark);
+    long entry = history.findIndexAbove(position);
     if (compactionAge == null || entry == history.getEndIndex()) {
       return false;
     }
-    // What the copy may have missed is older than the watermark, so date the log from there.
+    // What the copy may have missed is older than its position, so date the log from there.
     long readEntry = Math.max(entry - 1, history.getFirstIndex());
-    Duration unreadAge = Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(entry));
-    Duration readAge =
-        Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(readEntry));
+    Duration unreadAge = Duration.ofNanos(nanos - history.getCommitNanos(entry));
+    Duration readAge = Duration.ofNanos(nanos - history.getCommitNanos(readEntry));
     return unreadAge.compareTo(MIN_COMPACTION_AGE) > 0 && readAge.compareTo(compactionAge) > 0;
   }
 }

@@ -385,6 +385,19 @@ class GapConfirmationTest {
   }
 
   @Test
+  void keepsGapThatWasSeenBeforeCompactionCouldExplainIt() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.STALE, 100L));
+  }
+
+  @Test
   void blamesNoCopyForUndecodableSourceRecord() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.commitFingerprint(100, 5, Fingerprints.UNDECODABLE);
