@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExplainTest extends ClusterTestBase {
   @Test
@@ -71,12 +73,30 @@ class ExplainTest extends ClusterTestBase {
     cluster.stopNodes("source-0");
     cluster.waitForCommand(
         result -> result.exitCode() == 0, "explain", "--key=first-0", "--view=listing");
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0, "explain", "--key=unheard-of", "--view=listing");
     assertStates("--key=unheard-of --view=listing", 0, "never_committed");
 
     cluster.source.isUnreachable = true;
     cluster.waitForOutput("source_unreachable", "status");
     assertStates("--key=unheard-of", 3, "unknown", "unknown");
     assertStates("--key=first-0", 3, "unknown", "unknown");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source-0", "source-1"})
+  void neverDeniesLeftOverRecordAfterItsSourceAgentStops(String agentName) throws IOException {
+    cluster.watermarkMode = WatermarkMode.MAX_APPLIED;
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+    // A recent write keeps the gap unconfirmed, so that no finding names the key.
+    cluster.replica.putRecord(0, "uncommitted", DOCUMENT, cluster.replicateWrite(0, "a", DOCUMENT));
+    cluster.waitForOutput("left_over", "explain", "--key=uncommitted", "--json");
+
+    cluster.stopNodes(agentName);
+
+    assertThat(cluster.runCommand("explain", "--key=uncommitted", "--view=replica").exitCode())
+        .isNotZero();
   }
 
   @Test

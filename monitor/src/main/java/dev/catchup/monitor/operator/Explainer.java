@@ -27,6 +27,7 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -75,7 +76,7 @@ public final class Explainer {
               null,
               null,
               search.getHeadAgeMillis(),
-              views.stream().map(view -> explainAbsence(view, target)).toList()));
+              views.stream().map(view -> explainAbsence(view, target, search)).toList()));
     }
     List<List<PendingView>> pending = records.stream().map(this::startInspections).toList();
     List<Explanation> explanations = new ArrayList<>();
@@ -118,7 +119,7 @@ public final class Explainer {
    * A copy may hold a key that the source never had, so each shard's evidence must exclude it. No
    * inspection backs this answer, so a problem that concerns only some keys prevents it too.
    */
-  private Explanation.View explainAbsence(String view, LocateRequest target) {
+  private Explanation.View explainAbsence(String view, LocateRequest target, SourceSearch search) {
     IntStream shards =
         target.hasShard()
             ? IntStream.of(target.getShard())
@@ -127,11 +128,22 @@ public final class Explainer {
         shards
             .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
             .flatMap(Optional::stream)
-            .filter(verdict -> verdict.evidenceProblem() != null)
-            .map(ViewAnswer::createUnknown)
+            .map(verdict -> findAbsenceProblem(verdict, search))
+            .flatMap(Optional::stream)
             .findFirst()
             .orElseGet(this::confirmAbsence);
     return new Explanation.View(view, null, answer);
+  }
+
+  /** Only the source agent that audits a view-shard knows the keys that just its copy holds. */
+  private static Optional<ViewAnswer> findAbsenceProblem(Verdict verdict, SourceSearch search) {
+    if (verdict.evidenceProblem() != null) {
+      return Optional.of(ViewAnswer.createUnknown(verdict));
+    }
+    String sourceAgent = Objects.requireNonNull(verdict.measurement()).sourceAgent();
+    return search.hasSearched(sourceAgent, verdict.viewShard().shard())
+        ? Optional.empty()
+        : Optional.of(ViewAnswer.createUnknown(search.getProblem(), search.getProblemAgeMillis()));
   }
 
   private ViewAnswer confirmAbsence() {

@@ -15,7 +15,9 @@ import dev.catchup.protocol.v1.LocateResponse;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -39,6 +41,7 @@ final class SourceSearch {
               .thenComparingLong(SourceRecord::latestPosition));
 
   private final BitSet unsearchedShards = new BitSet();
+  private final Map<String, BitSet> searchedShardsByAgent = new HashMap<>();
   private final SortedMap<Integer, List<SourceRecord>> recordsByShard = new TreeMap<>();
   private Problem problem =
       new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "no source agent follows the shard");
@@ -91,7 +94,12 @@ final class SourceSearch {
     return unsearchedShards.nextSetBit(0);
   }
 
-  /** Meaningful if a shard is unsearched. */
+  boolean hasSearched(String agentName, int shard) {
+    BitSet searchedShards = searchedShardsByAgent.get(agentName);
+    return searchedShards != null && searchedShards.get(shard);
+  }
+
+  /** Meaningful if some agent has not searched one of its shards. */
   Problem getProblem() {
     return problem;
   }
@@ -130,7 +138,10 @@ final class SourceSearch {
           new Problem(reported.reason(), "source agent " + agent.name() + ": " + reported.detail());
       problemAgeMillis = response.getProblemAgeMillis() > 0 ? response.getProblemAgeMillis() : -1;
     }
-    response.getSearchedShardsList().forEach(unsearchedShards::clear);
+    BitSet searchedShards = new BitSet();
+    response.getSearchedShardsList().forEach(searchedShards::set);
+    searchedShardsByAgent.put(agent.name(), searchedShards);
+    unsearchedShards.andNot(searchedShards);
     headAgeMillis = Math.max(headAgeMillis, response.getHeadAgeMillis());
     response.getRecordsList().stream()
         .map(OperatorCodec::decodeSourceRecord)
