@@ -69,3 +69,9 @@ gave 71 `wrong_lag` violations, all for that replica, as in the run at peak load
 position 112,013, while the broker itself stated the log end offset 112,014: the auditor was right. The checker now samples
 the end offsets, and the same recording passes. It also gained an upper bound for a trailing replica's verified
 position and a lower bound for its lag. The run at peak load recorded no end offsets, so its cause is inferred.
+
+## A lag that was wrong
+
+On a saturated machine, a later run had 608 `wrong_lag` violations: replicas that held every record were `LAGGING` by
+5.5 s. A read took 3.5 s, and the heads arrived after its 300 ms wait, so each read was limited by the heads of the one
+before. A replica with undelivered bytes and no head of the last 3 s is now `UNKNOWN`.

@@ -63,6 +63,7 @@ final class BrokerLogReader implements CopyReader {
     if (!Files.isDirectory(log.directory())) {
       throw new IOException("the log directory " + log.directory() + " does not exist");
     }
+    long startNanos = System.nanoTime();
     // Both proofs of commitment precede the reads, so that they hold for the bytes that are read.
     checkpoint = checkpoint.readIfChanged(log.directory(), log.topic());
     List<Integer> changedShards =
@@ -87,6 +88,9 @@ final class BrokerLogReader implements CopyReader {
             shard,
             "the replica starts at offset %d, and retention may have removed the older records"
                 .formatted(replica.getStartOffset()));
+      } else if (leaderHeads != null && replica.detectOutdatedProof(heads.get(shard), startNanos)) {
+        sink.markUnavailable(
+            shard, "no leader has said which of the replica's newest records are committed");
       }
     }
   }

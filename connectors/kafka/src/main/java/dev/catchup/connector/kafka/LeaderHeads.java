@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the leaders for their high watermarks, which are fresher than a broker's checkpoint. A
- * failed request only leaves that checkpoint as the proof of commitment.
+ * failed request leaves that checkpoint as the only proof of commitment.
  */
 final class LeaderHeads implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHeads.class);

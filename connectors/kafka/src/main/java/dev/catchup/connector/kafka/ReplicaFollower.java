@@ -30,6 +30,9 @@ final class ReplicaFollower {
 
   private static final int MAX_ATTEMPT_COUNT = 5;
 
+  /** An older proof of commitment could make a replica that has every record seem to lag. */
+  private static final long MAX_PROOF_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final int shard;
   private final Path directory;
   private final RecordFormat format;
@@ -38,6 +41,9 @@ final class ReplicaFollower {
   private volatile @Nullable CommittedLog log;
 
   private boolean hasChanged;
+
+  /** The committed records that the files held at this time have been delivered. */
+  private long provenNanos = System.nanoTime();
 
   /** The highest leader epoch that the replica is known to have reached. */
   private int replicaEpoch = ResumeToken.NO_EPOCH;
@@ -95,6 +101,23 @@ final class ReplicaFollower {
     }
     hasChanged = current == null || !current.getCursor().isAtEnd();
     return hasChanged;
+  }
+
+  /**
+   * Returns whether the files hold records of which no leader has recently said whether they are
+   * committed. Call it after each {@link #readChanges}, with the same {@code head}.
+   */
+  boolean detectOutdatedProof(@Nullable Head head, long readStartNanos) {
+    if (head != null && head.requestedNanos() - provenNanos > 0) {
+      provenNanos = head.requestedNanos();
+    }
+    CommittedLog current = log;
+    boolean isOld = readStartNanos - provenNanos > MAX_PROOF_AGE_NANOS;
+    if (!hasChanged || (isOld && current != null && current.getCursor().isAtEnd())) {
+      provenNanos = readStartNanos;
+      return false;
+    }
+    return isOld;
   }
 
   /** Delivers the records that {@code checkpoint} or {@code head} proves to be committed. */

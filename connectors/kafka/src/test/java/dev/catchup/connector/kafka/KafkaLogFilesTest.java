@@ -11,10 +11,14 @@ import dev.catchup.connector.contract.Fuzzer;
 import dev.catchup.connector.contract.RecordingCopySink.Row;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.Copy;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +62,24 @@ class KafkaLogFilesTest {
     logs.setHighWatermark(0, 2);
     assertState(1, createRow("a", 0), createRow("b", 1));
     assertThat(follower.getSink().getResetCount()).isOne();
+  }
+
+  @Test
+  void statesNoLagForRecordsThatNoLeaderConfirms() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "a"), createBatch(1, "b"));
+    logs.setHighWatermark(0, 1);
+    try (ServerSocket silentBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Copy copy = logs.configureCopy("127.0.0.1:" + silentBroker.getLocalPort());
+      follower = new CopyFollower(copy, Set.of(0), hasher);
+      List<Integer> unavailableShards = new ArrayList<>();
+      follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
+      follower.readUntil(() -> assertThat(unavailableShards).contains(0));
+
+      unavailableShards.clear();
+      logs.setHighWatermark(0, 2);
+      assertState(1, createRow("a", 0), createRow("b", 1));
+      assertThat(unavailableShards).isEmpty();
+    }
   }
 
   @Test

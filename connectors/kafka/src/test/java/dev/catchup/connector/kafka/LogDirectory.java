@@ -65,6 +65,12 @@ final class LogDirectory {
         .configure(new MapOptions(Map.of("path", directory, "topic", TOPIC)), List.of());
   }
 
+  Copy configureCopy(String bootstrapServers) {
+    Map<String, Object> options =
+        Map.of("path", directory, "topic", TOPIC, "bootstrap_servers", bootstrapServers);
+    return new KafkaLogConnector().configure(new MapOptions(options), List.of());
+  }
+
   Path getSegment(int shard, long baseOffset) {
     return new SegmentFiles(directory.resolve(TOPIC + "-" + shard)).getFile(baseOffset);
   }
