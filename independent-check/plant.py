@@ -33,7 +33,7 @@ def change_findings(predicate, changes):
     def falsify_reply(reply):
         is_list = reply["code"] == 200 and reply["request"][0] == "findings"
         findings = [finding for finding in reply["body"]["findings"] if predicate(finding)] if is_list else []
-        for finding in findings[:1]:
+        for finding in findings:
             finding.update(changes)
         return bool(findings)
 

@@ -8,10 +8,9 @@ run_directory=$1
 "$script_directory/prepare.py" "$@"
 start_time=$(($(date +%s) + 60))
 "$script_directory/host.py" "$run_directory" --host 127.0.0.1 --start-time "$start_time" &
-host_process_id=$!
-trap 'kill "$host_process_id"' EXIT
-"$script_directory/drive.py" "$run_directory" --start-time "$start_time"
-kill "$host_process_id"
-trap - EXIT
+"$script_directory/drive.py" "$run_directory" --start-time "$start_time" &
+trap 'jobs -pr | xargs -r kill' EXIT
+wait -n
+jobs -pr | xargs -r kill
 wait
 "$script_directory/check.py" "$run_directory"

@@ -19,6 +19,7 @@ class Gap:
     key: str
     row: tuple
     limit: int
+    progress: int
     start: float
     end: float
 
@@ -96,10 +97,12 @@ class CopyHistory:
                 if gaps and gaps[-1].end == previous_sent and (gaps[-1].row, gaps[-1].limit) == (row, limit):
                     gaps[-1].end = poll["sent"]
                 else:
-                    gaps.append(Gap(key, row, limit, poll["received"] + VISIBILITY_SECONDS, poll["sent"]))
+                    gaps.append(
+                        Gap(key, row, limit, self._progress, poll["received"] + VISIBILITY_SECONDS, poll["sent"])
+                    )
             gaps = self.possible_gaps.setdefault(key, [])
             if gaps and gaps[-1].end == math.inf:
                 if limit >= highest_watermark:
                     gaps[-1].end = self._ends[-1]
             elif limit < highest_watermark:
-                gaps.append(Gap(key, row, limit, previous_sent, math.inf))
+                gaps.append(Gap(key, row, limit, self._progress, previous_sent, math.inf))

@@ -40,7 +40,7 @@ def _check_answer(truth, history, key, reply, record, answer):
     start, end = get_window(reply, age_seconds)
     if answer["status"] in ("CAUGHT_UP", "LAGGING"):
         if age_seconds > MAX_VERDICT_AGE_SECONDS or truth.availability.is_store_unreachable(
-            reply["monitor"], reply["sent"] - MAX_VERDICT_AGE_SECONDS - 0.5, reply["sent"]
+            reply["monitor"], reply["sent"] - MAX_VERDICT_AGE_SECONDS - 0.5, reply["received"]
         ):
             yield "explain stale_answer"
     if answer["status"] == "CAUGHT_UP":
@@ -48,8 +48,9 @@ def _check_answer(truth, history, key, reply, record, answer):
             yield "explain correct_for_wrong_record"
     elif answer["status"] == "LAGGING":
         # A lost write is not lag, unless a later write that is on its way stands for it.
+        positions = [entry.position for entry in history.source_log.get_versions(key) if entry.earliest <= end]
         for gap in history.list_certain_gaps(start, end):
-            if gap.key == key and history.source_log.get_versions(key)[-1].position <= gap.limit + 1:
+            if gap.key == key and max(positions, default=0) <= gap.progress:
                 if truth.availability.count_clock_seconds(answer["view"], gap.start, start) > HEALTHY_WITH_GAP_SECONDS:
                     yield "explain behind_for_lost_record"
     elif answer["status"] == "MISSING":

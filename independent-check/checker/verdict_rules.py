@@ -97,7 +97,7 @@ def _check_evidence(truth, reply, verdict):
 def _check_reachability(truth, reply, verdict):
     monitor, sent = reply["monitor"], reply["sent"]
     if verdict["status"] != "UNKNOWN":
-        if truth.availability.is_store_unreachable(monitor, sent - MAX_VERDICT_AGE_SECONDS - 0.5, sent):
+        if truth.availability.is_store_unreachable(monitor, sent - MAX_VERDICT_AGE_SECONDS - 0.5, reply["received"]):
             yield "P3 unreachable_not_unknown", None
     if verdict["reason"] != "no_quorum" and truth.availability.is_quorum_lost(
         monitor, sent - 1.5, reply["received"] + 1.5

@@ -45,7 +45,7 @@ PROFILES = {
 
 
 def draw_outages(profile, duration_seconds, random):
-    """Returns one event for each target, with seconds since the start of the load. Targets return at different times."""
+    """Returns one event for each target, with seconds since the start of the load. Each has its own end."""
     list_outages, interval_range = PROFILES[profile]
     outages = list_outages(random)
     random.shuffle(outages)

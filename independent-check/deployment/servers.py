@@ -41,7 +41,7 @@ def _prepare_postgresql(plan, data_directory, host, port):
         data_directory.mkdir()
         shutil.chown(data_directory, options["user"] or os.geteuid())
         command = [program_directory / "initdb", "-D", data_directory, "-U", "postgres", "-E", "UTF8", "--no-locale"]
-        subprocess.run(command, check=True, capture_output=True, **options)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, **options)
         hosts = {plan["driver_host"]} | {address[0] for address in plan["addresses"].values()}
         rules = "".join(f"host all postgres {socket.gethostbyname(name)}/32 trust\n" for name in hosts)
         _write_durably(data_directory / "pg_hba.conf", rules)
@@ -96,5 +96,5 @@ def _prepare_kafka(plan, data_directory):
     if not data_directory.exists():
         _write_durably(settings_path, "".join(f"{name}={value}\n" for name, value in settings.items()))
         arguments = ["kafka.tools.StorageTool", "format", "-t", "independent-check-0000", "-c", settings_path]
-        subprocess.run(java_command + arguments, check=True, capture_output=True)
+        subprocess.run(java_command + arguments, check=True, stdout=subprocess.DEVNULL)
     return {"args": java_command + ["kafka.Kafka", settings_path]}
