@@ -23,6 +23,7 @@ public final class BenchCommand implements Callable<Integer> {
     INDEX,
     PROJECTION,
     TRAFFIC,
+    INGEST,
     SOURCE,
     COPY,
     LUCENE,
@@ -31,7 +32,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "index, projection, traffic, source, copy, lucene or monitor.")
+      description = "index, projection, traffic, ingest, source, copy, lucene or monitor.")
   List<Name> names = List.of(Name.values());
 
   @Option(names = "--shards", description = "The shards in 'index' and 'copy'.")
@@ -39,7 +40,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--records-per-shard",
-      description = "The records per shard in 'index' and 'copy', and in all in 'lucene'.")
+      description =
+          "The records per shard in 'index', 'ingest' and 'copy', and in all in 'lucene'.")
   int recordsPerShard = 2_000_000;
 
   @Option(names = "--applies-per-second", description = "The offered rate in 'copy'.")
@@ -48,7 +50,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--document-bytes", description = "The size of a document; at least 200.")
   int documentBytes = 256;
 
-  @Option(names = "--seconds", description = "The measured time of 'source', 'copy' and 'monitor'.")
+  @Option(
+      names = "--seconds",
+      description = "The measured time of 'ingest', 'source', 'copy' and 'monitor'.")
   int seconds = 45;
 
   @Option(
@@ -75,6 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
           case INDEX -> IndexBenchmark.runBenchmark(workload);
           case PROJECTION -> ProjectionBenchmark.runBenchmark(workload);
           case TRAFFIC -> TrafficBenchmark.runBenchmark();
+          case INGEST -> IngestBenchmark.runBenchmark(workload, duration, directory);
           case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
           case COPY ->
               CopyHostBenchmark.runBenchmark(workload, appliesPerSecond, duration, directory);

@@ -47,7 +47,7 @@ final class ProjectionBenchmark implements RowSink {
   private final Workload workload;
   private long checksum;
 
-  private ProjectionBenchmark(Workload workload) {
+  ProjectionBenchmark(Workload workload) {
     this.workload = workload;
   }
 
@@ -100,7 +100,7 @@ final class ProjectionBenchmark implements RowSink {
         });
   }
 
-  private void parseDocument(byte[] json) {
+  void parseDocument(byte[] json) {
     try (JsonParser parser = JSON_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         checksum += token == JsonToken.VALUE_STRING ? parser.getStringLength() : 0;
