@@ -77,7 +77,8 @@ final class Programs implements AutoCloseable {
         .environment()
         .put(
             "CATCHUP_JAVA_OPTIONS",
-            "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + directory);
+            "-Xmx512m -XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Djava.io.tmpdir="
+                + directory);
     return builder.directory(directory.toFile());
   }
 }

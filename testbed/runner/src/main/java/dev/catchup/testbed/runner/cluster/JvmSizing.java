@@ -33,11 +33,13 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
     options.add("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 / MIB + "m");
     if (isDedicated ? machine.coreCount() == 1 : machine.isSmall()) {
       // Optimizing compilation in a dozen JVMs would occupy the cores for minutes.
-      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+      options.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
       // Below this size, loading classes triggers full collections.
       options.add("-XX:MetaspaceSize=256m");
     } else {
-      options.add(role == Role.COPY_HOST ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
+      if (role == Role.COPY_HOST) {
+        options.addAll(List.of("-XX:-UseG1GC", "-XX:+UseParallelGC"));
+      }
       options.addAll(List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
       options.add("-XX:+UseTransparentHugePages");
       if (role == Role.COPY_HOST || role == Role.SOURCE) {
