@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -25,7 +26,7 @@ final class SyntheticTopic implements AutoCloseable {
   private final Workload workload;
   private final SyntheticLog log;
   private final Producer<byte[], byte[]> producer;
-  private volatile long endPosition;
+  private final AtomicLong endPosition = new AtomicLong();
 
   SyntheticTopic(String brokerAddress, Workload workload, SyntheticLog log)
       throws ExecutionException, InterruptedException {
@@ -55,12 +56,13 @@ final class SyntheticTopic implements AutoCloseable {
 
   /** Returns the position below which the broker has acknowledged the entries of every shard. */
   long getEndPosition() {
-    return endPosition;
+    return endPosition.get();
   }
 
   /** Appends {@code entryCount} entries to each shard. */
   void appendEntries(int entryCount) {
-    for (long position = endPosition; position < endPosition + entryCount; position++) {
+    long first = endPosition.get();
+    for (long position = first; position < first + entryCount; position++) {
       byte[] key = log.getKey(position).getBytes(US_ASCII);
       for (int shard = 0; shard < workload.shardCount; shard++) {
         // A lost entry shifts the offsets after it, which fails the audit rounds.
@@ -69,7 +71,7 @@ final class SyntheticTopic implements AutoCloseable {
       }
     }
     producer.flush();
-    endPosition = endPosition + entryCount;
+    endPosition.set(first + entryCount);
   }
 
   /** Passes the first {@code entryCount} documents of shard 0 to {@code action}, on this thread. */
