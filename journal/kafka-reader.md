@@ -39,6 +39,20 @@ A wrong guess: that a fetch starts at the first batch whose last offset reaches 
 `KafkaSourceTest` compares base offsets first, and with the batches 0, 4, 8, 4 (was 12), 16 it answers a fetch at 11
 with batch 16. The inspection therefore steps back until a page starts at or below its fetch offset.
 
+### Segment edges
+
+A fetch ends at the end of a segment, so it never shows the overlap of two batches in different segments.
+
+| Damage | Before | Check |
+|---|---|---|
+| The last batch moves up | Taken for compaction, with all batches in between | A fetch at the offset that it claims must return it |
+| The last batch moves down | The consumer returned to that offset forever; the shard stayed `rebuilding` | The consumer's position must not fall |
+| The first batch moves down | No fetch returns it; taken for compaction | A lookup of the next timestamp returns its corrupt offset, at which a fetch must find that timestamp |
+
+The lookup misses a batch whose timestamps do not exceed all earlier ones. Two alternatives were rejected by reasoning.
+Filling the hole from a follower would revive a record whose tombstone has expired on the leader only. Checking that the
+follower's records in the hole are overwritten later needs memory for their keys, an abort filter, and a second replica.
+
 ## Debezium truncations
 
 A truncation is in one partition and deletes rows of all. Letting every agent scan the partitions of the others would

@@ -1,5 +1,7 @@
 package dev.catchup.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,15 +15,22 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -62,22 +71,13 @@ final class BatchClient implements AutoCloseable {
    * Fetches for all of {@code leader}'s partitions together. A failure ends up in each inspection.
    */
   void completeInspections(Node leader, Map<TopicPartition, HoleInspection> inspections) {
-    Map<TopicPartition, HoleInspection> pending = new HashMap<>(inspections);
     try {
-      while (!pending.isEmpty()) {
-        boolean hasProgress = false;
-        Map<Integer, PartitionData> pages = fetchPages(leader, pending);
-        for (var entry : pending.entrySet()) {
-          PartitionData page = pages.get(entry.getKey().partition());
-          hasProgress |= page != null && passPage(page, entry.getValue());
-        }
-        pending.values().removeIf(HoleInspection::isComplete);
-        if (!hasProgress) {
-          throw new IOException("broker " + leader.id() + " returned no batch");
-        }
-      }
+      readPages(leader, new HashMap<>(inspections));
+      runSearches(leader, new HashMap<>(inspections));
     } catch (IOException | KafkaException e) {
-      pending.values().forEach(inspection -> inspection.recordFailure(e.toString()));
+      inspections.values().stream()
+          .filter(inspection -> !inspection.isComplete() || inspection.findSearch() != null)
+          .forEach(inspection -> inspection.recordFailure(e.toString()));
     }
   }
 
@@ -85,6 +85,92 @@ final class BatchClient implements AutoCloseable {
   public void close() {
     client.close();
     metrics.close();
+  }
+
+  private void readPages(Node leader, Map<TopicPartition, HoleInspection> pending)
+      throws IOException {
+    int maxByteCount = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+    while (!pending.isEmpty()) {
+      boolean hasProgress = false;
+      Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+      pending.forEach((partition, holes) -> offsets.put(partition, holes.getFetchOffset()));
+      Map<Integer, PartitionData> pages = fetchPages(leader, offsets, maxByteCount);
+      for (var entry : pending.entrySet()) {
+        PartitionData page = pages.get(entry.getKey().partition());
+        hasProgress |= page != null && passPage(page, entry.getValue());
+      }
+      pending.values().removeIf(HoleInspection::isComplete);
+      if (!hasProgress) {
+        throw new IOException("broker " + leader.id() + " returned no batch");
+      }
+    }
+  }
+
+  private void runSearches(Node leader, Map<TopicPartition, HoleInspection> pending)
+      throws IOException {
+    while (true) {
+      pending.values().removeIf(inspection -> inspection.findSearch() == null);
+      if (pending.isEmpty()) {
+        return;
+      }
+      Map<Integer, ListOffsetsPartitionResponse> lookups = lookUpTimestamps(leader, pending);
+      for (var entry : pending.entrySet()) {
+        ListOffsetsPartitionResponse lookup = lookups.get(entry.getKey().partition());
+        if (lookup == null) {
+          throw new IOException("broker " + leader.id() + " omitted " + entry.getKey());
+        }
+        passLookup(leader, entry.getKey(), lookup, entry.getValue());
+      }
+    }
+  }
+
+  private void passLookup(
+      Node leader,
+      TopicPartition partition,
+      ListOffsetsPartitionResponse lookup,
+      HoleInspection inspection)
+      throws IOException {
+    HiddenBatchSearch search = requireNonNull(inspection.findSearch());
+    long offset = lookup.offset();
+    if (lookup.errorCode() != Errors.NONE.code()) {
+      inspection.recordFailure(Errors.forCode(lookup.errorCode()).name());
+    } else if (!search.isSuspect(offset)) {
+      inspection.acceptSearchOutcome(HiddenBatchSearch.Outcome.NOT_FOUND, offset);
+    } else {
+      // A broker returns the first batch of a response whatever its size.
+      PartitionData page =
+          fetchPages(leader, Map.of(partition, offset), 1).get(partition.partition());
+      if (page == null || page.errorCode() != Errors.NONE.code()) {
+        inspection.recordFailure("the fetch at offset " + offset + " failed");
+      } else {
+        inspection.acceptSearchOutcome(
+            search.acceptPage(offset, FetchResponse.recordsOrFail(page).batches()), offset);
+      }
+    }
+  }
+
+  private Map<Integer, ListOffsetsPartitionResponse> lookUpTimestamps(
+      Node leader, Map<TopicPartition, HoleInspection> inspections) throws IOException {
+    Map<TopicPartition, ListOffsetsPartition> timestamps = new HashMap<>();
+    inspections.forEach(
+        (partition, inspection) ->
+            timestamps.put(
+                partition,
+                new ListOffsetsPartition()
+                    .setPartitionIndex(partition.partition())
+                    .setTimestamp(requireNonNull(inspection.findSearch()).getTimestamp())));
+    ListOffsetsResponse response =
+        (ListOffsetsResponse)
+            sendRequest(
+                leader,
+                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(timestamps))
+                    .setTimeoutMs(timeoutMillis));
+    Map<Integer, ListOffsetsPartitionResponse> lookups = new HashMap<>();
+    for (var topic : response.topics()) {
+      topic.partitions().forEach(lookup -> lookups.put(lookup.partitionIndex(), lookup));
+    }
+    return lookups;
   }
 
   private static boolean passPage(PartitionData page, HoleInspection inspection) {
@@ -96,36 +182,34 @@ final class BatchClient implements AutoCloseable {
   }
 
   private Map<Integer, PartitionData> fetchPages(
-      Node leader, Map<TopicPartition, HoleInspection> inspections) throws IOException {
-    int maxByteCount = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+      Node leader, Map<TopicPartition, Long> offsets, int maxByteCount) throws IOException {
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
-    inspections.forEach(
-        (partition, inspection) ->
+    offsets.forEach(
+        (partition, offset) ->
             partitions.put(
                 partition,
                 new FetchRequest.PartitionData(
-                    Uuid.ZERO_UUID,
-                    inspection.getFetchOffset(),
-                    -1,
-                    maxByteCount,
-                    Optional.empty())));
-    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, timeoutMillis)) {
-      throw new IOException("broker " + leader.id() + " accepted no connection");
-    }
-    ClientRequest request =
-        client.newClientRequest(
-            leader.idString(),
-            FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 1, partitions)
-                .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)),
-            Time.SYSTEM.milliseconds(),
-            true);
+                    Uuid.ZERO_UUID, offset, -1, maxByteCount, Optional.empty())));
     FetchResponse response =
         (FetchResponse)
-            NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
+            sendRequest(
+                leader,
+                FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 1, partitions)
+                    .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
     Map<Integer, PartitionData> pages = new HashMap<>();
     for (var topic : response.data().responses()) {
       topic.partitions().forEach(page -> pages.put(page.partitionIndex(), page));
     }
     return pages;
+  }
+
+  private AbstractResponse sendRequest(Node leader, AbstractRequest.Builder<?> builder)
+      throws IOException {
+    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, timeoutMillis)) {
+      throw new IOException("broker " + leader.id() + " accepted no connection");
+    }
+    ClientRequest request =
+        client.newClientRequest(leader.idString(), builder, Time.SYSTEM.milliseconds(), true);
+    return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class HoleInspection {
   private record Hole(long startOffset, long endOffset) {}
 
-  private record Header(long baseOffset, long nextOffset, long checksum) {}
+  private record Header(long baseOffset, long nextOffset, long checksum, long maxTimestamp) {}
 
   private static final int STEP_GROWTH_FACTOR = 16;
 
@@ -22,6 +22,8 @@ final class HoleInspection {
 
   /** The holes that no batch has explained yet, in order. */
   private final Deque<Hole> holes = new ArrayDeque<>();
+
+  private final Deque<HiddenBatchSearch> searches = new ArrayDeque<>();
 
   private long fetchOffset;
   private long backwardStep = 1;
@@ -58,6 +60,20 @@ final class HoleInspection {
     return fetchOffset;
   }
 
+  /** Returns the next search that must follow the last page, if any. */
+  @Nullable HiddenBatchSearch findSearch() {
+    return failure == null ? searches.peekFirst() : null;
+  }
+
+  /** Takes the result of a step of {@link #findSearch}, whose lookup returned {@code offset}. */
+  void acceptSearchOutcome(HiddenBatchSearch.Outcome outcome, long offset) {
+    switch (outcome) {
+      case NOT_FOUND -> searches.removeFirst();
+      case FOUND -> recordUnfetchableBatch(offset);
+      case UNDECIDED -> {}
+    }
+  }
+
   boolean hasCompaction() {
     return hasCompaction;
   }
@@ -71,6 +87,13 @@ final class HoleInspection {
     return isCorrupt;
   }
 
+  /**
+   * States that the consumer returned to {@code offset}, and would read the same batches forever.
+   */
+  void recordRewind(long offset) {
+    recordCorruption(offset - 1, "ends below its predecessor");
+  }
+
   void recordFailure(String cause) {
     failure = "cannot explain the offsets that the consumer skipped: " + cause;
   }
@@ -80,9 +103,14 @@ final class HoleInspection {
     int batchCount = 0;
     boolean hasNewBatch = false;
     for (RecordBatch batch : batches) {
-      Header header = new Header(batch.baseOffset(), batch.nextOffset(), batch.checksum());
+      Header header =
+          new Header(
+              batch.baseOffset(), batch.nextOffset(), batch.checksum(), batch.maxTimestamp());
       if (batchCount++ > 0 || !header.equals(lastBatch)) {
         hasNewBatch = true;
+        if (batchCount == 1 && !acceptPageBreak(header)) {
+          return true;
+        }
         if (!acceptBatch(batch, header, highWatermark) || isComplete()) {
           return true;
         }
@@ -91,7 +119,9 @@ final class HoleInspection {
     if (lastBatch == null) {
       return false;
     }
-    if (lastBatch.nextOffset() >= highWatermark && holes.isEmpty()) {
+    if (lastBatch.nextOffset() >= highWatermark
+        && holes.isEmpty()
+        && fetchOffset >= lastBatch.baseOffset()) {
       needsSuccessor = false;
     } else if (batchCount > 0) {
       // Pages overlap, because a broker skips batches that have moved below the fetch offset.
@@ -103,12 +133,30 @@ final class HoleInspection {
     return isComplete();
   }
 
+  /** Takes the first batch of a page that does not repeat the last one; false if it should. */
+  private boolean acceptPageBreak(Header header) {
+    Header previous = lastBatch;
+    if (previous != null && fetchOffset < previous.nextOffset()) {
+      // The last batch of a segment has moved up, into the offsets of a later segment.
+      recordUnfetchableBatch(previous.baseOffset());
+      return false;
+    }
+    // The broker reads a negative timestamp as a request for a special offset.
+    if (previous != null
+        && header.baseOffset() > previous.nextOffset()
+        && previous.maxTimestamp() >= RecordBatch.NO_TIMESTAMP) {
+      searches.add(new HiddenBatchSearch(previous.maxTimestamp(), header.baseOffset()));
+    }
+    return true;
+  }
+
   /** Returns false if the rest of the page is of no use. */
   private boolean acceptBatch(RecordBatch batch, Header header, long highWatermark) {
     Header previous = lastBatch;
     if (header.nextOffset() > highWatermark
         || (previous != null && header.baseOffset() < previous.nextOffset())) {
-      recordCorruption(header, "overlaps its predecessor or ends past the high watermark");
+      recordCorruption(
+          header.baseOffset(), "overlaps its predecessor or ends past the high watermark");
       return false;
     }
     if (previous == null && header.baseOffset() > fetchOffset && fetchOffset > logStartOffset) {
@@ -139,7 +187,8 @@ final class HoleInspection {
       hasCompaction = true;
       needsSuccessor = true;
       if (!isTopicCompacted) {
-        recordCorruption(header, "follows absent offsets, and the topic is not compacted");
+        recordCorruption(
+            header.baseOffset(), "follows absent offsets, and the topic is not compacted");
       }
     }
     if (hole.endOffset() > header.baseOffset()) {
@@ -159,10 +208,16 @@ final class HoleInspection {
     fetchOffset = Math.max(logStartOffset, offset - 1);
   }
 
-  private void recordCorruption(Header header, String symptom) {
-    isCorrupt = true;
+  /** No record of that batch was delivered, so the shard needs no rebuild. */
+  private void recordUnfetchableBatch(long offset) {
     failure =
-        "a base offset is corrupt: the batch at offset %d %s"
-            .formatted(header.baseOffset(), symptom);
+        ("a base offset is corrupt, unless the log was compacted just now: a fetch at offset %d"
+                + " does not return the batch that claims it")
+            .formatted(offset);
+  }
+
+  private void recordCorruption(long offset, String symptom) {
+    isCorrupt = true;
+    failure = "a base offset is corrupt: the batch at offset %d %s".formatted(offset, symptom);
   }
 }

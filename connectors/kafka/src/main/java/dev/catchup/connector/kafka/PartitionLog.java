@@ -135,6 +135,10 @@ final class PartitionLog {
       expectedOffset = Math.max(expectedOffset, record.offset() + 1);
     }
     inspection.addHole(expectedOffset, next.offset());
+    // The last entry may be read again; see seekConsumer.
+    if (next.offset() < expectedOffset - 1) {
+      inspection.recordRewind(next.offset());
+    }
     return inspection;
   }
 

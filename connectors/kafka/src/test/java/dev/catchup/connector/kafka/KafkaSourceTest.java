@@ -43,6 +43,11 @@ class KafkaSourceTest extends SourceConnectorContract {
   private static final Map<String, String> SOON_COMPACTED =
       Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
 
+  /** Rolls a segment once its timestamps span a minute, and never compacts one. */
+  private static final Map<String, String> UNCLEANED_SEGMENTS =
+      Map.of(
+          "cleanup.policy", "compact", "segment.ms", "60000", "min.compaction.lag.ms", "86400000");
+
   private static TestCluster cluster;
   private static Admin admin;
 
@@ -208,30 +213,31 @@ class KafkaSourceTest extends SourceConnectorContract {
   void stopsAtBatchWithFlippedBaseOffset(String cleanupPolicy, int batchIndex, int bitIndex)
       throws Exception {
     useNewTopic(List.of(0), Map.of("cleanup.policy", cleanupPolicy));
-    List<String> expectedEntries = new ArrayList<>();
+    List<String> expectedEntries = commitBatches(0, 1, 2, 3, 4, 5, 6, 7);
     Path segment = cluster.getFirstSegment(0, topic, 0);
-    List<Long> batchPositions = new ArrayList<>();
-    try (var producer = cluster.createProducer(Map.of("linger.ms", "10000"))) {
-      for (int batch = 0; batch < 8; batch++) {
-        batchPositions.add(Files.size(segment));
-        for (int index = 0; index < 4; index++) {
-          String key = batch + "-" + index;
-          var _ = producer.send(new ProducerRecord<>(topic, 0, key, DOCUMENT));
-          expectedEntries.add(key + "=" + DOCUMENT);
-        }
-        producer.flush();
-      }
-    }
-    long byteIndex = batchPositions.get(batchIndex) + Long.BYTES - 1;
-    LogDirectory.flipBit(segment, byteIndex, bitIndex);
-    try (SourceReader reader = openReader(Map.of())) {
-      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
-      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
-      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+    checkFlippedBaseOffset(
+        segment, batchIndex * Files.size(segment) / 8, bitIndex, expectedEntries);
+  }
 
-      LogDirectory.flipBit(segment, byteIndex, bitIndex);
-      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
-    }
+  /** Each segment has two batches. The first moves below its segment, or the last out of it. */
+  @ParameterizedTest
+  @CsvSource({"2, 3", "4, 4", "6, 3", "6, 4", "1, 3", "1, 4", "3, 4", "3, 3"})
+  void stopsAtFlippedBaseOffsetAtSegmentEdge(int batchIndex, int bitIndex) throws Exception {
+    useNewTopic(List.of(0), UNCLEANED_SEGMENTS);
+    List<String> expectedEntries = commitBatches(0, 1, 100, 101, 200, 201, 300, 301);
+    Path segment =
+        new SegmentFiles(cluster.getFirstSegment(0, topic, 0).getParent())
+            .getFile(batchIndex / 2 * 8L);
+    checkFlippedBaseOffset(
+        segment, batchIndex % 2 * Files.size(segment) / 2, bitIndex, expectedEntries);
+  }
+
+  @Test
+  void findsHiddenBatchAfterUnorderedTimestamps() throws Exception {
+    useNewTopic(List.of(0), UNCLEANED_SEGMENTS);
+    List<String> expectedEntries = commitBatches(0, 30, 20, 10, 100, 101);
+    Path segment = new SegmentFiles(cluster.getFirstSegment(0, topic, 0).getParent()).getFile(16);
+    checkFlippedBaseOffset(segment, 0, 4, expectedEntries);
   }
 
   @Test
@@ -360,6 +366,41 @@ class KafkaSourceTest extends SourceConnectorContract {
             "format",
             "debezium");
     return new KafkaSourceConnector().configure(new MapOptions(options));
+  }
+
+  /** Commits batches of four records and equal size, one per timestamp; returns the entries. */
+  private List<String> commitBatches(int... timestampSeconds) {
+    long startMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    List<String> entries = new ArrayList<>();
+    try (var producer = cluster.createProducer(Map.of("linger.ms", "10000"))) {
+      for (int batch = 0; batch < timestampSeconds.length; batch++) {
+        long timestamp = startMillis + 1000L * timestampSeconds[batch];
+        for (int index = 0; index < 4; index++) {
+          String key = batch + "-" + index;
+          var _ = producer.send(new ProducerRecord<>(topic, 0, timestamp, key, DOCUMENT));
+          entries.add(key + "=" + DOCUMENT);
+        }
+        producer.flush();
+      }
+    }
+    return entries;
+  }
+
+  /** Expects the shard to be unavailable while the bit is flipped, and complete afterwards. */
+  private void checkFlippedBaseOffset(
+      Path segment, long batchPosition, int bitIndex, List<String> expectedEntries)
+      throws Exception {
+    long byteIndex = batchPosition + Long.BYTES - 1;
+    LogDirectory.flipBit(segment, byteIndex, bitIndex);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
+
+      LogDirectory.flipBit(segment, byteIndex, bitIndex);
+      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
+    }
   }
 
   /** Overwrites one key until the cleaner has removed an entry. */
