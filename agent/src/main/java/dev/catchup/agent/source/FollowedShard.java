@@ -28,11 +28,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One source shard and its audit sessions, shared by its follower and by audit requests. */
+/**
+ * One source shard and its audit sessions, shared by its follower and by audit requests. A round
+ * with many gaps releases this object's lock at intervals, so that it delays no other view.
+ */
 public final class FollowedShard {
   /** Identifies a session. After a move, the old and the new owner have one each. */
   public record SessionKey(String view, String agentName) {}
@@ -40,12 +45,32 @@ public final class FollowedShard {
   /** The last head through which the shard was read. */
   private record Synchronization(long head, long requestedNanos, long timeMillis, String token) {}
 
-  private static final class Session {
+  private final class Session {
     final AuditSession audit;
+    final LockSlice slice = new LockSlice(FollowedShard.this, environment);
     long lastUseNanos;
 
-    Session(AuditSession audit) {
-      this.audit = audit;
+    /** Whether a thread is in a call of {@code audit}; it may have released the lock. */
+    boolean isBusy;
+
+    boolean isDiscarded;
+
+    Session(ViewPolicy policy) {
+      audit =
+          new AuditSession(getState(), policy, limits, environment::generateId, this::yieldLock);
+    }
+
+    void discard() {
+      isDiscarded = true;
+      audit.releaseLimits();
+    }
+
+    private boolean yieldLock() {
+      boolean hasYielded = slice.yieldIfDue();
+      if (isDiscarded) {
+        throw new CancellationException("the session was discarded during the round");
+      }
+      return hasYielded;
     }
   }
 
@@ -76,7 +101,7 @@ public final class FollowedShard {
   }
 
   public synchronized void beginHistory(SourceShard newState) {
-    sessions.values().forEach(session -> session.audit.releaseLimits());
+    sessions.values().forEach(Session::discard);
     sessions.clear();
     if (state != null) {
       state.releaseMemory();
@@ -206,28 +231,34 @@ public final class FollowedShard {
       String origin = restoredPoint == null ? "the start" : "its checkpoint";
       return new Refusal(new Problem(Reason.REBUILDING, "it is reading the shard from " + origin));
     }
-    if (last.requestedNanos() - arrivalNanos >= 0 && getState().getHistoryFloor() <= last.head()) {
+    if (last.requestedNanos() - arrivalNanos >= 0
+        && getState().getHistoryFloor() <= last.head()
+        && !isBusy(key)) {
       RoundContext context =
           new RoundContext(
               last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
-      return openSession(key, policy).acceptSnapshot(snapshot, context, environment.readNanos());
+      return callSession(
+          key,
+          openSession(key, policy),
+          audit -> audit.acceptSnapshot(snapshot, context, environment.readNanos()));
     }
     if (environment.readNanos() - arrivalNanos >= SYNCHRONIZATION_TIMEOUT_NANOS
         || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
       return new Refusal(
           new Problem(
               Reason.SOURCE_AGENT_BEHIND,
-              "it has not reached the source head since position " + last.head()));
+              isBusy(key)
+                  ? "it is still judging an earlier round"
+                  : "it has not reached the source head since position " + last.head()));
     }
     return null;
   }
 
   public synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
-    notifyAll(); // An inspection may be waiting for the end of narrowing.
     Session session = sessions.get(key);
-    return session == null
+    return session == null || session.isBusy
         ? new Restart()
-        : session.audit.acceptAnswer(answer, environment.readNanos());
+        : callSession(key, session, audit -> audit.acceptAnswer(answer, environment.readNanos()));
   }
 
   /**
@@ -254,13 +285,19 @@ public final class FollowedShard {
         : TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - synchronization.requestedNanos());
   }
 
-  /** The caller must hold this object's lock while it uses the session. */
-  @Nullable AuditSession findSession(SessionKey key) {
+  /**
+   * Waits until no call of the session is in progress. The caller must hold this object's lock
+   * while it uses the session.
+   */
+  synchronized @Nullable AuditSession findSession(SessionKey key) throws InterruptedException {
+    while (isBusy(key)) {
+      wait();
+    }
     Session session = sessions.get(key);
     return session == null ? null : session.audit;
   }
 
-  /** The caller must hold this object's lock while it uses the sessions. */
+  /** The caller must hold this object's lock while it uses the sessions. Some may be busy. */
   Stream<AuditSession> streamSessions() {
     return sessions.values().stream().map(session -> session.audit);
   }
@@ -268,7 +305,7 @@ public final class FollowedShard {
   synchronized void discardSession(SessionKey key) {
     Session session = sessions.remove(key);
     if (session != null) {
-      session.audit.releaseLimits();
+      session.discard();
     }
   }
 
@@ -293,15 +330,37 @@ public final class FollowedShard {
     return new SourceShardCodec.ClockReading(environment.readNanos(), environment.readWallMillis());
   }
 
-  private AuditSession openSession(SessionKey key, ViewPolicy policy) {
+  private Session openSession(SessionKey key, ViewPolicy policy) {
     Session session = sessions.get(key);
     if (session == null || !session.audit.getPolicy().equals(policy)) {
       discardSession(key);
-      session = new Session(new AuditSession(getState(), policy, limits, environment::generateId));
+      session = new Session(policy);
       sessions.put(key, session);
     }
     session.lastUseNanos = environment.readNanos();
-    return session.audit;
+    return session;
+  }
+
+  private boolean isBusy(SessionKey key) {
+    Session session = sessions.get(key);
+    return session != null && session.isBusy;
+  }
+
+  private SourceMessage callSession(
+      SessionKey key, Session session, Function<AuditSession, SourceMessage> call) {
+    session.isBusy = true;
+    session.slice.beginSlice();
+    try {
+      return call.apply(session.audit);
+    } catch (CancellationException _) {
+      if (!session.isDiscarded) {
+        discardSession(key);
+      }
+      return new Restart();
+    } finally {
+      session.isBusy = false;
+      notifyAll(); // An inspection or a repeated request may be waiting for this session.
+    }
   }
 
   /**

@@ -66,14 +66,14 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
       while (getSession(shard, session).isNarrowing() && deadlineNanos - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(shard, deadlineNanos - System.nanoTime());
       }
+      AuditSession audit = getSession(shard, session);
       if (!shard.getState().getHistoryId().equals(record.getHistoryId())) {
         return KeyInspection.createUnknown(
             new Problem(
                 Reason.REBUILDING, "the source agents follow different histories of the shard"));
       }
-      return getSession(shard, session)
-          .inspectKey(
-              OperatorCodec.decodeKeyId(record.getKey()), record.getPosition(), System.nanoTime());
+      return audit.inspectKey(
+          OperatorCodec.decodeKeyId(record.getKey()), record.getPosition(), System.nanoTime());
     }
   }
 
@@ -94,7 +94,7 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
   }
 
   private static AuditSession getSession(FollowedShard shard, SessionProto key)
-      throws StatusException {
+      throws StatusException, InterruptedException {
     AuditSession session =
         shard.findSession(new FollowedShard.SessionKey(key.getView(), key.getCopyAgent()));
     if (session == null) {

@@ -42,12 +42,13 @@ final class Assessment {
     this.isModelProven = isModelProven;
   }
 
-  void assessDeviations() {
+  void assessDeviations(Runnable yieldPoint) {
     model.advanceCursor(watermark);
     model.releaseUnusedMemory();
     List<Deviation> removed = new ArrayList<>();
     List<Deviation> expired = new ArrayList<>();
     for (Deviation deviation : model.getDeviations()) {
+      yieldPoint.run();
       long validUntil = model.findValidUntil(deviation, tracker.isTracked(deviation.key));
       lowestValidUntil = Math.min(lowestValidUntil, validUntil);
       if (validUntil >= watermark && deviation.isDueToExpiry()) {

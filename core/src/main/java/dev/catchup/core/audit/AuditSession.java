@@ -22,6 +22,8 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class AuditSession {
   private final ViewPolicy policy;
   private final GapLimits limits;
   private final LongSupplier trackerIdSupplier;
+  private final BooleanSupplier lockYielder;
   private final LagMeter lagMeter;
   private final WatermarkInference inference;
   private final ExpiryRule expiry;
@@ -51,9 +54,26 @@ public final class AuditSession {
   /** Whether the model is as the round of {@code lastResult} left it. */
   private boolean isModelJudged;
 
-  /** Creates a session; {@code trackerIdSupplier} must never repeat a value in the cluster. */
+  /** Creates a session whose source does not change during a call. */
   public AuditSession(
       SourceShard source, ViewPolicy policy, GapLimits limits, LongSupplier trackerIdSupplier) {
+    this(source, policy, limits, trackerIdSupplier, () -> false);
+  }
+
+  /**
+   * Creates a session. After a {@link CancellationException} it must be discarded.
+   *
+   * @param trackerIdSupplier must never repeat a value in the cluster
+   * @param lockYielder is called per key of a round, and returns whether it let other threads
+   *     append entries above the head or trim the history. It must keep them from this session
+   */
+  public AuditSession(
+      SourceShard source,
+      ViewPolicy policy,
+      GapLimits limits,
+      LongSupplier trackerIdSupplier,
+      BooleanSupplier lockYielder) {
+    this.lockYielder = lockYielder;
     this.source = source;
     this.policy = policy;
     this.limits = limits;
@@ -138,11 +158,16 @@ public final class AuditSession {
     current.applyFrontier(snapshot.frontier(), context.head());
     current.advanceCursor(Math.min(getWatermark(snapshot.watermark()), context.head()));
     for (StoredRecord override : snapshot.overrides()) {
+      yieldLock();
       current.setHeldRecord(override, true);
       inferWatermark(override);
     }
     Round opened =
-        new Round(snapshot, context, current, new Narrowing(current, this::inferWatermark));
+        new Round(
+            snapshot,
+            context,
+            current,
+            new Narrowing(current, this::inferWatermark, this::yieldLock));
     if (isModelProven(opened)) {
       return judgeRound(opened, nowNanos);
     }
@@ -221,7 +246,7 @@ public final class AuditSession {
     SessionStart newStart = current.snapshot().start();
     boolean hasUnreadableRows = newStart != null && newStart.hasUnreadableRows();
     tracker.beginRound(context.arrivalNanos(), watermark, isModelProven, hasUnreadableRows);
-    assessment.assessDeviations();
+    assessment.assessDeviations(this::yieldLock);
     boolean isComplete =
         tracker.finishRound(key -> judged.findValidUntil(judged.getState(key), true), nowNanos);
     undecidedCount = judge.getUndecidedCount();
@@ -321,7 +346,14 @@ public final class AuditSession {
 
   private GapTracker createTracker() {
     GapRules rules = new GapRules(policy.isWatermarkContiguous(), policy.gapTimeout());
-    return new GapTracker(trackerIdSupplier.getAsLong(), rules, limits);
+    return new GapTracker(trackerIdSupplier.getAsLong(), rules, limits, this::yieldLock);
+  }
+
+  /** Each key is judged from one state of the source, but different keys need not share it. */
+  private void yieldLock() {
+    if (lockYielder.getAsBoolean() && model != null && !model.isUsable()) {
+      throw new CancellationException("the history was trimmed past the copy during the round");
+    }
   }
 
   private static boolean isModelProven(Round round) {

@@ -172,10 +172,13 @@ final class CopyModel {
     return verified;
   }
 
-  void scanRecords(RecordVisitor target) {
+  void scanRecords(RecordVisitor target, Runnable yieldPoint) {
     RecordVisitor visitor = adaptVisitor(target);
     source.scanRecordsAsOf(cursor, projection, visitor);
-    deviations.values().forEach(deviation -> visitDeviation(deviation, visitor));
+    for (Deviation deviation : deviations.values()) {
+      yieldPoint.run();
+      visitDeviation(deviation, visitor);
+    }
     expiredKeys.forEachKey(key -> visitDeviation(getState(key), visitor));
   }
 

@@ -32,13 +32,15 @@ final class Narrowing {
 
   private final CopyModel model;
   private final Consumer<StoredRecord> statedRecordConsumer;
+  private final Runnable yieldPoint;
   private final Deque<Mismatch> pendingMismatches = new ArrayDeque<>();
   private List<Mismatch> rootMismatches = List.of();
   private Query query = new Query(true, List.of(), List.of(), List.of());
   private long correctionCount;
 
   /** Creates a narrowing; {@code statedRecordConsumer} gets each record that corrects the model. */
-  Narrowing(CopyModel model, Consumer<StoredRecord> statedRecordConsumer) {
+  Narrowing(CopyModel model, Consumer<StoredRecord> statedRecordConsumer, Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     this.model = model;
     this.statedRecordConsumer = statedRecordConsumer;
   }
@@ -88,7 +90,7 @@ final class Narrowing {
     }
     RangeSummary summary = new RangeSummary(query.splitRanges(), query.listedRanges());
     if (summary.hasRanges()) {
-      model.scanRecords(summary);
+      model.scanRecords(summary, yieldPoint);
     }
     applyRecords(answer.records(), summary.getRecords());
     if (query.isRoot()) {
@@ -108,6 +110,7 @@ final class Narrowing {
 
   private void applyRecords(List<StoredRecord> found, Map<KeyId, StoredRecord> expected) {
     for (StoredRecord record : found) {
+      yieldPoint.run();
       if (!record.equals(expected.remove(record.key())) && model.setHeldRecord(record, true)) {
         correctionCount++;
         statedRecordConsumer.accept(record);
@@ -115,6 +118,7 @@ final class Narrowing {
     }
     // The copy may hold these keys under another position; that range then mismatches too.
     for (KeyId key : expected.keySet()) {
+      yieldPoint.run();
       model.setHeldRecord(StoredRecord.createAbsent(key), false);
       correctionCount++;
     }

@@ -31,10 +31,12 @@ final class GapGrouping {
 
   private final SharedLimit.Share allowance;
   private final Map<GapKind, Long> overflowGroupIds = new EnumMap<>(GapKind.class);
+  private final Runnable yieldPoint;
   private long lastGroupId;
   private int groupCount;
 
-  GapGrouping(long trackerId, SharedLimit groupLimit) {
+  GapGrouping(long trackerId, SharedLimit groupLimit, Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     allowance = groupLimit.new Share();
     lastGroupId = trackerId;
   }
@@ -52,8 +54,7 @@ final class GapGrouping {
    * allows; otherwise all of them join one open range per kind.
    */
   void confirmGaps(List<Gap> gaps) {
-    gaps.sort(
-        Comparator.comparing((Gap gap) -> gap.evidence.kind()).thenComparingLong(Gap::getPosition));
+    gaps.sort(this::compareGaps);
     int runCount = 0;
     for (int index = 0; index < gaps.size(); index++) {
       runCount += startsRun(gaps, index) ? 1 : 0;
@@ -84,6 +85,7 @@ final class GapGrouping {
     Map<Long, GroupBuilder> confirmed = new LinkedHashMap<>();
     Map<Object, GroupBuilder> unconfirmed = new LinkedHashMap<>();
     for (Gap gap : gaps) {
+      yieldPoint.run();
       if (gap.isConfirmed) {
         confirmed.computeIfAbsent(gap.groupId, id -> new GroupBuilder(gap)).addGap(gap);
       } else {
@@ -111,6 +113,12 @@ final class GapGrouping {
     GroupBuilder builder = new GroupBuilder(gap);
     builder.addGap(gap);
     return builder.buildGroup(nowNanos, _ -> null);
+  }
+
+  private int compareGaps(Gap left, Gap right) {
+    yieldPoint.run();
+    int kindOrder = left.evidence.kind().compareTo(right.evidence.kind());
+    return kindOrder != 0 ? kindOrder : Long.compare(left.getPosition(), right.getPosition());
   }
 
   private static boolean startsRun(List<Gap> sortedGaps, int index) {

@@ -37,6 +37,7 @@ public final class GapTracker {
   private final GapRules rules;
   private final SharedLimit.Share keyAllowance;
   private final GapGrouping grouping;
+  private final Runnable yieldPoint;
   private Map<KeyId, Gap> gaps = new HashMap<>();
   private final Deque<InheritedGaps> inheritedGaps = new ArrayDeque<>();
   private @Nullable UntrackedRange untrackedRange;
@@ -63,11 +64,13 @@ public final class GapTracker {
 
   private boolean isSettled;
 
-  public GapTracker(long id, GapRules rules, GapLimits limits) {
+  /** Creates a tracker that runs {@code yieldPoint} for each gap that a round iterates over. */
+  public GapTracker(long id, GapRules rules, GapLimits limits, Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     this.id = id;
     this.rules = rules;
     keyAllowance = limits.keyLimit().new Share();
-    grouping = new GapGrouping(id, limits.groupLimit());
+    grouping = new GapGrouping(id, limits.groupLimit(), yieldPoint);
   }
 
   public long getId() {
@@ -222,6 +225,7 @@ public final class GapTracker {
   public boolean finishRound(ToLongFunction<KeyId> validUntilFunction, long nowNanos) {
     List<Gap> confirmable = new ArrayList<>();
     for (Iterator<Gap> iterator = gaps.values().iterator(); iterator.hasNext(); ) {
+      yieldPoint.run();
       Gap gap = iterator.next();
       if (gap.lastSeenRound != roundNumber && isRepaired(gap, validUntilFunction)) {
         transientGapCount += gap.isConfirmed ? 0 : 1;

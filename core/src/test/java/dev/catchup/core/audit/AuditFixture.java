@@ -22,6 +22,7 @@ import dev.catchup.spi.Positions;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** One source shard and one copy, connected by direct calls under a virtual clock. */
 final class AuditFixture {
@@ -41,6 +42,7 @@ final class AuditFixture {
   int maxQueryCountPerRound = Integer.MAX_VALUE;
   Duration compactionAge;
   Runnable beforeAnswer = () -> {};
+  BooleanSupplier lockYielder = () -> false;
   private long lastTrackerId;
   private KnownGaps knownGaps;
 
@@ -146,7 +148,8 @@ final class AuditFixture {
   }
 
   private AuditSession createSession() {
-    return new AuditSession(source, policy, limits, () -> ++lastTrackerId << 32);
+    return new AuditSession(
+        source, policy, limits, () -> ++lastTrackerId << 32, () -> lockYielder.getAsBoolean());
   }
 
   private static byte[] encodeKey(int key) {

@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.AuditResult;
@@ -9,6 +10,8 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +37,43 @@ class GapFloodTest {
     assertThat(listConfirmed(complete)).hasSizeLessThan(1100);
     assertThat(listConfirmed(complete).stream().mapToLong(GapGroup::recordCount).sum())
         .isEqualTo(RECORD_COUNT / 2);
+  }
+
+  @Test
+  void countsLossExactlyWhileSourceChangesDuringRounds() {
+    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    forEachKey(0, 2, key -> fixture.putRecord(key, key, key));
+    AtomicInteger stepCount = new AtomicInteger();
+    fixture.lockYielder =
+        () -> {
+          int step = stepCount.incrementAndGet();
+          if (step % 64 == 0) {
+            // Overwrites keys of both kinds, and inserts enough to resize the index.
+            fixture.commitEntry(fixture.head + 1, step / 64 * 7, -step);
+            fixture.source.trimHistory(fixture.nowNanos + 1, RECORD_COUNT - 1);
+          }
+          return true;
+        };
+
+    AuditResult result = fixture.runRounds(50);
+
+    assertThat(fixture.head).isGreaterThan(2L * RECORD_COUNT);
+    assertThat(result.isComplete()).isTrue();
+    assertThat(listConfirmed(result).stream().mapToLong(GapGroup::recordCount).sum())
+        .isEqualTo(RECORD_COUNT / 2);
+  }
+
+  @Test
+  void cancelsRoundIfHistoryIsTrimmedPastCopy() {
+    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    fixture.commitEntry(fixture.head + 1, 0, 1);
+    fixture.lockYielder =
+        () -> {
+          fixture.source.markCompacted(fixture.head);
+          return true;
+        };
+
+    assertThatThrownBy(fixture::runRound).isInstanceOf(CancellationException.class);
   }
 
   @Test
