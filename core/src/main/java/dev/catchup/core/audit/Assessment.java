@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.gap.Gap;
 import dev.catchup.core.gap.GapEvidence;
 import dev.catchup.core.gap.GapTracker;
 import dev.catchup.spi.Positions;
@@ -45,10 +46,19 @@ final class Assessment {
   void assessDeviations(Runnable yieldPoint) {
     model.advanceCursor(watermark);
     model.releaseUnusedMemory();
+    model.invalidateStableGaps(watermark);
     List<Deviation> removed = new ArrayList<>();
     List<Deviation> expired = new ArrayList<>();
     for (Deviation deviation : model.getDeviations()) {
       yieldPoint.run();
+      // A flood then costs no lookup in the source's index or in the tracker.
+      if (deviation.stableGap != null
+          && tracker.observeUnchangedGap(
+              deviation.stableGap, deviation.validUntil, deviation.isStated)) {
+        lowestValidUntil = Math.min(lowestValidUntil, deviation.validUntil);
+        continue;
+      }
+      deviation.stableGap = null;
       long validUntil = model.findValidUntil(deviation, tracker.isTracked(deviation.key));
       lowestValidUntil = Math.min(lowestValidUntil, validUntil);
       if (validUntil >= watermark && deviation.isDueToExpiry()) {
@@ -81,7 +91,11 @@ final class Assessment {
       tracker.observeExcusedKey(deviation.key, deviation.validUntil);
       return true;
     }
-    if (tracker.observeGap(gap)) {
+    Gap trackedGap = tracker.observeGap(gap);
+    if (trackedGap != null) {
+      if (judge.isEvidenceStable(deviation, gap)) {
+        model.setStableGap(deviation, trackedGap);
+      }
       return true;
     }
     untrackedCount++;

@@ -5,6 +5,7 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.gap.Gap;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -35,6 +36,12 @@ final class CopyModel {
   private int peakDeviationCount;
   private long cursor;
   private long nextEntry;
+
+  /** The watermark and the end of the history at the last {@link #invalidateStableGaps}. */
+  private long stableWatermark = Positions.MAX;
+
+  private long stableEndEntry;
+  private boolean hasStableGap;
 
   /**
    * Models a copy that is exact as of {@code position}, or as of the floor if that is higher.
@@ -180,6 +187,32 @@ final class CopyModel {
       visitDeviation(deviation, visitor);
     }
     expiredKeys.forEachKey(key -> visitDeviation(getState(key), visitor));
+  }
+
+  void setStableGap(Deviation deviation, Gap gap) {
+    deviation.stableGap = gap;
+    hasStableGap = true;
+  }
+
+  /** Clears each {@code stableGap} that the source or the watermark may have changed. */
+  void invalidateStableGaps(long watermark) {
+    if (hasStableGap
+        && (watermark < stableWatermark
+            || watermark < source.getHistoryFloor()
+            || stableEndEntry < history.getFirstIndex()
+            || history.getEndIndex() - stableEndEntry > deviations.size())) {
+      deviations.values().forEach(deviation -> deviation.stableGap = null);
+      hasStableGap = false;
+    }
+    for (long entry = stableEndEntry; hasStableGap && entry < history.getEndIndex(); entry++) {
+      Deviation deviation =
+          deviations.get(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
+      if (deviation != null) {
+        deviation.stableGap = null;
+      }
+    }
+    stableWatermark = watermark;
+    stableEndEntry = history.getEndIndex();
   }
 
   /** Replaces the table after a flood: a hash map never shrinks, and iterates over its capacity. */

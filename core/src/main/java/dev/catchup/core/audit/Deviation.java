@@ -1,10 +1,12 @@
 package dev.catchup.core.audit;
 
 import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.gap.Gap;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import org.jspecify.annotations.Nullable;
 
 /** A key for which the copy holds something other than the version at the model's cursor. */
 final class Deviation {
@@ -32,6 +34,9 @@ final class Deviation {
 
   /** The oldest version that the search could reach; meaningful if nothing matched. */
   SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
+
+  /** The key's gap, while only a write on either side can change its evidence. */
+  @Nullable Gap stableGap;
 
   /** {@code validUntil} accounts for the versions through this position; they may be trimmed. */
   private long searchedThrough = Positions.NONE;
@@ -61,6 +66,7 @@ final class Deviation {
   }
 
   void setHeldVersion(long position, long fingerprint) {
+    stableGap = null;
     if (fingerprint != heldFingerprint) {
       validUntil = Positions.NONE;
       searchedThrough = Positions.NONE;
@@ -78,6 +84,7 @@ final class Deviation {
       searchedThrough = version.position();
     }
     cursorVersion = version;
+    stableGap = null;
     isStated = false;
   }
 

@@ -134,6 +134,19 @@ final class DeviationJudge {
   }
 
   /**
+   * Returns whether {@link #findGap} gives the same evidence under any higher watermark, until
+   * either side writes the key.
+   */
+  boolean isEvidenceStable(Deviation deviation, GapEvidence evidence) {
+    return !evidence.hasLaterWrite()
+        && !expiry.hasTtl()
+        && deviation.heldPosition <= watermark
+        && source.getHistoryFloor() <= watermark
+        && (deviation.validUntil != Positions.NONE
+            || deviation.oldestVersion.position() > source.getSnapshotPosition());
+  }
+
+  /**
    * A snapshot of the source hides when a key was written, and which versions it had. A gap that
    * was found before it therefore stands, while the copy holds the same record.
    */

@@ -1,7 +1,7 @@
 package dev.catchup.core.gap;
 
-/** One key that a tracker follows from round to round. */
-final class Gap {
+/** One key that a tracker follows from round to round. Opaque outside this package. */
+public final class Gap {
   /** The latest evidence; frozen once the gap is confirmed, so that its position is stable. */
   GapEvidence evidence;
 

@@ -74,30 +74,30 @@ final class GapGrouping {
 
   List<GapGroup> listGroups(
       Collection<Gap> gaps, long nowNanos, Function<KeyId, @Nullable String> keyNames) {
-    boolean isExact =
-        gaps.stream().filter(gap -> !gap.isConfirmed).count() <= MAX_UNCONFIRMED_KEY_COUNT;
-    long maxAgeNanos =
-        gaps.stream()
-            .filter(gap -> !gap.isConfirmed)
-            .mapToLong(gap -> nowNanos - gap.firstSeenNanos)
-            .max()
-            .orElse(0);
     Map<Long, GroupBuilder> confirmed = new LinkedHashMap<>();
-    Map<Object, GroupBuilder> unconfirmed = new LinkedHashMap<>();
+    List<Gap> unconfirmedGaps = new ArrayList<>();
+    long maxAgeNanos = Long.MIN_VALUE;
     for (Gap gap : gaps) {
       yieldPoint.run();
       if (gap.isConfirmed) {
         confirmed.computeIfAbsent(gap.groupId, id -> new GroupBuilder(gap)).addGap(gap);
       } else {
-        Object group =
-            isExact
-                ? gap
-                : new Onset(
-                    gap.evidence.kind(),
-                    gap.firstSeenNanos / ONSET_NANOS,
-                    nowNanos - gap.firstSeenNanos == maxAgeNanos);
-        unconfirmed.computeIfAbsent(group, id -> new GroupBuilder(gap)).addGap(gap);
+        unconfirmedGaps.add(gap);
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - gap.firstSeenNanos);
       }
+    }
+    Map<Object, GroupBuilder> unconfirmed = new LinkedHashMap<>();
+    boolean isExact = unconfirmedGaps.size() <= MAX_UNCONFIRMED_KEY_COUNT;
+    for (Gap gap : unconfirmedGaps) {
+      yieldPoint.run();
+      Object group =
+          isExact
+              ? gap
+              : new Onset(
+                  gap.evidence.kind(),
+                  gap.firstSeenNanos / ONSET_NANOS,
+                  nowNanos - gap.firstSeenNanos == maxAgeNanos);
+      unconfirmed.computeIfAbsent(group, id -> new GroupBuilder(gap)).addGap(gap);
     }
     groupCount = confirmed.size();
     allowance.reduceAllowance(groupCount);

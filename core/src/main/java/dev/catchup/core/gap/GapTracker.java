@@ -163,11 +163,11 @@ public final class GapTracker {
     hasUnjudgedInheritedGap = false;
   }
 
-  /** Returns false if there is no room for the gap. */
-  public boolean observeGap(GapEvidence evidence) {
+  /** Returns the tracked gap, or null if there is no room for it. */
+  public @Nullable Gap observeGap(GapEvidence evidence) {
     Gap gap = gaps.get(evidence.key());
     if (gap == null && reserveRoom(0, 1) == 0) {
-      return false;
+      return null;
     }
     if (gap == null || isSuperseded(gap, evidence)) {
       boolean wasVerified = gap == null && evidence.position() <= verifiedWatermark;
@@ -180,7 +180,7 @@ public final class GapTracker {
       Gap newGap = new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified);
       newGap.isAfterDamagedScan = isAfterDamagedScan;
       gaps.put(evidence.key(), newGap);
-      return true;
+      return newGap;
     }
     gap.lastSeenRound = roundNumber;
     if (gap.isConfirmed) {
@@ -188,7 +188,23 @@ public final class GapTracker {
     } else {
       gap.evidence = evidence;
     }
-    return true;
+    return gap;
+  }
+
+  /**
+   * Observes a gap of the previous round whose evidence is the same, apart from {@code isStated}.
+   * Returns false if it must go through {@link #observeGap} all the same.
+   */
+  public boolean observeUnchangedGap(Gap gap, long validUntil, boolean isStated) {
+    boolean isUnchanged =
+        gap.lastSeenRound == roundNumber - 1
+            && (gap.isConfirmed
+                ? gap.validUntil == validUntil && validUntil < gap.getPosition()
+                : gap.evidence.isStated() == isStated);
+    if (isUnchanged) {
+      gap.lastSeenRound = roundNumber;
+    }
+    return isUnchanged;
   }
 
   /** Records a key that is not correct through the watermark, yet is not known to be a gap. */

@@ -64,6 +64,19 @@ class GapFloodTest {
   }
 
   @Test
+  void closesUnchangedGapOnceSourceDeletesItsKeyAboveWatermark() {
+    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    fixture.runRounds(5);
+    assertThat(fixture.session.hasGap(AuditFixture.hashKey(7))).isTrue();
+
+    fixture.commitEntry(fixture.head + 1, 7, null);
+    fixture.runRound();
+
+    assertThat(fixture.session.hasGap(AuditFixture.hashKey(7))).isFalse();
+    assertThat(fixture.session.streamGapKeys().count()).isEqualTo(RECORD_COUNT - 1);
+  }
+
+  @Test
   void cancelsRoundIfHistoryIsTrimmedPastCopy() {
     AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
     fixture.commitEntry(fixture.head + 1, 0, 1);
