@@ -18,6 +18,9 @@ below come from reasoning about those cases; no alternative was built or measure
   because a closed finding would take its mark with it and an older result could then reopen it.
 - **A new tracker's silence proves nothing by itself.** It closes a finding only with a complete result that
   judged the finding's positions and lists no group that could contain its records (`RepairRule`).
+- **A tracker's own findings close while other keys are deferred.** A copy that is stopped on a compacted log has
+  keys that cannot be judged, so its results are incomplete. The independent check found that a repaired finding then
+  stayed open until the applier resumed. Only another tracker's findings, and flood ranges, can hide such a key.
 - **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch
   per flooded view-shard.
 - **A monitor waits a minute before it reverts an inventory that used to match its own file.** Otherwise an

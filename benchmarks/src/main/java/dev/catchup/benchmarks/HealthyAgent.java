@@ -29,6 +29,7 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                 0,
                 0,
                 true,
+                false,
                 true,
                 shard,
                 1,

@@ -29,7 +29,7 @@ final class IndexBenchmark {
   private static final int WRITES_PER_ROUND = 30_000;
   private static final Judgement JUDGEMENT =
       new Judgement(
-          new AuditResult("", 0, 0, 0, 0, 0, 0, true, true, 0, 0, List.of(), 0, null),
+          new AuditResult("", 0, 0, 0, 0, 0, 0, true, false, true, 0, 0, List.of(), 0, null),
           List.of(),
           -1);
 

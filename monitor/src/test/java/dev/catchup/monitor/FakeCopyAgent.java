@@ -98,6 +98,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
               0,
               0,
               true,
+              false,
               true,
               7,
               roundNumber,

@@ -69,6 +69,7 @@ public final class ReportCodec {
             .setLagMillis(result.lagMillis())
             .setLagEntryCount(result.lagEntryCount())
             .setIsComplete(result.isComplete())
+            .setOmitsOnlyDeferredKeys(result.omitsOnlyDeferredKeys())
             .setIsSettled(result.isSettled())
             .setTrackerId(result.trackerId())
             .setRoundNumber(result.roundNumber())
@@ -90,6 +91,7 @@ public final class ReportCodec {
         proto.getLagMillis(),
         proto.getLagEntryCount(),
         proto.getIsComplete(),
+        proto.getOmitsOnlyDeferredKeys(),
         proto.getIsSettled(),
         proto.getTrackerId(),
         proto.getRoundNumber(),

@@ -86,7 +86,7 @@ class ShardOutcomeTest implements Environment {
   private void recordResult(boolean isComplete, List<GapGroup> gaps) {
     nowNanos += Duration.ofSeconds(1).toNanos();
     outcome.recordResult(
-        new AuditResult("history", 0, 0, 0, 0, 0, 0, isComplete, true, 1, 1, gaps, 0, null),
+        new AuditResult("history", 0, 0, 0, 0, 0, 0, isComplete, false, true, 1, 1, gaps, 0, null),
         new ReadTime(nowNanos, OptionalLong.empty()),
         "source-0");
   }

@@ -54,6 +54,11 @@ public final class AuditSession {
   /** Whether the model is as the round of {@code lastResult} left it. */
   private boolean isModelJudged;
 
+  /**
+   * Whether a deferred key may belong to an untracked range, whose keys the tracker cannot tell.
+   */
+  private boolean mayDeferUntrackedKey;
+
   /** Creates a session whose source does not change during a call. */
   public AuditSession(
       SourceShard source, ViewPolicy policy, GapLimits limits, LongSupplier trackerIdSupplier) {
@@ -257,6 +262,9 @@ public final class AuditSession {
             ? Positions.NONE
             : assessment.findVerifiedPosition(context.head());
     inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
+    mayDeferUntrackedKey =
+        tracker.hasUntrackedRange()
+            || (mayDeferUntrackedKey && (!isComplete || judge.hasDeferredKey()));
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
     List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
@@ -274,6 +282,7 @@ public final class AuditSession {
             isLagKnown ? lag.entryCount() : -1,
             // A deferred key may belong to a finding of which this tracker was never told.
             isComplete && !judge.hasDeferredKey(),
+            isComplete && judge.hasDeferredKey() && !mayDeferUntrackedKey,
             tracker.isSettled(),
             tracker.getId(),
             tracker.getRoundNumber(),

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  *     -1 if unknown
  * @param lagEntryCount the number of entries above the same position; -1 if unknown
  * @param isComplete whether {@code gaps} covers every key that is not correct through the lower of
- *     {@code watermark} and {@code head}; only a complete result can show a repair
+ *     {@code watermark} and {@code head}; only a complete result can show the repair of any finding
+ * @param omitsOnlyDeferredKeys whether an incomplete result omits only keys that cannot be judged
+ *     until the copy advances, and that were in no group of this tracker; it then shows the repair
+ *     of this tracker's groups
  * @param isSettled whether every gap that existed when the audit session began is in a confirmed
  *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed
  * @param trackerId identifies the source agent's table of gaps for this view-shard
@@ -33,6 +36,7 @@ public record AuditResult(
     long lagMillis,
     long lagEntryCount,
     boolean isComplete,
+    boolean omitsOnlyDeferredKeys,
     boolean isSettled,
     long trackerId,
     long roundNumber,
@@ -49,6 +53,7 @@ public record AuditResult(
         lagMillis,
         lagEntryCount,
         isComplete,
+        omitsOnlyDeferredKeys,
         isSettled,
         trackerId,
         roundNumber,

@@ -39,7 +39,8 @@ final class RepairRule {
 
   /** Returns empty if {@code finding} stays open. The result must not be older than the finding. */
   Optional<Resolution> findResolution(Finding finding) {
-    if (!result.isComplete()) {
+    boolean isSameTracker = finding.round().trackerId() == result.trackerId();
+    if (!result.isComplete() && !(isSameTracker && result.omitsOnlyDeferredKeys())) {
       return Optional.empty();
     }
     GapGroup recorded = finding.group();
@@ -50,7 +51,7 @@ final class RepairRule {
           !groupsByFirstKey.containsKey(recorded.firstKey().id())
               && isVerifiedThrough(judgedThrough));
     }
-    if (finding.round().trackerId() == result.trackerId()) {
+    if (isSameTracker) {
       // A tracker lists a confirmed group until it is repaired.
       return resolveIf(
           result.roundNumber() > finding.round().number()

@@ -251,85 +251,6 @@ class GapConfirmationTest {
   }
 
   @Test
-  void keepsRangeAcrossFailoverToShorterHistory() {
-    AuditFixture fixture = createVerifiedCopy(false);
-    fixture.putRecord(10, 1, -1);
-    fixture.putRecord(11, 1, -1);
-    fixture.source.markCompacted(5);
-    AuditResult confirmed = fixture.runRounds(50);
-    fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(confirmed);
-
-    assertThat(listConfirmed(fixture.runRound()))
-        .extracting(GapGroup::id, GapGroup::recordCount)
-        .containsExactly(tuple(confirmed.gaps().getFirst().id(), 2L));
-  }
-
-  @Test
-  void provesNoRepairWhileKeyIsBeyondHistory() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.putRecord(5, 5, -1);
-    fixture.commitEntry(100, 5, 78);
-    fixture.source.markCompacted(100);
-    fixture.replaceSession(null);
-
-    AuditResult result = fixture.runRound();
-
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.isComplete()).isFalse();
-  }
-
-  @Test
-  void waitsForDeleteInFlightThatTheHistoryHasDropped() {
-    AuditFixture fixture = createVerifiedCopy(false);
-    fixture.skipWrite(5, null);
-    fixture.source.markCompacted(fixture.head);
-    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
-    assertThat(fixture.source.listKeysAt(fixture.head, 1)).isEmpty();
-
-    assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
-    assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
-  }
-
-  @Test
-  void namesPositionOfSkippedDeleteInCompactedLog() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.skipWrite(5, null);
-    fixture.source.markCompacted(fixture.head);
-
-    assertThat(listConfirmed(fixture.runRounds(5)))
-        .extracting(GapGroup::kind, GapGroup::fromPosition)
-        .containsExactly(tuple(GapKind.UNEXPECTED, 100L));
-  }
-
-  @Test
-  void reportsUnknownLagOfEntryThatTheHistoryHasDropped() {
-    AuditFixture fixture = createVerifiedCopy(false);
-    fixture.skipWrite(500, 1);
-    fixture.skipWrite(501, 1);
-    fixture.runRound();
-    fixture.source.markCompacted(101);
-    fixture.putRecord(500, 100, 1);
-
-    AuditResult result = fixture.runRound();
-
-    assertThat(result.verifiedPosition()).isEqualTo(100);
-    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
-  }
-
-  @Test
-  void confirmsNoGapWhoseRepairTheHistoryCannotName() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.deleteRecord(10);
-    fixture.runRound();
-    fixture.source.markCompacted(50);
-    fixture.putRecord(10, 10, 10);
-    fixture.maxQueryCountPerRound = 1;
-
-    assertThat(fixture.runRound().gaps()).isEmpty();
-  }
-
-  @Test
   void adoptsNewerFindingAfterFailoverAndBack() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.deleteRecord(10);
@@ -345,20 +266,6 @@ class GapConfirmationTest {
   }
 
   @Test
-  void keepsAgeAcrossFailoverToLongerHistory() {
-    AuditFixture shortHistory = createVerifiedCopy(false);
-    shortHistory.skipWrite(500, 1);
-    shortHistory.source.markCompacted(100);
-    shortHistory.replaceSession(null);
-    AuditFixture longHistory = createVerifiedCopy(false);
-    longHistory.skipWrite(500, 1);
-
-    longHistory.replaceSession(shortHistory.runRounds(40));
-
-    assertThat(longHistory.runRounds(8).gaps()).singleElement().matches(GapGroup::isConfirmed);
-  }
-
-  @Test
   void rejectsDelayedSnapshot() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.copy.endSession();
@@ -368,33 +275,6 @@ class GapConfirmationTest {
 
     assertThat(fixture.sendSnapshot(delayed)).isEqualTo(new Restart());
     assertThat(listConfirmed(fixture.runRound())).hasSize(1);
-  }
-
-  @Test
-  void treatsVersionThatCompactionMayHaveDroppedAsLag() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.compactionAge = Duration.ofSeconds(10);
-    fixture.skipWrite(5, 77);
-    fixture.commitEntry(fixture.head + 1, 5, 78);
-    fixture.advanceTime(Duration.ofSeconds(20));
-
-    AuditResult result = fixture.runRounds(60);
-
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.verifiedPosition()).isEqualTo(99);
-  }
-
-  @Test
-  void keepsGapThatWasSeenBeforeCompactionCouldExplainIt() {
-    AuditFixture fixture = createVerifiedCopy(false);
-    fixture.compactionAge = Duration.ofSeconds(10);
-    fixture.skipWrite(5, 77);
-    fixture.runRounds(2);
-    fixture.commitEntry(fixture.head + 1, 5, 78);
-
-    assertThat(listConfirmed(fixture.runRounds(50)))
-        .extracting(GapGroup::kind, GapGroup::fromPosition)
-        .containsExactly(tuple(GapKind.STALE, 100L));
   }
 
   @Test
@@ -408,20 +288,6 @@ class GapConfirmationTest {
 
     assertThat(result.problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
     assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(101L);
-  }
-
-  @Test
-  void checksOnlyUnwrittenKeysOfCopyBehindHistory() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.commitEntry(100, 5, 77);
-    fixture.commitEntry(101, 6, null);
-    fixture.source.markCompacted(101);
-    fixture.deleteRecord(10);
-
-    AuditResult result = fixture.runRounds(60);
-
-    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
-    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(10L);
   }
 
   @Test
@@ -464,22 +330,12 @@ class GapConfirmationTest {
     assertThat(result.lagEntryCount()).isEqualTo(-1);
   }
 
-  @Test
-  void statesNoLagForCopyBehindHistory() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.commitEntry(100, 5, 77);
-    fixture.commitEntry(101, 5, 78);
-    fixture.source.markCompacted(101);
-
-    assertThat(fixture.runRound().lagMillis()).isEqualTo(-1);
-  }
-
   static List<GapGroup> listConfirmed(AuditResult result) {
     return result.gaps().stream().filter(GapGroup::isConfirmed).toList();
   }
 
   /** Key N has value N, at position N. */
-  private static AuditFixture createVerifiedCopy(boolean isWatermarkContiguous) {
+  static AuditFixture createVerifiedCopy(boolean isWatermarkContiguous) {
     AuditFixture fixture = new AuditFixture(isWatermarkContiguous);
     for (int key = 0; key < RECORD_COUNT; key++) {
       fixture.replicateWrite(key, key);

@@ -59,6 +59,17 @@ class FindingReconcilerTest {
   }
 
   @Test
+  void closesOnlyTheTrackersOwnFindingWhileKeysAreDeferred() {
+    monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
+    monitor.commitResult(buildResult(2, 1, createGap(2, 42)).withDeferredKeys());
+    assertOpenFindings(1L, 2L);
+
+    monitor.commitResult(buildResult(2, 2).withDeferredKeys());
+
+    assertOpenFindings(1L);
+  }
+
+  @Test
   void closesAFindingOnlyOnALaterCompleteResult() {
     monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
 

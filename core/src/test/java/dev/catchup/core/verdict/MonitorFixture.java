@@ -108,6 +108,7 @@ final class MonitorFixture {
     private long watermark = HEAD;
     private long lagMillis;
     private boolean isComplete = true;
+    private boolean omitsOnlyDeferredKeys;
     private Problem problem;
     private boolean isSettled = true;
 
@@ -136,6 +137,11 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withDeferredKeys() {
+      omitsOnlyDeferredKeys = true;
+      return withComplete(false);
+    }
+
     ResultBuilder withProblem(Problem value) {
       problem = value;
       return this;
@@ -162,6 +168,7 @@ final class MonitorFixture {
           lagMillis,
           0,
           isComplete,
+          omitsOnlyDeferredKeys,
           isSettled,
           round.trackerId(),
           round.number(),

@@ -1,0 +1,177 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.Reason;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CompactedLogTest {
+  @Test
+  void keepsRangeAcrossFailoverToShorterHistory() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.putRecord(10, 1, -1);
+    fixture.putRecord(11, 1, -1);
+    fixture.source.markCompacted(5);
+    AuditResult confirmed = fixture.runRounds(50);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(confirmed);
+
+    assertThat(listConfirmed(fixture.runRound()))
+        .extracting(GapGroup::id, GapGroup::recordCount)
+        .containsExactly(tuple(confirmed.gaps().getFirst().id(), 2L));
+  }
+
+  @Test
+  void provesNoRepairWhileKeyIsBeyondHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.putRecord(5, 5, -1);
+    fixture.commitEntry(100, 5, 78);
+    fixture.source.markCompacted(100);
+    fixture.replaceSession(null);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.isComplete()).isFalse();
+  }
+
+  @Test
+  void waitsForDeleteInFlightThatTheHistoryHasDropped() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, null);
+    fixture.source.markCompacted(fixture.head);
+    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
+    assertThat(fixture.source.listKeysAt(fixture.head, 1)).isEmpty();
+
+    assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(10))).hasSize(1);
+  }
+
+  @Test
+  void namesPositionOfSkippedDeleteInCompactedLog() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.skipWrite(5, null);
+    fixture.source.markCompacted(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRounds(5)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.UNEXPECTED, 100L));
+  }
+
+  @Test
+  void reportsUnknownLagOfEntryThatTheHistoryHasDropped() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 1);
+    fixture.skipWrite(501, 1);
+    fixture.runRound();
+    fixture.source.markCompacted(101);
+    fixture.putRecord(500, 100, 1);
+
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.verifiedPosition()).isEqualTo(100);
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void confirmsNoGapWhoseRepairTheHistoryCannotName() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.deleteRecord(10);
+    fixture.runRound();
+    fixture.source.markCompacted(50);
+    fixture.putRecord(10, 10, 10);
+    fixture.maxQueryCountPerRound = 1;
+
+    assertThat(fixture.runRound().gaps()).isEmpty();
+  }
+
+  @Test
+  void keepsAgeAcrossFailoverToLongerHistory() {
+    AuditFixture shortHistory = createVerifiedCopy(false);
+    shortHistory.skipWrite(500, 1);
+    shortHistory.source.markCompacted(100);
+    shortHistory.replaceSession(null);
+    AuditFixture longHistory = createVerifiedCopy(false);
+    longHistory.skipWrite(500, 1);
+
+    longHistory.replaceSession(shortHistory.runRounds(40));
+
+    assertThat(longHistory.runRounds(8).gaps()).singleElement().matches(GapGroup::isConfirmed);
+  }
+
+  @Test
+  void treatsVersionThatCompactionMayHaveDroppedAsLag() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.verifiedPosition()).isEqualTo(99);
+  }
+
+  @Test
+  void showsRepairWhileAnotherKeyIsDeferred() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.deleteRecord(10);
+    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(1);
+
+    fixture.putRecord(10, 10, 10);
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.isComplete()).isFalse();
+    assertThat(result.omitsOnlyDeferredKeys()).isTrue();
+  }
+
+  @Test
+  void keepsGapThatWasSeenBeforeCompactionCouldExplainIt() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.STALE, 100L));
+  }
+
+  @Test
+  void checksOnlyUnwrittenKeysOfCopyBehindHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitEntry(100, 5, 77);
+    fixture.commitEntry(101, 6, null);
+    fixture.source.markCompacted(101);
+    fixture.deleteRecord(10);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(10L);
+  }
+
+  @Test
+  void statesNoLagForCopyBehindHistory() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitEntry(100, 5, 77);
+    fixture.commitEntry(101, 5, 78);
+    fixture.source.markCompacted(101);
+
+    assertThat(fixture.runRound().lagMillis()).isEqualTo(-1);
+  }
+}
