@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,8 +45,7 @@ public final class BenchCommand implements Callable<Integer> {
           "The records per shard in 'index', 'ingest' and 'copy', and in all in 'lucene'.")
   int recordsPerShard = 2_000_000;
 
-  @Option(names = "--applies-per-second", description = "The offered rate in 'copy'.")
-  int appliesPerSecond = 1_000_000;
+  @Mixin CopyHostOptions copyOptions = new CopyHostOptions();
 
   @Option(names = "--document-bytes", description = "The size of a document; at least 200.")
   int documentBytes = 256;
@@ -81,8 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
           case TRAFFIC -> TrafficBenchmark.runBenchmark();
           case INGEST -> IngestBenchmark.runBenchmark(workload, duration, directory);
           case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
-          case COPY ->
-              CopyHostBenchmark.runBenchmark(workload, appliesPerSecond, duration, directory);
+          case COPY -> CopyHostBenchmark.runBenchmark(workload, copyOptions, duration, directory);
           case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
           case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);
         }

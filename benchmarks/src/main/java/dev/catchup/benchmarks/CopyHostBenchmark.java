@@ -1,5 +1,7 @@
 package dev.catchup.benchmarks;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.net.httpserver.HttpServer;
 import dev.catchup.agent.Agent;
@@ -9,6 +11,8 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
@@ -67,20 +71,41 @@ final class CopyHostBenchmark {
     this.channel = channel;
   }
 
-  static void runBenchmark(Workload workload, int rate, Duration duration, Path directory)
+  static void runBenchmark(
+      Workload workload, CopyHostOptions options, Duration duration, Path directory)
       throws Exception {
     HttpServer health =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     health.createContext("/", exchange -> exchange.sendResponseHeaders(204, -1));
     health.start();
-    Path configFile = writeConfig(directory, workload.shardCount, health.getAddress().getPort());
+    SyntheticLog log = new SyntheticLog(workload);
+    try (ReplicaWriter writer = new ReplicaWriter(workload, log, options, STORE_COUNT)) {
+      String config =
+          formatConfig(
+              workload.shardCount,
+              health.getAddress().getPort(),
+              writer.getDirectories(),
+              options.getKeyLayout());
+      Path configFile = Files.writeString(directory.resolve("catchup.yaml"), config);
+      runAgents(workload, log, writer, configFile, options.appliesPerSecond, duration);
+    } finally {
+      health.stop(0);
+    }
+  }
+
+  private static void runAgents(
+      Workload workload,
+      SyntheticLog log,
+      ReplicaWriter writer,
+      Path configFile,
+      int rate,
+      Duration duration)
+      throws Exception {
     ClusterConfig cluster = ConfigLoader.load(configFile);
     Address address = cluster.findAgent("copy").orElseThrow().address();
     ManagedChannel channel =
         Transport.PLAINTEXT.openChannel("copy", address.host(), address.port());
-    SyntheticLog log = new SyntheticLog(workload);
     try (Agent _ = Agent.start(replaceSource(cluster, log), "source");
-        ReplicaWriter writer = new ReplicaWriter(workload, log, directory, STORE_COUNT);
         ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT)) {
       awaitTasks(
           IntStream.range(0, workload.shardCount)
@@ -94,8 +119,8 @@ final class CopyHostBenchmark {
               .toList());
       try (ProductProcess agent =
           new ProductProcess(
-              directory.resolve("agent.log"),
-              "512m",
+              configFile.resolveSibling("agent.log"),
+              null,
               "agent",
               "--config",
               configFile.toString(),
@@ -106,7 +131,6 @@ final class CopyHostBenchmark {
       }
     } finally {
       channel.shutdownNow();
-      health.stop(0);
     }
   }
 
@@ -114,6 +138,7 @@ final class CopyHostBenchmark {
       throws Exception {
     Measurements.printFigure(
         "copy host, first verdicts", waitForReports(CopyHostBenchmark::areCaughtUp), "s");
+    Measurements.printFigure("copy host, CPU until then", agent.getCpuSeconds(), "CPU-s");
     Measurements.printFigure(
         "copy host, first scrub after",
         waitForReports(
@@ -143,10 +168,12 @@ final class CopyHostBenchmark {
     Thread.sleep(WARMUP);
     double startCpuSeconds = agent.getCpuSeconds();
     appliedCount.reset();
+    long startStoredBytes = writer.countStoredBytes();
+    long maxAnonymousBytes = 0;
     long maxAgeMillis = 0;
     long maxScrubAgeMillis = 0;
     long reportCount = 0;
-    long unknownCount = 0;
+    Multiset<Reason> unknownReasons = EnumMultiset.create(Reason.class);
     while (System.nanoTime() - endNanos < 0) {
       for (ViewShardReport report : collectReports()) {
         Measurements.checkResult(
@@ -154,21 +181,38 @@ final class CopyHostBenchmark {
         maxAgeMillis = Math.max(maxAgeMillis, report.resultAgeMillis());
         maxScrubAgeMillis = Math.max(maxScrubAgeMillis, report.storageCheckedAgeMillis());
         reportCount++;
-        unknownCount += report.scrubProblem() == null && report.failure() == null ? 0 : 1;
+        Problem problem = report.failure() != null ? report.failure() : report.scrubProblem();
+        if (problem != null) {
+          unknownReasons.add(problem.reason());
+        }
       }
+      maxAnonymousBytes = Math.max(maxAnonymousBytes, agent.readAnonymousBytes());
       Thread.sleep(500);
     }
+    double cpuSeconds = agent.getCpuSeconds() - startCpuSeconds;
+    long applyCount = appliedCount.sum();
+    long recordCount = (long) workload.shardCount * workload.recordsPerShard;
     System.out.printf(
         Locale.ROOT,
         "copy host, %s: %d applies/s, %.2f cores, %.1f bytes per record,"
             + " oldest verdict %.1f s, oldest scrub %.1f s, %.1f%% failed or overdue%n",
         distribution,
-        appliedCount.sum() / duration.toSeconds(),
-        (agent.getCpuSeconds() - startCpuSeconds) / duration.toSeconds(),
-        (double) agent.readAnonymousBytes() / workload.shardCount / workload.recordsPerShard,
+        applyCount / duration.toSeconds(),
+        cpuSeconds / duration.toSeconds(),
+        (double) agent.readAnonymousBytes() / recordCount,
         maxAgeMillis / 1000.0,
         maxScrubAgeMillis / 1000.0,
-        100.0 * unknownCount / reportCount);
+        100.0 * unknownReasons.size() / reportCount);
+    System.out.printf(
+        Locale.ROOT,
+        "copy host, %s, details: %.2f CPU-us per apply, at most %.1f bytes per record,"
+            + " %.1f to %.1f GB stored, failures %s%n",
+        distribution,
+        1e6 * cpuSeconds / applyCount,
+        (double) maxAnonymousBytes / recordCount,
+        startStoredBytes / 1e9,
+        writer.countStoredBytes() / 1e9,
+        unknownReasons);
     awaitTasks(writers);
   }
 
@@ -246,7 +290,8 @@ final class CopyHostBenchmark {
         cluster.agents());
   }
 
-  private static Path writeConfig(Path directory, int shardCount, int healthPort)
+  private static String formatConfig(
+      int shardCount, int healthPort, List<Path> storeDirectories, String keyLayout)
       throws IOException {
     StringBuilder config =
         new StringBuilder(
@@ -273,10 +318,10 @@ final class CopyHostBenchmark {
               shards: %s
               connector: rocksdb
               health_url: http://127.0.0.1:%d/
-              options: {path: store-%d, key_layout: "d/{shard}/{key}", watermark_key: "w/{shard}"}
+              options: {path: "%s", key_layout: "%s", watermark_key: "w/{shard}"}
           """
-              .formatted(shards, healthPort, store));
+              .formatted(shards, healthPort, storeDirectories.get(store), keyLayout));
     }
-    return Files.writeString(directory.resolve("catchup.yaml"), config);
+    return config.toString();
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code catchup} command in a process of its own, whose whole CPU time and memory count. */
 final class ProductProcess implements AutoCloseable {
@@ -14,13 +15,14 @@ final class ProductProcess implements AutoCloseable {
   private final Thread shutdownHook;
 
   /**
-   * Starts the command with a heap of at most {@code maxHeap}; its output goes to {@code logFile}.
+   * Starts the command with a heap of at most {@code maxHeap}, or with the shipped options alone if
+   * that is null. Its output goes to {@code logFile}.
    */
-  ProductProcess(Path logFile, String maxHeap, String... arguments) throws IOException {
+  ProductProcess(Path logFile, @Nullable String maxHeap, String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(Path.of(System.getProperty("catchup.home"), "catchup").toString());
     ProcessBuilder builder = new ProcessBuilder(command);
-    builder.environment().put("CATCHUP_JAVA_OPTIONS", "-Xmx" + maxHeap);
+    builder.environment().put("CATCHUP_JAVA_OPTIONS", maxHeap == null ? "" : "-Xmx" + maxHeap);
     process = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
     shutdownHook = new Thread(process::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);

@@ -2,17 +2,21 @@ package dev.catchup.benchmarks;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -25,32 +29,54 @@ final class ReplicaWriter implements AutoCloseable {
 
   private final Workload workload;
   private final SyntheticLog log;
-  private final Path directory;
+  private final CopyHostOptions hostOptions;
+  private final List<Path> directories = new ArrayList<>();
+
+  // The writer must leave the cores to the agent: it sorts only at a flush, and never stalls.
   private final Options options =
       new Options()
           .setCreateIfMissing(true)
-          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setMemTableConfig(new VectorMemTableConfig())
+          .setAllowConcurrentMemtableWrite(false)
           .setWriteBufferSize(128 << 20)
           .setMaxWriteBufferNumber(6)
           .setMaxBackgroundJobs(8)
-          .setWalSizeLimitMB(512)
-          .setWalTtlSeconds(20);
+          .setLevel0SlowdownWritesTrigger(1000)
+          .setLevel0StopWritesTrigger(1000);
   private final WriteOptions writeOptions = new WriteOptions();
   private final List<RocksDB> databases = new ArrayList<>();
 
-  ReplicaWriter(Workload workload, SyntheticLog log, Path directory, int storeCount)
-      throws RocksDBException {
+  ReplicaWriter(Workload workload, SyntheticLog log, CopyHostOptions hostOptions, int storeCount)
+      throws IOException, RocksDBException {
     this.workload = workload;
     this.log = log;
-    this.directory = directory;
+    this.hostOptions = hostOptions;
+    options.setCompressionType(hostOptions.getCompressionType());
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    List<Path> parents = hostOptions.storeDirectories;
     for (int store = 0; store < storeCount; store++) {
-      databases.add(RocksDB.open(options, directory.resolve("store-" + store).toString()));
+      Path parent = parents.get(store % parents.size()).toAbsolutePath();
+      directories.add(Files.createTempDirectory(parent, "catchup-bench-store"));
+      databases.add(RocksDB.open(options, directories.getLast().toString()));
     }
+  }
+
+  List<Path> getDirectories() {
+    return directories;
+  }
+
+  /** Returns the size of the live SST files, which is what a scrub pass reads besides the WAL. */
+  long countStoredBytes() throws RocksDBException {
+    long byteCount = 0;
+    for (RocksDB database : databases) {
+      byteCount += database.getLongProperty("rocksdb.live-sst-files-size");
+    }
+    return byteCount;
   }
 
   /** Stores the initial records of a shard by ingesting sorted files. */
   void loadShard(int shard) throws RocksDBException {
-    String file = directory.resolve("load-" + shard + ".sst").toString();
+    String file = directories.get(shard % directories.size()).resolve("load-" + shard).toString();
     for (int first = 0; first < workload.recordsPerShard; first += RECORDS_PER_FILE) {
       try (EnvOptions environment = new EnvOptions();
           SstFileWriter writer = new SstFileWriter(environment, options);
@@ -87,10 +113,13 @@ final class ReplicaWriter implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     databases.forEach(RocksDB::close);
     writeOptions.close();
     options.close();
+    for (Path directory : directories) {
+      MoreFiles.deleteRecursively(directory);
+    }
   }
 
   private RocksDB getDatabase(int shard) {
@@ -98,7 +127,7 @@ final class ReplicaWriter implements AutoCloseable {
   }
 
   private byte[] encodeKey(int shard, long position) {
-    return ("d/" + shard + "/" + log.getKey(position)).getBytes(US_ASCII);
+    return (hostOptions.formatKeyPrefix(shard) + log.getKey(position)).getBytes(US_ASCII);
   }
 
   private byte[] encodeRow(long position) {
