@@ -2,11 +2,11 @@ package dev.catchup.connector.rocksdb;
 
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,7 @@ final class LogReader {
   private static final int TYPE_OFFSET = 6;
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
   private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
+  private static final int NO_PARTIAL_RECORD = -1;
 
   private static final int FULL = 1;
   private static final int FIRST = 2;
@@ -40,7 +41,8 @@ final class LogReader {
   private final byte[] array = new byte[8 * BLOCK_SIZE];
   private final ByteBuffer buffer = ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN);
   private final CRC32C checksum = new CRC32C();
-  private @Nullable ByteArrayOutputStream partialRecord;
+  private byte[] partialRecord = {};
+  private int partialLength = NO_PARTIAL_RECORD;
   private long bufferOffset;
   private long offset;
   private long digest;
@@ -99,19 +101,19 @@ final class LogReader {
   private @Nullable Bytes assembleRecord(int type) throws IOException {
     switch (type >= RECYCLABLE_FULL && type <= RECYCLABLE_LAST ? type - LAST : type) {
       case FULL -> {
-        partialRecord = null;
+        partialLength = NO_PARTIAL_RECORD;
         return new Bytes(array, payloadIndex, payloadLength);
       }
       case FIRST -> {
-        partialRecord = new ByteArrayOutputStream();
+        partialLength = 0;
         appendPayload();
       }
       case MIDDLE -> appendPayload();
       case LAST -> {
         appendPayload();
-        ByteArrayOutputStream record = partialRecord;
-        partialRecord = null;
-        return record == null ? null : Bytes.wrap(record.toByteArray());
+        int length = partialLength;
+        partialLength = NO_PARTIAL_RECORD;
+        return length == NO_PARTIAL_RECORD ? null : new Bytes(partialRecord, 0, length);
       }
       case SET_COMPRESSION -> isCompressed = true;
       default -> {
@@ -124,9 +126,15 @@ final class LogReader {
   }
 
   private void appendPayload() {
-    if (partialRecord != null) {
-      partialRecord.write(array, payloadIndex, payloadLength);
+    if (partialLength == NO_PARTIAL_RECORD) {
+      return;
     }
+    int length = Math.addExact(partialLength, payloadLength);
+    if (partialRecord.length < length) {
+      partialRecord = Arrays.copyOf(partialRecord, Math.max(length, 2 * partialRecord.length));
+    }
+    System.arraycopy(array, payloadIndex, partialRecord, partialLength, payloadLength);
+    partialLength = length;
   }
 
   /** Advances over the next valid fragment and returns its type, or 0 at the end of the log. */
@@ -154,7 +162,7 @@ final class LogReader {
         return 0; // The bytes of the file's previous use cannot be told from damage.
       }
       damagedFragmentCount++;
-      partialRecord = null;
+      partialLength = NO_PARTIAL_RECORD;
       offset += Math.min(size, blockRemaining);
     }
   }
