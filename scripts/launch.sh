@@ -25,7 +25,12 @@ exec_java() {
 # Usage: exec_product OPTIONS_FILE LIBRARY_DIRECTORY ARGUMENT...
 exec_product() {
   case "${3:-}" in
-    run | agent) ;;
+    # G1 answers pauses above 1% of the time by doubling the heap, which a capped young generation
+    # cannot use and which stays resident. Malloc keeps the index tables that were outgrown.
+    run | agent)
+      java_options+=(-XX:GCTimeRatio=1 -XX:G1HeapRegionSize=4m -XX:+UnlockExperimentalVMOptions
+        -XX:G1ExpandByPercentOfAvailable=0 -XX:TrimNativeHeapInterval=10000)
+      ;;
     # It decodes no foreign files, and its executors would hide the error from FatalErrorHandler.
     monitor) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
     *)
