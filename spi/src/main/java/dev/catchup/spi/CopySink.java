@@ -3,7 +3,7 @@ package dev.catchup.spi;
 import java.io.IOException;
 
 /**
- * Receives what a {@link CopyReader} reads. A reader uses one of the three pairs of row methods.
+ * Receives what a {@link CopyReader} reads. A reader uses one of the four pairs of row methods.
  *
  * <p>{@code key} is the hash of the source record's key, {@code rowHash} is defined by {@link
  * RowHasher}, and {@code position} is the source position that the row claims, or {@link
@@ -46,6 +46,20 @@ public interface CopySink {
   void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash);
 
   void deleteRow(int shard, KeyId rowId);
+
+  /**
+   * Like {@link #putRow}, for a store whose storage key contains the record's key. A record with
+   * one row then needs about half the memory.
+   *
+   * @param rowTag a hash of the storage key
+   */
+  default void putKeyedRow(int shard, KeyId key, long rowTag, long position, long rowHash) {
+    putRow(shard, key.deriveRowId(rowTag), key, position, rowHash);
+  }
+
+  default void deleteKeyedRow(int shard, KeyId key, long rowTag) {
+    deleteRow(shard, key.deriveRowId(rowTag));
+  }
 
   /** Adds a row, for a reader that itself knows the hash of each row that disappears. */
   void addRow(int shard, KeyId key, long position, long rowHash);

@@ -74,6 +74,16 @@ final class IndexingSink implements CopySink {
   }
 
   @Override
+  public void putKeyedRow(int shard, KeyId key, long rowTag, long position, long rowHash) {
+    addChange(shard, Operation.PUT_KEYED_ROW, key.deriveRowId(rowTag), key, position, rowHash);
+  }
+
+  @Override
+  public void deleteKeyedRow(int shard, KeyId key, long rowTag) {
+    addChange(shard, Operation.DELETE_KEYED_ROW, key.deriveRowId(rowTag), key, 0, 0);
+  }
+
+  @Override
   public void addRow(int shard, KeyId key, long position, long rowHash) {
     addChange(shard, Operation.ADD_ROW, NO_ID, key, position, rowHash);
   }

@@ -52,6 +52,17 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
+  public void putKeyedRow(int shard, KeyId key, long rowTag, long position, long rowHash) {
+    KeyId rowId = key.deriveRowId(rowTag);
+    passChange(new RowChange(Kind.PUT_KEYED_ROW, shard, rowId, key, position, rowHash));
+  }
+
+  @Override
+  public void deleteKeyedRow(int shard, KeyId key, long rowTag) {
+    passChange(new RowChange(Kind.DELETE_KEYED_ROW, shard, key.deriveRowId(rowTag), key, 0, 0));
+  }
+
+  @Override
   public void addRow(int shard, KeyId key, long position, long rowHash) {
     passChange(new RowChange(Kind.ADD_ROW, shard, NO_ID, key, position, rowHash));
   }

@@ -19,7 +19,9 @@ record RowChange(Kind kind, int shard, KeyId rowId, KeyId key, long position, lo
     PUT_ROW,
     DELETE_ROW,
     ADD_ROW,
-    REMOVE_ROW
+    REMOVE_ROW,
+    PUT_KEYED_ROW,
+    DELETE_KEYED_ROW
   }
 
   /** The value of an ID that the call does not have. */
@@ -60,6 +62,8 @@ record RowChange(Kind kind, int shard, KeyId rowId, KeyId key, long position, lo
       case DELETE_ROW -> sink.deleteRow(shard, rowId);
       case ADD_ROW -> sink.addRow(shard, key, position, rowHash);
       case REMOVE_ROW -> sink.removeRow(shard, key, rowHash);
+      case PUT_KEYED_ROW -> sink.putKeyedRow(shard, key, rowId.low(), position, rowHash);
+      case DELETE_KEYED_ROW -> sink.deleteKeyedRow(shard, key, rowId.low());
     }
   }
 }

@@ -130,6 +130,7 @@ class IndexCheckpointTest {
         switch (shard) {
           case 0 -> isRemoval ? Kind.DELETE_ROW : Kind.PUT_ROW;
           case 1 -> Kind.ADD_ROW;
+          case 3 -> isRemoval ? Kind.DELETE_KEYED_ROW : Kind.PUT_KEYED_ROW;
           default -> isRemoval ? Kind.DELETE_RECORD : Kind.PUT_RECORD;
         };
     if (random.nextInt(30) == 0) {
@@ -139,9 +140,9 @@ class IndexCheckpointTest {
       RowChange added = addedRows.remove();
       return new RowChange(Kind.REMOVE_ROW, shard, added.rowId(), added.key(), 0, added.rowHash());
     }
+    KeyId rowId = shard == 3 ? new KeyId(0, random.nextInt(8)) : createKey();
     RowChange change =
-        new RowChange(
-            kind, shard, createKey(), createKey(), random.nextInt(1000), random.nextLong());
+        new RowChange(kind, shard, rowId, createKey(), random.nextInt(1000), random.nextLong());
     if (kind == Kind.ADD_ROW) {
       addedRows.add(change);
     }

@@ -13,6 +13,8 @@ public final class ChangeBatch {
     DELETE_RECORD,
     PUT_ROW,
     DELETE_ROW,
+    PUT_KEYED_ROW,
+    DELETE_KEYED_ROW,
     ADD_ROW,
     REMOVE_ROW
   }
@@ -56,6 +58,9 @@ public final class ChangeBatch {
         case DELETE_RECORD -> index.deleteRecord(key);
         case PUT_ROW -> index.putRow(rowIds[change], key, positions[change], rowHashes[change]);
         case DELETE_ROW -> index.deleteRow(rowIds[change]);
+        case PUT_KEYED_ROW ->
+            index.putKeyedRow(rowIds[change], key, positions[change], rowHashes[change]);
+        case DELETE_KEYED_ROW -> index.deleteKeyedRow(rowIds[change], key);
         case ADD_ROW -> index.addRow(key, positions[change], rowHashes[change]);
         case REMOVE_ROW -> index.removeRow(key, rowHashes[change]);
       }

@@ -36,6 +36,13 @@ public final class CopyIndex {
 
   private static final int FINGERPRINT = 1;
 
+  /**
+   * Exists only for keyed rows, whose tags are odd. An odd value is the tag of the record's only
+   * row, which is not in {@link #rows}. An even value is the XOR of the tags of several rows that
+   * are, without its low bit.
+   */
+  private static final int ROW_TAGS = 2;
+
   private static final int ROW_KEY_HIGH = 0;
   private static final int ROW_KEY_LOW = 1;
   private static final int ROW_TERM = 2;
@@ -45,7 +52,7 @@ public final class CopyIndex {
   private static final int PREFETCH_LENGTH = UNDO_STRIDE * 32;
   private static final long[] EMPTY_UNDO_LOG = {};
 
-  private final KeyTable records = new KeyTable(2);
+  private KeyTable records = new KeyTable(2);
   private final KeyTable rows = new KeyTable(3);
   private final boolean hasTtl;
   private BucketDigests digests = new BucketDigests();
@@ -54,6 +61,8 @@ public final class CopyIndex {
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
   private boolean hasRowWithoutPosition;
+  private boolean hasKeyedRows;
+  private long positionBound = Positions.BEFORE_FIRST;
   private long changeCount;
 
   CopyIndex(boolean hasTtl) {
@@ -70,6 +79,7 @@ public final class CopyIndex {
     hasSnapshot = false;
     hasStoredPosition = false;
     hasRowWithoutPosition = false;
+    positionBound = Positions.BEFORE_FIRST;
     undoLength = 0;
     records.clear();
     rows.clear();
@@ -87,9 +97,7 @@ public final class CopyIndex {
   public void putRow(KeyId rowId, KeyId key, long position, long rowHash) {
     long slot = rows.findOrInsertSlot(rowId.high(), rowId.low());
     subtractRow(slot);
-    rows.setColumn(slot, ROW_KEY_HIGH, key.high());
-    rows.setColumn(slot, ROW_KEY_LOW, key.low());
-    rows.setColumn(slot, ROW_TERM, Fingerprints.computeRowTerm(rowHash, hasTtl));
+    storeRow(slot, key, Fingerprints.computeRowTerm(rowHash, hasTtl));
     addRow(key, position, rowHash);
   }
 
@@ -99,6 +107,53 @@ public final class CopyIndex {
       subtractRow(slot);
       rows.removeSlot(slot);
     }
+  }
+
+  /** Replaces the row whose ID is {@link KeyId#deriveRowId derived} from {@code key}. */
+  public void putKeyedRow(KeyId rowId, KeyId key, long position, long rowHash) {
+    selectRecordLayout(true);
+    long slot = beginChange(key.high(), key.low());
+    long fingerprint = getFingerprint(slot);
+    long tags = records.getColumn(slot, ROW_TAGS);
+    if (fingerprint == ABSENT || tags == rowId.low()) {
+      records.setColumn(slot, ROW_TAGS, rowId.low());
+      finishChange(slot, acceptPosition(position), Fingerprints.computeRowTerm(rowHash, hasTtl));
+      return;
+    }
+    if ((tags & 1) != 0) {
+      KeyId onlyRowId = key.deriveRowId(tags);
+      storeRow(rows.findOrInsertSlot(onlyRowId.high(), onlyRowId.low()), key, fingerprint);
+    }
+    long rowSlot = rows.findOrInsertSlot(rowId.high(), rowId.low());
+    long oldTerm = rows.getColumn(rowSlot, ROW_TERM);
+    long term = Fingerprints.computeRowTerm(rowHash, hasTtl);
+    storeRow(rowSlot, key, term);
+    records.setColumn(slot, ROW_TAGS, (oldTerm == 0 ? tags ^ rowId.low() : tags) & ~1L);
+    finishChange(slot, acceptPosition(position), fingerprint - oldTerm + term);
+  }
+
+  public void deleteKeyedRow(KeyId rowId, KeyId key) {
+    selectRecordLayout(true);
+    long slot = beginChange(key.high(), key.low());
+    long fingerprint = getFingerprint(slot);
+    long tags = records.getColumn(slot, ROW_TAGS);
+    long rowSlot = rows.findSlot(rowId.high(), rowId.low());
+    if (tags == rowId.low()) {
+      fingerprint = ABSENT;
+    } else if (rowSlot != NO_SLOT) {
+      fingerprint -= rows.getColumn(rowSlot, ROW_TERM);
+      rows.removeSlot(rowSlot);
+      // If one row remains, the XOR is its tag.
+      KeyId remainingId = key.deriveRowId(tags ^ rowId.low());
+      long remainingSlot = rows.findSlot(remainingId.high(), remainingId.low());
+      boolean isOnlyRow =
+          remainingSlot != NO_SLOT && rows.getColumn(remainingSlot, ROW_TERM) == fingerprint;
+      if (isOnlyRow) {
+        rows.removeSlot(remainingSlot);
+      }
+      records.setColumn(slot, ROW_TAGS, isOnlyRow ? remainingId.low() : remainingId.low() & ~1L);
+    }
+    finishChange(slot, getPosition(slot), fingerprint);
   }
 
   /** Adds a row. A record of several rows claims the position of the one written last. */
@@ -125,6 +180,11 @@ public final class CopyIndex {
   /** Returns whether rows have been added since {@link #clear}, and none claimed a position. */
   boolean isPositionless() {
     return hasRowWithoutPosition && !hasStoredPosition;
+  }
+
+  /** Returns a position that no record exceeds. */
+  long getPositionBound() {
+    return positionBound;
   }
 
   /** Returns the digests of the snapshot. */
@@ -207,6 +267,7 @@ public final class CopyIndex {
     }
     Map<KeyId, StoredRecord> changed = new HashMap<>();
     for (StoredRecord adoption : adoptions) {
+      positionBound = Math.max(positionBound, adoption.position());
       long slot = records.findSlot(adoption.key().high(), adoption.key().low());
       if (slot != NO_SLOT && isChanged(slot)) {
         changed.put(adoption.key(), adoption);
@@ -228,6 +289,8 @@ public final class CopyIndex {
   void writeCheckpoint(CheckpointOutput output) throws IOException {
     output.writeBoolean(hasStoredPosition);
     output.writeBoolean(hasRowWithoutPosition);
+    output.writeLong(positionBound);
+    output.writeBoolean(hasKeyedRows);
     records.writeCheckpoint(output);
     rows.writeCheckpoint(output);
   }
@@ -237,6 +300,8 @@ public final class CopyIndex {
     clear();
     hasStoredPosition = input.readBoolean();
     hasRowWithoutPosition = input.readBoolean();
+    positionBound = input.readPosition();
+    selectRecordLayout(input.readBoolean());
     records.readCheckpoint(input);
     rows.readCheckpoint(input);
     for (long slot = records.findNextSlot(0); slot != NO_SLOT; slot = records.findNextSlot(slot)) {
@@ -260,6 +325,28 @@ public final class CopyIndex {
     for (int offset = firstOffset; offset < endOffset; offset += UNDO_STRIDE) {
       records.prefetchSlot(undoLog[offset]);
     }
+  }
+
+  /** Adds or drops {@link #ROW_TAGS}. A reader uses one kind of row, so this copies few records. */
+  private void selectRecordLayout(boolean isKeyed) {
+    if (isKeyed == hasKeyedRows) {
+      return;
+    }
+    abandonSnapshot();
+    KeyTable previous = records;
+    records = new KeyTable(isKeyed ? ROW_TAGS + 1 : ROW_TAGS);
+    hasKeyedRows = isKeyed;
+    for (long old = previous.findNextSlot(0); old != NO_SLOT; old = previous.findNextSlot(old + 1)) {
+      long slot = records.findOrInsertSlot(previous.getKeyHigh(old), previous.getKeyLow(old));
+      records.setColumn(slot, POSITION, previous.getColumn(old, POSITION));
+      records.setColumn(slot, FINGERPRINT, previous.getColumn(old, FINGERPRINT));
+    }
+  }
+
+  private void storeRow(long rowSlot, KeyId key, long term) {
+    rows.setColumn(rowSlot, ROW_KEY_HIGH, key.high());
+    rows.setColumn(rowSlot, ROW_KEY_LOW, key.low());
+    rows.setColumn(rowSlot, ROW_TERM, term);
   }
 
   private void subtractRow(long rowSlot) {
@@ -325,6 +412,7 @@ public final class CopyIndex {
     boolean isStored = position >= 0 && position <= Positions.MAX;
     hasStoredPosition |= isStored;
     hasRowWithoutPosition |= !isStored;
+    positionBound = isStored ? Math.max(positionBound, position) : positionBound;
     return isStored ? position : Positions.BEFORE_FIRST;
   }
 

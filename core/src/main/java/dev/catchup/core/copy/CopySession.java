@@ -94,7 +94,7 @@ public final class CopySession {
           new SessionStart(
               instanceId, isWatermarkInferred(), historyId, isPositionless, hasUnreadableRows);
       index.takeSnapshot((high, low, oldPosition, position, fingerprint) -> {});
-      if (!isWatermarkInferred()) {
+      if (!isWatermarkInferred() && index.getPositionBound() > watermark) {
         index.scanSnapshot(new FrontierCollector(watermark, frontier));
       }
     } else {

@@ -69,7 +69,7 @@ final class RowDecoder {
         } else if (hasOneRowPerRecord()) {
           sink.deleteRecord(shard, hashKey(extractRecordKey(key)));
         } else {
-          sink.deleteRow(shard, hashKey(key));
+          sink.deleteKeyedRow(shard, hashKey(extractRecordKey(key)), hashKey(key).low());
         }
       }
 
@@ -103,7 +103,7 @@ final class RowDecoder {
       sink.putRecord(shard, key, row.position(), row.hash());
     } else {
       long rowHash = row.hash() + (parts == null ? 0 : hashKeyFields(parts));
-      sink.putRow(shard, hashKey(storageKey), key, row.position(), rowHash);
+      sink.putKeyedRow(shard, key, hashKey(storageKey).low(), row.position(), rowHash);
     }
   }
 
