@@ -336,7 +336,9 @@ public final class CopyIndex {
     KeyTable previous = records;
     records = new KeyTable(isKeyed ? ROW_TAGS + 1 : ROW_TAGS);
     hasKeyedRows = isKeyed;
-    for (long old = previous.findNextSlot(0); old != NO_SLOT; old = previous.findNextSlot(old + 1)) {
+    for (long old = previous.findNextSlot(0);
+        old != NO_SLOT;
+        old = previous.findNextSlot(old + 1)) {
       long slot = records.findOrInsertSlot(previous.getKeyHigh(old), previous.getKeyLow(old));
       records.setColumn(slot, POSITION, previous.getColumn(old, POSITION));
       records.setColumn(slot, FINGERPRINT, previous.getColumn(old, FINGERPRINT));
