@@ -19,6 +19,7 @@ final class Scrubber implements AutoCloseable {
   private final CopyReader reader;
   private final ScrubSchedule schedule;
   private final RateLimiter byteLimiter;
+  private final Runnable firstPassListener;
   private final PeriodicThread thread = new PeriodicThread("scrub", this::scrubStep);
   private OptionalLong passStartNanos = OptionalLong.empty();
   private volatile OptionalLong checkedNanos = OptionalLong.empty();
@@ -27,7 +28,12 @@ final class Scrubber implements AutoCloseable {
   private volatile long requestedNanos = System.nanoTime();
 
   /** Creates a scrubber; {@code byteLimiter} is shared by all stores of the agent. */
-  Scrubber(CopyReader reader, ScrubSchedule schedule, RateLimiter byteLimiter) {
+  Scrubber(
+      CopyReader reader,
+      ScrubSchedule schedule,
+      RateLimiter byteLimiter,
+      Runnable firstPassListener) {
+    this.firstPassListener = firstPassListener;
     this.reader = reader;
     this.schedule = schedule;
     this.byteLimiter = byteLimiter;
@@ -79,7 +85,11 @@ final class Scrubber implements AutoCloseable {
       // Until the first pass ends nothing is known of the storage, so that pass is not paced.
       return isCheckedSince(requestedNanos) ? stepDuration : Duration.ZERO;
     }
+    boolean isFirstPass = checkedNanos.isEmpty();
     checkedNanos = passStartNanos;
+    if (isFirstPass) {
+      firstPassListener.run();
+    }
     passStartNanos = OptionalLong.empty();
     if (!isCheckedSince(requestedNanos)) {
       return Duration.ZERO;

@@ -104,15 +104,17 @@ final class StoreAuditor implements AutoCloseable {
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
     checkpoints = new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards);
+    thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
     reader =
         new StoreReader(
             copy,
             Hashers.createRowHasher(view.projection(), cluster.hashSeed()),
             checkpoints,
             scrubSchedule,
-            scrubLimiter);
+            scrubLimiter,
+            // Restored shards wait for that pass.
+            thread::wakeUp);
     probe = copy.healthUrl() == null ? null : new LivenessProbe(copy.healthUrl());
-    thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
     readFailure =
         new Failure(
             new Problem(Reason.REBUILDING, "the copy agent is scanning the store"),

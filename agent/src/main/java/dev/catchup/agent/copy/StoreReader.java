@@ -24,6 +24,7 @@ final class StoreReader {
   private final StoreCheckpoints checkpoints;
   private final ScrubSchedule schedule;
   private final RateLimiter scrubLimiter;
+  private final Runnable firstScrubListener;
   private @Nullable CopyReader reader;
   private volatile @Nullable Scrubber scrubber;
 
@@ -32,7 +33,9 @@ final class StoreReader {
       RowHasher hasher,
       StoreCheckpoints checkpoints,
       ScrubSchedule schedule,
-      RateLimiter scrubLimiter) {
+      RateLimiter scrubLimiter,
+      Runnable firstScrubListener) {
+    this.firstScrubListener = firstScrubListener;
     this.config = config;
     this.hasher = hasher;
     this.checkpoints = checkpoints;
@@ -53,7 +56,7 @@ final class StoreReader {
     }
     checkpoints.readChanges(reader);
     if (scrubber == null) {
-      scrubber = new Scrubber(reader, schedule, scrubLimiter);
+      scrubber = new Scrubber(reader, schedule, scrubLimiter, firstScrubListener);
       scrubber.start();
     }
     return readTime;
