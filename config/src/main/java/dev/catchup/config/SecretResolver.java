@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,7 +20,9 @@ final class SecretResolver {
     }
   }
 
-  private static final Pattern REFERENCE = Pattern.compile("(\\$?)(\\$\\{(\\w+):([^}]*)})");
+  /** Also matches the shell's <code>${NAME}</code>, which would otherwise become the password. */
+  private static final Pattern REFERENCE =
+      Pattern.compile("(\\$?)(\\$\\{(?:(\\w+):([^}]*)|([A-Z][A-Z0-9_]*))})");
 
   private final List<String> secrets = new ArrayList<>();
 
@@ -30,9 +33,7 @@ final class SecretResolver {
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(
-                    match.group(1).isEmpty()
-                        ? readSecret(node, match.group(3), match.group(4))
-                        : match.group(2)));
+                    match.group(1).isEmpty() ? readSecret(node, match) : match.group(2)));
   }
 
   /** Removes every secret that was resolved so far from an error message. */
@@ -43,7 +44,14 @@ final class SecretResolver {
         .reduce(message, (text, secret) -> text.replace(secret, "<secret>"));
   }
 
-  private String readSecret(YamlNode node, String scheme, String name) {
+  private String readSecret(YamlNode node, MatchResult reference) {
+    String scheme = reference.group(3);
+    if (scheme == null) {
+      throw node.createError(
+          "write ${env:%1$s} for the environment variable, or $${%1$s} for the text"
+              .formatted(reference.group(5)));
+    }
+    String name = reference.group(4);
     String secret =
         switch (scheme) {
           case "env" -> readVariable(node, name);

@@ -42,7 +42,12 @@ final class YamlFile {
               .orElseThrow(() -> new ConfigException(file, 1, "the file is empty"));
       return new YamlNode(file, "", getLineNumber(root.getStartMark()), root);
     } catch (MarkedYamlEngineException e) {
-      throw new ConfigException(file, getLineNumber(e.getProblemMark()), describeSyntaxError(e));
+      String hint =
+          LookalikeCharacters.findInLines(new String(content, UTF_8).lines().toList())
+              .map(text -> "; " + text + ", which is not a space in YAML")
+              .orElse("");
+      throw new ConfigException(
+          file, getLineNumber(e.getProblemMark()), describeSyntaxError(e) + hint);
     } catch (ReaderException e) {
       throw new ConfigException(
           file,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -113,8 +114,17 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   }
 
   private YamlNode createChild(String childKeyPath, Node locationNode, Node valueNode) {
-    return new YamlNode(
-        file, childKeyPath, YamlFile.getLineNumber(locationNode.getStartMark()), valueNode);
+    YamlNode child =
+        new YamlNode(
+            file, childKeyPath, YamlFile.getLineNumber(locationNode.getStartMark()), valueNode);
+    if (valueNode instanceof ScalarNode scalar && scalar.isPlain()) {
+      Optional<String> lookalike = LookalikeCharacters.findInPlainScalar(scalar.getValue());
+      if (lookalike.isPresent()) {
+        throw child.createError(
+            "found " + lookalike.get() + "; use the ASCII character, or quote the text to keep it");
+      }
+    }
+    return child;
   }
 
   private ConfigException createTypeError(String expectedType) {

@@ -51,6 +51,14 @@ class ConnectorOptionsTest {
   }
 
   @Test
+  void keepsQuotedAndEscapedText() throws IOException {
+    SourceConfig source = loadSource("{topic: a, servers: ['“a\u00A0b', '$${PATH}', '${key}']}");
+
+    assertThat(((LogSource) source.source()).servers())
+        .containsExactly("“a\u00A0b", "${PATH}", "${key}");
+  }
+
+  @Test
   void redactsSecretsInErrors() throws IOException {
     Files.writeString(directory.resolve("secret.txt"), "correct horse");
 
