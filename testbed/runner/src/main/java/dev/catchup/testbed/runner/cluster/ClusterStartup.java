@@ -102,6 +102,9 @@ public final class ClusterStartup {
   private boolean isCaughtUp(JsonNode response) throws IOException, InterruptedException {
     cluster.requireNoCrash();
     int caughtUpCount = response.at("/summary/CAUGHT_UP").asInt(0);
+    if (caughtUpCount == auditedViewShardCount) {
+      return true;
+    }
     logProgress(
         "  %d of %d view-shards are CAUGHT_UP; waiting for: %s %s"
             .formatted(
@@ -109,7 +112,7 @@ public final class ClusterStartup {
                 auditedViewShardCount,
                 response.at("/verdicts/0/status").asString("a response"),
                 response.at("/verdicts/0/reason").asString("")));
-    return caughtUpCount == auditedViewShardCount;
+    return false;
   }
 
   private void startNodes(Role... roles) throws IOException, InterruptedException {

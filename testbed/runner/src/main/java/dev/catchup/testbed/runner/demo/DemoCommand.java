@@ -135,7 +135,8 @@ public final class DemoCommand implements Callable<Integer> {
 
   private static void printCommands(Cluster cluster, int missingShard) {
     URI apiUrl = cluster.getLayout().listHttpUrls(Role.MONITOR).getFirst();
-    System.out.printf("%nThe API is at %s. Try these in another terminal:%n", apiUrl);
+    System.out.printf(
+        "%nThe web UI and the API are at %s. Try these in another terminal:%n", apiUrl);
     System.out.println("  ./catchup status");
     System.out.printf("  ./catchup status --view search --shard %d%n", missingShard);
     System.out.println("  ./catchup findings list");

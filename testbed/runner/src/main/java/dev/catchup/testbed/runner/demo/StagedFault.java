@@ -28,7 +28,8 @@ record StagedFault(String description, View view, int shard, Predicate<JsonNode>
             "its host, copy-host-0, was killed",
             View.REPLICA_A,
             DemoScenario.UNREACHABLE_SHARD,
-            verdict -> hasStatus(verdict, "UNKNOWN")),
+            // On a busy machine the evidence can expire before the kill has happened.
+            verdict -> verdict.path("reason").asString("").equals("copy_unreachable")),
         new StagedFault(
             "its applier is now " + delaySeconds + " s behind, and has lost nothing",
             View.LISTING,
@@ -73,6 +74,7 @@ record StagedFault(String description, View view, int shard, Predicate<JsonNode>
                   finding.path("first_key"),
                   finding.path("kind").asString(),
                   finding.path("from_position")));
+      text.append("  Try: ./catchup explain --key %s%n".formatted(finding.path("first_key")));
     }
     return text.toString();
   }
