@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -31,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "catchup",
     description = "Tells whether each replica, index and derived view has truly caught up.",
     footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
+    versionProvider = Main.VersionProvider.class,
     subcommands = {
       StatusCommand.class,
       IncidentsCommand.class,
@@ -48,6 +51,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CompletionCommand.class
     })
 public final class Main extends RootCommand {
+  /** Reads the version from the manifest of the jar. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"catchup " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
 
   private Main() {}
 

@@ -40,6 +40,8 @@ class TarballIT {
     Path link = Files.createSymbolicLink(directory.resolve("link"), home.resolve("bin/catchup"));
 
     assertThat(programs.runProgram(link, "--help").requireSuccess()).contains("Usage: catchup");
+    assertThat(programs.runProgram(link, "--version").requireSuccess())
+        .isEqualTo("catchup " + System.getProperty("catchup.version") + "\n");
   }
 
   @Test
