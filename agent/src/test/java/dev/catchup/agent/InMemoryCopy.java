@@ -43,6 +43,9 @@ public final class InMemoryCopy implements Copy {
   final AtomicInteger deliveredCount = new AtomicInteger();
   volatile boolean storesWatermarks = true;
 
+  /** Runs at the end of each read. */
+  volatile Runnable readListener = () -> {};
+
   public void putRecord(int shard, String key, String document, long position) {
     changes.add(new Put(shard, key, document, position));
   }
@@ -108,6 +111,7 @@ public final class InMemoryCopy implements Copy {
           deliverChange(sink, changes.get(nextIndex));
         }
       }
+      readListener.run();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.catchup.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.catchup.agent.sample.ProjectionSampler;
 import dev.catchup.agent.sample.SampleResult;
@@ -67,6 +68,27 @@ class ProjectionSamplerTest {
 
     assertThat(result.recordCount()).isEqualTo(1);
     assertThat(result.recordCountsByDifference()).isEmpty();
+  }
+
+  @Test
+  void waitsForFirstWatermark() throws IOException {
+    long position = source.appendEntry(0, "key", DOCUMENT);
+    copy.putRecord(0, "key", DOCUMENT, Positions.NONE);
+    copy.readListener = () -> copy.setWatermark(0, position);
+
+    assertThat(sampleCopy().recordCount()).isEqualTo(1);
+  }
+
+  @Test
+  void namesWhyNothingIsCompared() {
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("has no record");
+
+    source.appendEntry(0, "key", DOCUMENT);
+    copy.putRecord(0, "key", DOCUMENT, Positions.NONE);
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("no watermark");
+
+    copy.isUnreadable = true;
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessage("the copy: permission denied");
   }
 
   private long applyWrite(String key, String document, String storedRow) {

@@ -2,9 +2,11 @@ package dev.catchup.agent.sample;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +22,17 @@ final class CopySample implements CopySink {
   private final ListMultimap<KeyId, Row> rowsByKey = ArrayListMultimap.create();
   private final Map<KeyId, KeyId> keysByRowId = new HashMap<>();
   private long watermark = Positions.BEFORE_FIRST;
+  private @Nullable String failure;
 
   CopySample(Set<KeyId> sampledKeys) {
     this.sampledKeys = sampledKeys;
+  }
+
+  /** Returns why this read proves nothing about the shard, or null. */
+  @Nullable String readChanges(CopyReader reader) throws IOException {
+    failure = null;
+    reader.readChanges(this);
+    return failure;
   }
 
   List<Row> listRows(KeyId key) {
@@ -43,6 +53,11 @@ final class CopySample implements CopySink {
   @Override
   public void setWatermark(int shard, long position) {
     watermark = position;
+  }
+
+  @Override
+  public void markUnavailable(int shard, String detail) {
+    failure = detail;
   }
 
   @Override

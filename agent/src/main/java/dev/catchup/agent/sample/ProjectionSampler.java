@@ -11,8 +11,10 @@ import dev.catchup.projection.Projection;
 import dev.catchup.projection.RowSink;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProjectionSampler {
   private static final String VALUE_DIFFERENCE = "the stored row differs";
+  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** The rows that a projection expects for one document. */
   private static final class ExpectedRows implements RowSink {
@@ -64,7 +69,7 @@ public final class ProjectionSampler {
   /**
    * Reads {@code shard} of the copy once, and once more for each field if a row differs.
    *
-   * @throws IOException if the source or the copy cannot be read
+   * @throws IOException if the source or the copy cannot be read, or no record can be compared
    */
   public static SampleResult sampleCopy(ClusterConfig cluster, CopyConfig copy, int shard)
       throws IOException {
@@ -105,11 +110,10 @@ public final class ProjectionSampler {
 
   private SampleResult compareRecords(Projection projection) throws IOException {
     Map<KeyId, Version> versions = source.copyVersions();
-    CopySample stored = new CopySample(versions.keySet());
-    try (CopyReader reader =
-        copy.copy().openReader(Set.of(shard), Hashers.createRowHasher(projection, hashSeed))) {
-      reader.readChanges(stored);
+    if (versions.isEmpty()) {
+      throw new IOException("the source has no record in this shard; try another --shard");
     }
+    CopySample stored = readCopy(projection, versions);
     // A version that is still the latest after the copy was read cannot have been replaced in it.
     boolean isAtHead = hasReachedHead && source.readEntries();
     DocumentProjector projector = new DocumentProjector(List.of(projection), hashSeed);
@@ -129,7 +133,50 @@ public final class ProjectionSampler {
         findDifference(expected, rows).ifPresent(text -> counts.merge(text, 1, Integer::sum));
       }
     }
+    if (recordCount == 0) {
+      throw new IOException(
+          stored.getWatermark() == Positions.BEFORE_FIRST
+              ? "the copy has no watermark, and no row with the position of a sampled record"
+              : "the copy holds no sampled record in the same version; try another --shard");
+    }
     return new SampleResult(recordCount, counts);
+  }
+
+  /**
+   * Reads until the copy has reached a sampled record. The first read can be too early for any
+   * watermark: the rows of a source's snapshot have the position of its head, and an external
+   * watermark waits for a refresh.
+   */
+  private CopySample readCopy(Projection projection, Map<KeyId, Version> versions)
+      throws IOException {
+    CopySample stored = new CopySample(versions.keySet());
+    String failure;
+    try (CopyReader reader =
+        copy.copy().openReader(Set.of(shard), Hashers.createRowHasher(projection, hashSeed))) {
+      failure = stored.readChanges(reader);
+      long deadlineNanos = System.nanoTime() + WATERMARK_TIMEOUT.toNanos();
+      while ((failure != null || !hasReachedAnyRecord(stored, versions))
+          && deadlineNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        failure = stored.readChanges(reader);
+      }
+    } catch (IOException e) {
+      throw new IOException("the copy: " + e.getMessage(), e);
+    }
+    if (failure != null) {
+      throw new IOException("the copy: " + failure);
+    }
+    return stored;
+  }
+
+  private static boolean hasReachedAnyRecord(CopySample stored, Map<KeyId, Version> versions) {
+    return versions.entrySet().stream()
+        .anyMatch(
+            entry ->
+                isComparable(
+                    entry.getValue(),
+                    stored.listRows(entry.getKey()),
+                    entry.getValue().position <= stored.getWatermark()));
   }
 
   /** Leaves out a record of which the copy may hold another version, so lag is no difference. */

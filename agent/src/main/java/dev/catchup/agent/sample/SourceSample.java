@@ -44,11 +44,15 @@ final class SourceSample implements SourceSink {
   boolean readEntries() throws IOException {
     long deadlineNanos = System.nanoTime() + READ_DURATION.toNanos();
     isAtHead = false;
-    while (!isAtHead && failure == null && deadlineNanos - System.nanoTime() > 0) {
-      reader.readEntries(this, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+    try {
+      while (!isAtHead && failure == null && deadlineNanos - System.nanoTime() > 0) {
+        reader.readEntries(this, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+      }
+    } catch (IOException e) {
+      throw new IOException("the source: " + e.getMessage(), e);
     }
     if (failure != null) {
-      throw new IOException(failure);
+      throw new IOException("the source: " + failure);
     }
     return isAtHead;
   }

@@ -91,11 +91,6 @@ final class SampleOptions {
   }
 
   private static int printResult(SampleResult result, PrintWriter writer) {
-    if (result.recordCount() == 0) {
-      writer.println(
-          "  No sampled record is in the copy in the same version; try another --shard.");
-      return ExitCodes.ERROR;
-    }
     boolean isEqual = result.recordCountsByDifference().isEmpty();
     writer.printf(
         "  Compared %s%s.%n",

@@ -112,8 +112,10 @@ final class Database {
     }
   }
 
+  /** Joins the lines of the server's detail and hint, because a reason is shown on one line. */
   static IOException convertException(SQLException exception) {
-    return new IOException(exception.getMessage(), exception);
+    return new IOException(
+        String.valueOf(exception.getMessage()).replaceAll("\\R\\s*", "; "), exception);
   }
 
   private Connection connect(Properties connectionProperties, String settings) throws SQLException {
