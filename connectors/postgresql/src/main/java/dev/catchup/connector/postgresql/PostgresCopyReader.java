@@ -120,6 +120,12 @@ final class PostgresCopyReader implements CopyReader {
       case REPLAY -> sink.setWatermark(shard, current.getFeed().getPosition());
       case INFERRED -> {}
     }
+    if (subscription.isProgressHidden()) {
+      sink.markUnavailable(
+          shard,
+          "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
+              + " pg_show_replication_origin_status() TO the agent's role");
+    }
   }
 
   private final class SinkAdapter implements RowListener {

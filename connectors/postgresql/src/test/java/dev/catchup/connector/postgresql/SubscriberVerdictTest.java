@@ -10,6 +10,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits a logical subscriber, whose watermark is the progress of its subscription. */
 class SubscriberVerdictTest extends PipelineTestBase {
@@ -56,6 +58,23 @@ class SubscriberVerdictTest extends PipelineTestBase {
         "ALTER SUBSCRIPTION s ENABLE");
 
     cluster.waitForFindings(VIEW, "absent:11", "absent:12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statesProgressOfSubscriptionThatWasDisabledBeforeTheStart(boolean hasAppliedWrite)
+      throws Exception {
+    createSubscription(true);
+    await().until(() -> "r".equals(copy.queryText("SELECT srsubstate FROM pg_subscription_rel")));
+    if (hasAppliedWrite) {
+      primary.executeSql("INSERT INTO t VALUES (11)");
+      await().until(() -> copy.queryText("SELECT max(id) FROM t").equals("11"));
+    }
+    copy.executeSql("ALTER SUBSCRIPTION s DISABLE");
+    await().until(() -> copy.queryText("SELECT pid FROM pg_stat_subscription") == null);
+    startCluster("subscription", "watermark: contiguous");
+
+    cluster.waitForVerdict(VIEW, verdict -> verdict.path("watermark").asLong() > 0);
   }
 
   @Test
