@@ -112,3 +112,16 @@ spare the transfer of the re-reads; that was not built.
   publication. It now reads the catalogs directly.
 - A bit that a test flipped in a stopped standby's table was gone after the restart. The test passed
   once it checkpointed first, so replay had evidently restored the page.
+
+## An inferred watermark behind the snapshot
+
+The independent check stopped a sink, and restarted both source agents. A few keys alternated between two values, so a
+write after the new snapshot matched a row that the sink had held all along. The watermark passed the snapshot, and 295
+rows that were merely behind became findings.
+
+| Rule for passing the snapshot | Outcome, by reasoning |
+|---|---|
+| Any row that matches a later write, as before | Wrong whenever a value repeats |
+| Only a row that the copy is seen to write | Wrong for a copy that is still replaying old writes |
+| Only a verified position | A copy with one damaged row stays `UNKNOWN` forever |
+| The copy also reflects 64 distinct writes before that one, or is up to date after an observed write; three may be lacking | Chosen. It can still err if nearly every write repeats a value that the copy happens to hold |

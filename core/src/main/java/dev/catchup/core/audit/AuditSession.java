@@ -165,14 +165,14 @@ public final class AuditSession {
     for (StoredRecord override : snapshot.overrides()) {
       yieldLock();
       current.setHeldRecord(override, true);
-      inferWatermark(override);
+      inferWatermark(override, true);
     }
     Round opened =
         new Round(
             snapshot,
             context,
             current,
-            new Narrowing(current, this::inferWatermark, this::yieldLock));
+            new Narrowing(current, record -> inferWatermark(record, false), this::yieldLock));
     if (isModelProven(opened)) {
       return judgeRound(opened, nowNanos);
     }
@@ -240,10 +240,13 @@ public final class AuditSession {
   private Judgement judgeRound(Round current, long nowNanos) {
     round = null;
     RoundContext context = current.context();
+    boolean isModelProven = isModelProven(current);
+    if (isModelProven) {
+      inference.checkCandidate(current.model(), context.head());
+    }
     long claimedWatermark = getWatermark(current.snapshot().watermark());
     long watermark = Math.min(claimedWatermark, context.head());
-    boolean isModelProven = isModelProven(current);
-    CopyModel judged = isModelProven ? current.model() : relocateModel(current, watermark);
+    CopyModel judged = isModelProven ? current.model() : relocateModel(current);
     DeviationJudge judge =
         new DeviationJudge(source, policy.projection(), watermark, context, expiry);
     Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
@@ -295,12 +298,13 @@ public final class AuditSession {
   }
 
   /** A model that began far behind a positionless copy restarts where narrowing found the copy. */
-  private CopyModel relocateModel(Round current, long watermark) {
+  private CopyModel relocateModel(Round current) {
     SessionStart newStart = current.snapshot().start();
     if (newStart == null || !newStart.isPositionless() || !newStart.isWatermarkInferred()) {
       return current.model();
     }
-    CopyModel relocated = createModel(newStart, watermark);
+    CopyModel relocated =
+        createModel(newStart, Math.min(inference.getEstimate(), current.context().head()));
     model = relocated;
     return relocated;
   }
@@ -330,9 +334,9 @@ public final class AuditSession {
     }
   }
 
-  private void inferWatermark(StoredRecord record) {
+  private void inferWatermark(StoredRecord record, boolean isChange) {
     if (isWatermarkInferred()) {
-      inference.observeRecord(record);
+      inference.observeRecord(record, isChange);
     }
   }
 

@@ -13,6 +13,8 @@ import dev.catchup.spi.Positions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits a copy without positions against a source whose history starts with a snapshot. */
 class PositionlessCopyTest {
@@ -48,6 +50,40 @@ class PositionlessCopyTest {
 
     assertThat(result.watermark()).isLessThan(SNAPSHOT_POSITION);
     assertThat(result.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotInferWatermarkFromValueThatTheSourceRepeats(boolean isCopyApplying) {
+    fixture.deleteRecord(1); // The copy is behind the snapshot.
+    fixture.putRecord(2, Positions.NONE, isCopyApplying ? 0 : 7);
+    fixture.runRound();
+    for (int key = 2; key < 10; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 7);
+    }
+    fixture.putRecord(2, Positions.NONE, 7);
+    fixture.replaceSession(fixture.runRound());
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void findsOldDamageInCopyThatAlwaysTrailsTheHead() {
+    fixture.deleteRecord(1);
+    fixture.runRound();
+    for (int key = 2; key < 200; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 1);
+      if (key < 100) {
+        fixture.putRecord(key, Positions.NONE, 1);
+      }
+    }
+
+    assertThat(fixture.runRounds(50).gaps())
+        .extracting(GapGroup::kind, GapGroup::fromPosition, GapGroup::isConfirmed)
+        .containsExactly(tuple(GapKind.ABSENT, SNAPSHOT_POSITION, true));
   }
 
   @Test
