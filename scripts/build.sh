@@ -23,10 +23,13 @@ are_modules_current() {
   done
 }
 
-# The archive only shortens startup, so a failure is left in the log and fails nothing.
-archive_client_classes() {
-  "$JAVA_HOME/bin/java" @cli/jvm.options -XX:ArchiveClassesAtExit=cli/target/lib/client.jsa \
-    -cp "$PWD/cli/target/lib/*" dev.catchup.cli.ClassArchiveTraining >>"$LOG_FILE" 2>&1 || true
+# The cache only shortens startup, so a failure is left in the log and fails nothing.
+cache_client_classes() {
+  (
+    # shellcheck source=scripts/launch.sh
+    source scripts/launch.sh
+    CATCHUP_JAVA_OPTIONS='' exec_product cli/jvm.options "$PWD/cli/target/lib" cache-classes
+  ) >>"$LOG_FILE" 2>&1 || true
 }
 
 build_modules() {
@@ -41,7 +44,7 @@ build_modules() {
     echo "catchup: the build failed; the full log is $PWD/$LOG_FILE" >&2
     return 1
   fi
-  archive_client_classes
+  cache_client_classes
   for module in "$@"; do
     touch -r .cache/build.start "$module/$STAMP_FILE"
   done

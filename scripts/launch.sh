@@ -11,20 +11,49 @@ select_jdk || exit $ERROR_EXIT_CODE
 # The JVM options that precede CATCHUP_JAVA_OPTIONS, which may override them.
 java_options=()
 
-# Usage: exec_java OPTIONS_FILE LIBRARY_DIRECTORY MAIN_CLASS ARGUMENT...
+# Usage: exec_java OPTIONS_FILE CLASS_PATH MAIN_CLASS ARGUMENT...
 exec_java() {
-  local options_file=$1 library_directory=$2
+  local options_file=$1 class_path=$2
   shift 2
   # CATCHUP_JAVA_OPTIONS is split at whitespace, without file name expansion.
   set -f
   # shellcheck disable=SC2086
   exec "$JAVA_HOME/bin/java" "@$options_file" ${java_options[@]+"${java_options[@]}"} \
-    ${CATCHUP_JAVA_OPTIONS:-} -cp "$library_directory/*${CATCHUP_CLASSPATH:+:$CATCHUP_CLASSPATH}" "$@"
+    ${CATCHUP_JAVA_OPTIONS:-} -cp "$class_path${CATCHUP_CLASSPATH:+:$CATCHUP_CLASSPATH}" "$@"
+}
+
+# Usage: exec_client OPTIONS_FILE LIBRARY_DIRECTORY MAIN_CLASS ARGUMENT...
+# Lists only the jars that a client needs, because the JVM opens each one to look for services.
+exec_client() {
+  local class_path='' jar
+  for jar in "$2"/{dev.catchup.catchup-{cli,config}-,info.picocli.,tools.jackson.}*.jar \
+    "$2"/com.fasterxml.jackson.core.jackson-annotations-*.jar; do
+    class_path+=${class_path:+:}$jar
+  done
+  # A client is short-lived. The JVM would report an unusable cache on standard output.
+  java_options+=(-XX:TieredStopAtLevel=1 -Xlog:disable)
+  exec_java "$1" "$class_path" "${@:3}"
 }
 
 # Usage: exec_product OPTIONS_FILE LIBRARY_DIRECTORY ARGUMENT...
 exec_product() {
+  local cache_file=$2/client.aot
   case "${3:-}" in
+    status | incidents | explain | wait | findings | throttle | backup)
+      # Without the file, this option would disable the JDK's own class archive too.
+      [[ ! -r $cache_file ]] || java_options+=("-XX:AOTCache=$cache_file")
+      exec_client "$1" "$2" dev.catchup.cli.Main "${@:3}"
+      ;;
+    cache-classes)
+      if [[ ! -w $2 ]]; then
+        echo "catchup: cannot write $cache_file; run this command as the owner of $2" >&2
+        exit $ERROR_EXIT_CODE
+      fi
+      java_options+=("-XX:AOTCacheOutput=$cache_file")
+      (CATCHUP_CLASSPATH='' exec_client "$1" "$2" dev.catchup.cli.ClientTraining) ||
+        exit $ERROR_EXIT_CODE
+      exit
+      ;;
     # G1 answers pauses above 1% of the time by doubling the heap, which a capped young generation
     # cannot use and which stays resident. Malloc keeps the index tables that were outgrown.
     run | agent)
@@ -33,10 +62,7 @@ exec_product() {
       ;;
     # It decodes no foreign files, and its executors would hide the error from FatalErrorHandler.
     monitor) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
-    *)
-      # A client is short-lived. The JVM would report an unusable archive on standard output.
-      java_options+=(-XX:TieredStopAtLevel=1 "-XX:SharedArchiveFile=$2/client.jsa" -Xlog:disable)
-      ;;
+    *) java_options+=(-XX:TieredStopAtLevel=1) ;;
   esac
-  exec_java "$1" "$2" dev.catchup.cli.Main "${@:3}"
+  exec_java "$1" "$2/*" dev.catchup.cli.Main "${@:3}"
 }

@@ -32,7 +32,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "catchup",
     description = "Tells whether each replica, index and derived view has truly caught up.",
-    footer = "%nIn a checkout, ./catchup also has the commands demo and testbed.",
+    footer = {
+      "%nThe launcher's command cache-classes makes the client commands start faster.",
+      "In a checkout, ./catchup also has the commands demo and testbed."
+    },
     versionProvider = Main.VersionProvider.class,
     subcommands = {
       StatusCommand.class,

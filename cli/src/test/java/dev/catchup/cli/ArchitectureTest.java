@@ -61,6 +61,26 @@ class ArchitectureTest {
         .check(PRODUCT_CLASSES);
   }
 
+  /** scripts/launch.sh puts no other library on a client's class path. */
+  @Test
+  void limitsTheLibrariesOfClientCommands() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.catchup.cli", "dev.catchup.cli.client", "dev.catchup.cli.terminal")
+        .should()
+        .dependOnClassesThat()
+        .resideOutsideOfPackages(
+            "java..",
+            "javax..",
+            "com.sun.net..",
+            "dev.catchup.cli..",
+            "dev.catchup.config",
+            "org.jspecify..",
+            "picocli..",
+            "tools.jackson..")
+        .check(PRODUCT_CLASSES);
+  }
+
   @Test
   void keepsConnectorsIndependent() {
     slices()

@@ -49,7 +49,7 @@ class LauncherTest {
 
   @Test
   void skipsOldJdkAndPassesArguments() throws Exception {
-    CommandResult result = awaitResult(startLauncher("status", "--view", "a b"));
+    CommandResult result = awaitResult(startLauncher("agent", "--node", "a b"));
 
     assertThat(result.errorOutput()).contains("building");
     assertThat(result.output().lines())
@@ -60,9 +60,23 @@ class LauncherTest {
             "-cp",
             project + "/cli/target/lib/*",
             "dev.catchup.cli.Main",
-            "status",
-            "--view",
+            "agent",
+            "--node",
             "a b");
+  }
+
+  @Test
+  void usesTheClassCacheOnceItExists() throws Exception {
+    Path cacheFile = project.resolve("cli/target/lib/client.aot");
+    assertThat(awaitResult(startLauncher("status")).output()).doesNotContain("AOTCache");
+    assertThat(awaitResult(startLauncher("cache-classes")).output().lines())
+        .contains("-XX:AOTCacheOutput=" + cacheFile)
+        .endsWith(ClientTraining.class.getName());
+
+    Files.createFile(cacheFile);
+
+    assertThat(awaitResult(startLauncher("status")).output().lines())
+        .contains("-XX:AOTCache=" + cacheFile);
   }
 
   @Test
