@@ -2,6 +2,7 @@ package dev.catchup.benchmarks;
 
 import com.linecorp.armeria.client.WebClient;
 import dev.catchup.protocol.Transport;
+import io.grpc.BindableService;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,10 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -23,7 +20,8 @@ final class MonitorBenchmark implements AutoCloseable {
   private static final int MONITOR_COUNT = 3;
   private static final int AGENT_COUNT = 200;
   private static final int QUERIES_PER_SECOND = 10_000;
-  private static final int MAX_OUTSTANDING_QUERY_COUNT = 20_000;
+  private static final int EXPLAINS_PER_SECOND = 20;
+  private static final Duration RAMP_STEP = Duration.ofSeconds(3);
   private static final Duration WARMUP = Duration.ofSeconds(20);
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
 
@@ -41,12 +39,7 @@ final class MonitorBenchmark implements AutoCloseable {
       throws IOException, InterruptedException {
     try (MonitorBenchmark benchmark = new MonitorBenchmark(4_000)) {
       benchmark.startCluster(Files.createDirectory(directory.resolve("queries")));
-      benchmark.sendQueries(WARMUP);
-      Histogram micros = benchmark.sendQueries(duration);
-      Measurements.printFigure(
-          "monitor, 10,000 queries/s, p50", micros.getValueAtPercentile(50) / 1000.0, "ms");
-      Measurements.printFigure(
-          "monitor, 10,000 queries/s, p99", micros.getValueAtPercentile(99) / 1000.0, "ms");
+      benchmark.measureQueries(duration);
     }
     try (MonitorBenchmark benchmark = new MonitorBenchmark(40_000)) {
       benchmark.startCluster(Files.createDirectory(directory.resolve("collection")));
@@ -73,7 +66,9 @@ final class MonitorBenchmark implements AutoCloseable {
     config.append(
         "source: {connector: kafka, shards: %d, options: {bootstrap_servers: '127.0.0.1:1', topic: unused}}\n"
             .formatted(shardCount));
-    config.append("agents:\n- {name: source, address: '127.0.0.1:1', source: true}\n");
+    config.append(
+        "agents:\n- {name: source, address: '127.0.0.1:%d', source: true}\n"
+            .formatted(startServer(new EmptySourceAgent(shardCount))));
     for (int index = 0; index < AGENT_COUNT; index++) {
       config.append(startAgent(index));
     }
@@ -111,19 +106,22 @@ final class MonitorBenchmark implements AutoCloseable {
   private String startAgent(int index) throws IOException {
     int ownedCount = shardCount / AGENT_COUNT;
     int firstShard = index * ownedCount;
-    agents.add(
-        Transport.PLAINTEXT.startServer(
-            "127.0.0.1", 0, (_, _) -> true, new HealthyAgent(VIEWS, firstShard, ownedCount)));
+    int port = startServer(new HealthyAgent(VIEWS, firstShard, ownedCount));
     StringBuilder entry =
         new StringBuilder(
-            "- name: copy-%d\n  address: '127.0.0.1:%d'\n  copies:\n"
-                .formatted(index, agents.getLast().getPort()));
+            "- name: copy-%d\n  address: '127.0.0.1:%d'\n  copies:\n".formatted(index, port));
     for (String view : VIEWS) {
       entry.append(
           "  - {view: %s, shards: '%d-%d', connector: rocksdb, health_url: 'http://127.0.0.1:1/', options: {path: unused, key_layout: '{shard}/{key}'}}\n"
               .formatted(view, firstShard, firstShard + ownedCount - 1));
     }
     return entry.toString();
+  }
+
+  /** Returns the port. */
+  private int startServer(BindableService service) throws IOException {
+    agents.add(Transport.PLAINTEXT.startServer("127.0.0.1", 0, (_, _) -> true, service));
+    return agents.getLast().getPort();
   }
 
   private boolean isCaughtUp() {
@@ -135,33 +133,48 @@ final class MonitorBenchmark implements AutoCloseable {
         .join();
   }
 
-  /** Returns latencies in microseconds, counted from each query's scheduled time. */
-  private Histogram sendQueries(Duration duration) throws InterruptedException {
-    Histogram micros = new ConcurrentHistogram(3);
-    LongAdder wrongCount = new LongAdder();
-    Semaphore outstanding = new Semaphore(MAX_OUTSTANDING_QUERY_COUNT);
-    long startNanos = System.nanoTime();
-    for (long index = 0; index < duration.toSeconds() * QUERIES_PER_SECOND; index++) {
-      long scheduledNanos = startNanos + index * 1_000_000_000 / QUERIES_PER_SECOND;
-      LockSupport.parkNanos(scheduledNanos - System.nanoTime());
-      outstanding.acquire();
-      String path =
-          "/api/v1/status/%s/%d"
-              .formatted(VIEWS.get((int) (index % VIEWS.size())), index * 7919 % shardCount);
-      var _ =
-          client
-              .get(path)
-              .aggregate()
-              .whenComplete(
-                  (response, _) -> {
-                    micros.recordValue(Math.max(0, System.nanoTime() - scheduledNanos) / 1000);
-                    wrongCount.add(
-                        response != null && response.contentUtf8().contains("CAUGHT_UP") ? 0 : 1);
-                    outstanding.release();
-                  });
+  private void measureQueries(Duration duration) throws InterruptedException {
+    try (QueryLoad load = new QueryLoad(httpPort)) {
+      // At the full rate, a cold JVM would leave its compiler no CPU.
+      for (int rate = 1_000; rate < QUERIES_PER_SECOND; rate += 1_000) {
+        load.sendQueries(rate, RAMP_STEP, this::createStatusQuery);
+      }
+      load.sendQueries(QUERIES_PER_SECOND, WARMUP, this::createStatusQuery);
+      double startCpuSeconds = monitors.getFirst().getCpuSeconds();
+      Histogram micros = load.sendQueries(QUERIES_PER_SECOND, duration, this::createStatusQuery);
+      double cpuSeconds = monitors.getFirst().getCpuSeconds() - startCpuSeconds;
+      printLatency("monitor, 10,000 queries/s", micros);
+      Measurements.printFigure(
+          "monitor, 10,000 queries/s, CPU", cpuSeconds / duration.toSeconds(), "cores");
+
+      load.sendQueries(EXPLAINS_PER_SECOND, WARMUP, MonitorBenchmark::createExplainQuery);
+      printLatency(
+          "monitor, explaining an absent key",
+          load.sendQueries(EXPLAINS_PER_SECOND, duration, MonitorBenchmark::createExplainQuery));
     }
-    outstanding.acquire(MAX_OUTSTANDING_QUERY_COUNT);
-    Measurements.checkResult(wrongCount.sum() == 0, wrongCount + " queries failed");
-    return micros;
+  }
+
+  private QueryLoad.Query createStatusQuery(long index) {
+    String view = VIEWS.get((int) (index % VIEWS.size()));
+    long shard = index / VIEWS.size() * 7919 % shardCount;
+    return new QueryLoad.Query(
+        "/api/v1/status/" + view + "/" + shard,
+        "{\"view\":\""
+            + view
+            + "\",\"shard\":"
+            + shard
+            + ",\"host\":\"copy-"
+            + shard / (shardCount / AGENT_COUNT)
+            + "\",\"status\":\"CAUGHT_UP\"");
+  }
+
+  private static QueryLoad.Query createExplainQuery(long index) {
+    return new QueryLoad.Query("/api/v1/explain?key=absent-" + index, "{\"status\":\"CAUGHT_UP\"");
+  }
+
+  private static void printLatency(String name, Histogram micros) {
+    Measurements.printFigure(name + ", p50", micros.getValueAtPercentile(50) / 1000.0, "ms");
+    Measurements.printFigure(name + ", p99", micros.getValueAtPercentile(99) / 1000.0, "ms");
+    Measurements.printFigure(name + ", maximum", micros.getMaxValue() / 1000.0, "ms");
   }
 }
