@@ -17,6 +17,7 @@ import dev.catchup.config.TokenConfig.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class AccessControl implements DecoratingHttpServiceFunction {
   private static final Logger LOG = LoggerFactory.getLogger(AccessControl.class);
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern PORT_AND_BRACKETS = Pattern.compile(":\\d*$|[\\[\\]]");
   private static final Set<String> PUBLIC_ROUTES =
       Set.of("/healthz", "/readyz", "/", "/ui", "/ui/*");
   private static final Set<String> OPERATE_GET_ROUTES = Set.of("/api/v1/backup");
@@ -90,7 +92,7 @@ final class AccessControl implements DecoratingHttpServiceFunction {
 
   /** Stops DNS rebinding, in which another site's name resolves to loopback in a browser. */
   private static void requireLoopbackHost(RequestHeaders headers) {
-    String host = String.valueOf(headers.authority()).replaceAll(":\\d*$|[\\[\\]]", "");
+    String host = PORT_AND_BRACKETS.matcher(String.valueOf(headers.authority())).replaceAll("");
     if (!Address.isLoopbackHost(host)) {
       throw new ApiException(
           HttpStatus.FORBIDDEN,

@@ -28,7 +28,7 @@ record VerdictEndpoint(ApiContext api) implements HttpService {
 
   static Verdict getVerdict(ApiContext api, ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
     return api.state()
-        .read(
+        .readWithPriority(
             state ->
                 state.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
         .orElseThrow(

@@ -90,8 +90,11 @@ final class Broadcaster<Q, R> implements AutoCloseable {
       results.add(Optional.empty());
       return;
     }
+    // The observer never blocks, so it runs on the transport's thread and saves a context switch.
+    CallOptions options =
+        CallOptions.DEFAULT.withDeadlineAfter(timeout).withExecutor(Runnable::run);
     ClientCalls.asyncUnaryCall(
-        target.channel().newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout)),
+        target.channel().newCall(method, options),
         request,
         new StreamObserver<>() {
           private Optional<R> result = Optional.empty();

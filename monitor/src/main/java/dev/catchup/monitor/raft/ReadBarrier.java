@@ -20,6 +20,9 @@ final class ReadBarrier implements AutoCloseable {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** Between the starts of two reads. Without it, a stream of requests keeps every monitor busy. */
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(2);
+
   /** Without requests, a read at this interval keeps the start of an outage accurate. */
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -64,9 +67,11 @@ final class ReadBarrier implements AutoCloseable {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         beginRead().ifPresent(results::add);
+        long startNanos = System.nanoTime();
         if (quorumRead.awaitCurrentState(TIMEOUT)) {
           recordSuccess();
           results.forEach(result -> result.complete(OptionalLong.empty()));
+          Thread.sleep(MIN_INTERVAL.minusNanos(System.nanoTime() - startNanos));
         } else {
           Thread.sleep(RETRY_DELAY);
         }

@@ -33,6 +33,21 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     return callLocked(lock.readLock(), reader);
   }
 
+  /**
+   * As {@link #read}, but overtakes a waiting writer, which may itself wait for a reader of every
+   * verdict. Only for a {@code reader} that takes microseconds, so that writers cannot starve.
+   */
+  public <T> T readWithPriority(Function<MonitorState, T> reader) {
+    if (!lock.readLock().tryLock()) {
+      return read(reader);
+    }
+    try {
+      return reader.apply(state);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
   public <T> T compute(Function<MonitorState, T> writer) {
     return callLocked(lock.writeLock(), writer);
   }
