@@ -14,7 +14,6 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,6 @@ final class DeviationJudge {
   private final int projection;
   private final long watermark;
   private final long head;
-  private final RoundContext context;
   private final ExpiryRule expiry;
   private final boolean isReadingCompactedLog;
   private @Nullable Problem problem;
@@ -41,9 +39,8 @@ final class DeviationJudge {
     this.source = source;
     this.projection = projection;
     this.watermark = watermark;
-    this.context = context;
     head = context.head();
-    isReadingCompactedLog = mayBeCompactedAbove(watermark, context.snapshotNanos());
+    isReadingCompactedLog = isReadingCompactedLog(source, watermark, context);
     if (source.getFirstPosition() > 0) {
       problem =
           new Problem(
@@ -165,16 +162,11 @@ final class DeviationJudge {
         .orElse(null);
   }
 
-  /** Compaction cannot explain a write that was already missed while it was too young for that. */
+  /** Compaction cannot explain a write that an earlier round, when it could not, found missing. */
   private boolean wasMissedBeforeCompaction(Deviation deviation, GapTracker tracker) {
     return tracker
         .streamEarlierGaps(deviation.key)
-        .filter(gap -> gap.validUntil() == deviation.validUntil)
-        .anyMatch(
-            gap ->
-                !mayBeCompactedAbove(
-                    gap.validUntil(),
-                    context.snapshotNanos() - TimeUnit.MILLISECONDS.toNanos(gap.ageMillis())));
+        .anyMatch(gap -> gap.validUntil() == deviation.validUntil && gap.toPosition() <= watermark);
   }
 
   private static long getFoundPosition(Deviation deviation) {
@@ -250,18 +242,19 @@ final class DeviationJudge {
     }
   }
 
-  /** Returns whether a reader that was at {@code position} at {@code nanos} may miss entries. */
-  private boolean mayBeCompactedAbove(long position, long nanos) {
+  private static boolean isReadingCompactedLog(
+      SourceShard source, long watermark, RoundContext context) {
     Duration compactionAge = context.compactionAge();
     ChangeHistory history = source.getHistory();
-    long entry = history.findIndexAbove(position);
+    long entry = history.findIndexAbove(watermark);
     if (compactionAge == null || entry == history.getEndIndex()) {
       return false;
     }
-    // What the copy may have missed is older than its position, so date the log from there.
+    // What the copy may have missed is older than the watermark, so date the log from there.
     long readEntry = Math.max(entry - 1, history.getFirstIndex());
-    Duration unreadAge = Duration.ofNanos(nanos - history.getCommitNanos(entry));
-    Duration readAge = Duration.ofNanos(nanos - history.getCommitNanos(readEntry));
+    Duration unreadAge = Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(entry));
+    Duration readAge =
+        Duration.ofNanos(context.snapshotNanos() - history.getCommitNanos(readEntry));
     return unreadAge.compareTo(MIN_COMPACTION_AGE) > 0 && readAge.compareTo(compactionAge) > 0;
   }
 }

@@ -73,7 +73,9 @@ final class WatermarkInference {
     }
     // A snapshot dates all of its rows at the floor, however long before it they were written.
     boolean isInHistory = earliestMatch > source.getHistoryFloor();
-    if (record.position() >= 0 || (isInHistory && watermark >= source.getHistoryFloor())) {
+    if (record.position() >= 0) {
+      raiseWatermark(Math.min(earliestMatch, record.position()));
+    } else if (isInHistory && watermark >= source.getHistoryFloor()) {
       raiseWatermark(earliestMatch);
     } else if (isInHistory && earliestMatch >= candidate) {
       isCandidateFromChange = isChange || (isCandidateFromChange && earliestMatch == candidate);

@@ -143,7 +143,8 @@ class CompactedLogTest {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.skipWrite(5, 77);
-    fixture.runRounds(2);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.replaceSession(fixture.runRounds(2));
     fixture.commitEntry(fixture.head + 1, 5, 78);
 
     assertThat(listConfirmed(fixture.runRounds(50)))

@@ -71,6 +71,15 @@ class PositionlessCopyTest {
   }
 
   @Test
+  void infersNoWatermarkAboveThePositionThatARecordStates() {
+    fixture.deleteRecord(1);
+    fixture.putRecord(2, 500, 7);
+    fixture.commitEntry(fixture.head + 1, 2, 7);
+
+    assertThat(fixture.runRounds(3).watermark()).isEqualTo(500);
+  }
+
+  @Test
   void findsOldDamageInCopyThatAlwaysTrailsTheHead() {
     fixture.deleteRecord(1);
     fixture.runRound();
