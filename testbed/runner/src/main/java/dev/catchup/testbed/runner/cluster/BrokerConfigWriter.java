@@ -38,6 +38,7 @@ record BrokerConfigWriter(ClusterLayout layout) {
     properties.setProperty("advertised.listeners", advertisedListeners);
     properties.setProperty("controller.quorum.voters", formatVoters());
     properties.setProperty("log.dirs", layout.getDataDirectory(broker).toString());
+    properties.setProperty("num.replica.fetchers", Integer.toString(layout.getFetcherCount()));
     Path file = layout.getConfigFile(broker, "properties");
     try (OutputStream stream = Files.newOutputStream(file)) {
       properties.store(stream, null);

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
 public final class ClusterLayout {
+  private static final int SHARDS_PER_FETCHER = 1_000;
+
   private final Topology topology;
+  private final int fetcherCount;
   private final Path workDirectory;
   private final @Nullable SecurityDirectory securityDirectory;
   private final Map<Node, List<Endpoint>> endpoints = new LinkedHashMap<>();
@@ -40,6 +43,7 @@ public final class ClusterLayout {
     this.workDirectory = options.workDirectory().toAbsolutePath();
     Integer apiPort = options.apiPort();
     HostList hosts = options.hosts();
+    fetcherCount = hosts == null ? 1 : Math.ceilDiv(topology.shardCount(), SHARDS_PER_FETCHER);
     securityDirectory =
         hosts == null ? null : new SecurityDirectory(workDirectory.resolve("security"));
     for (Node node : listNodes(Role.values())) {
@@ -109,6 +113,14 @@ public final class ClusterLayout {
   public CopyHostClient createCopyHostClient(Node copyHost) {
     Endpoint endpoint = getServiceEndpoint(copyHost);
     return new CopyHostClient(endpoint.host(), endpoint.listenPort());
+  }
+
+  /**
+   * Returns the brokers' replica fetchers per leader. Over a network, one cannot keep up with
+   * thousands of partitions after a broker's failure.
+   */
+  int getFetcherCount() {
+    return fetcherCount;
   }
 
   /** Returns the directory on several machines, where the auditor requires TLS and a token. */
