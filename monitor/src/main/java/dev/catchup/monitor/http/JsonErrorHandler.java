@@ -17,7 +17,10 @@ final class JsonErrorHandler implements ServerErrorHandler {
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
     return switch (Exceptions.peel(cause)) {
-      case ApiException error -> error.toResponse().toHttpResponse();
+      case ApiException error -> {
+        context.setShouldReportUnloggedExceptions(false); // It is the client's answer, not a fault.
+        yield error.toResponse().toHttpResponse();
+      }
       case RejectedExecutionException _ ->
           new ApiException(
                   HttpStatus.SERVICE_UNAVAILABLE, "too many list requests are queued; retry later")
