@@ -74,3 +74,10 @@ The simulation covers the initial rebuild only; it never takes the disks of a ma
 - The first restore wrote a snapshot into an unformatted directory, which Ratis formatted and so emptied.
 - Restarting Ratis inside the process first kept the applied state, which a log without a snapshot would have
   been applied to a second time. Found by reading the code.
+
+## A leader that cannot reach an agent
+
+The independent check cut only the leader off from a copy agent. The followers saw the damage for 68 s, but only the
+leader commits findings. Relaying reports through a follower would cover any set of broken links, at the price of a second
+path for all reports. Instead, the status that monitors already exchange has one bit per reached agent, and a leader
+yields to a peer that reaches an agent which it does not.

@@ -3,6 +3,7 @@ package dev.catchup.monitor;
 import dev.catchup.config.Address;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.monitor.raft.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
@@ -29,6 +30,7 @@ final class AgentPoller implements AutoCloseable {
   private final String agentName;
   private final Address address;
   private final SharedState state;
+  private final ReachedAgents reachedAgents;
   private final Runnable onPendingChanges;
   private final ManagedChannel channel;
   private final AtomicBoolean isCallPending = new AtomicBoolean();
@@ -43,10 +45,12 @@ final class AgentPoller implements AutoCloseable {
       Address address,
       Transport transport,
       SharedState state,
+      ReachedAgents reachedAgents,
       Runnable onPendingChanges) {
     this.agentName = agentName;
     this.address = address;
     this.state = state;
+    this.reachedAgents = reachedAgents;
     this.onPendingChanges = onPendingChanges;
     this.channel = transport.openChannel(agentName, address.host(), address.port());
   }
@@ -107,6 +111,7 @@ final class AgentPoller implements AutoCloseable {
           response.getReportsList().stream().map(ReportCodec::decodeViewShardReport).toList();
       state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
       cursor = OptionalLong.of(response.getCursor());
+      reachedAgents.recordCall(agentName, true);
       if (state.read(MonitorState::hasPendingChanges)) {
         onPendingChanges.run();
       }
@@ -119,6 +124,7 @@ final class AgentPoller implements AutoCloseable {
     public void onError(Throwable error) {
       cursor = OptionalLong.empty();
       if (!channel.isShutdown()) {
+        reachedAgents.recordCall(agentName, false);
         String detail =
             "the call to copy agent "
                 + agentName

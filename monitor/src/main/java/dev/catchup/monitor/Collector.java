@@ -3,6 +3,7 @@ package dev.catchup.monitor;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.monitor.raft.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.Transport;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class Collector implements AutoCloseable {
   private final Transport transport;
   private final SharedState state;
+  private final ReachedAgents reachedAgents;
   private final Runnable onPendingChanges;
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
@@ -27,7 +29,12 @@ final class Collector implements AutoCloseable {
   private final Map<String, AgentPoller> pollers = new LinkedHashMap<>();
   private final List<ScheduledFuture<?>> schedules = new ArrayList<>();
 
-  Collector(Transport transport, SharedState state, Runnable onPendingChanges) {
+  Collector(
+      Transport transport,
+      SharedState state,
+      ReachedAgents reachedAgents,
+      Runnable onPendingChanges) {
+    this.reachedAgents = reachedAgents;
     this.transport = transport;
     this.state = state;
     this.onPendingChanges = onPendingChanges;
@@ -47,7 +54,8 @@ final class Collector implements AutoCloseable {
       } else {
         pollers.put(
             agent.name(),
-            new AgentPoller(agent.name(), agent.address(), transport, state, onPendingChanges));
+            new AgentPoller(
+                agent.name(), agent.address(), transport, state, reachedAgents, onPendingChanges));
       }
     }
     obsolete.values().forEach(AgentPoller::close);

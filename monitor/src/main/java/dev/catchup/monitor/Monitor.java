@@ -57,16 +57,10 @@ public final class Monitor implements AutoCloseable {
     Settings settings = createSettings(initialConfig);
     state = new SharedState(settings);
     checkpointer = new EvidenceCheckpointer(state, node.dataDirectory());
-    log =
-        RatisLog.start(
-            new ReplicaContext(
-                initialConfig,
-                settings.computeInventoryFingerprint(),
-                node,
-                transport,
-                state,
-                state),
-            spaceProbe);
+    ReplicaContext replicaContext =
+        new ReplicaContext(
+            initialConfig, settings.computeInventoryFingerprint(), node, transport, state, state);
+    log = RatisLog.start(replicaContext, spaceProbe);
     agents = new AgentClient(config::get, transport);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     lagRecorder = LagRecorder.start(state);
@@ -78,7 +72,8 @@ public final class Monitor implements AutoCloseable {
       throw e;
     }
     proposer = Proposer.start(state, log);
-    collector = new Collector(transport, state, proposer::signalChange);
+    collector =
+        new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
     collector.applyConfig(initialConfig);
     checkpointer.start();
     throttlePublisher = ThrottlePublisher.start(operator);

@@ -24,4 +24,13 @@ class DeadConnectionTest extends ClusterFixture {
           () -> assertThat(cluster.getVerdict(follower, 1).get("findings")).isEqualTo(findings));
     }
   }
+
+  @Test
+  void commitsFindingWhileOnlyTheLeaderCannotReachTheAgent() throws Exception {
+    startCluster(3);
+    int leader = cluster.findLeader(0);
+    cluster.disconnectFromAgent(leader);
+
+    assertThat(openFinding((leader + 1) % 3, 1)).hasSize(1);
+  }
 }

@@ -149,6 +149,10 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  void disconnectFromAgent(int index) throws IOException {
+    monitors.get(index).applyConfig(createConfig(findFreePort()));
+  }
+
   void setDiskFull(int index, boolean isFull) {
     if (isFull) {
       fullDisks.add(index);
@@ -187,10 +191,14 @@ final class TestCluster implements AutoCloseable {
     client.shutdownNow();
   }
 
-  /** A monitor opens no store, so the connectors are left out. */
   ClusterConfig createConfig() {
+    return createConfig(agent.getPort());
+  }
+
+  /** A monitor opens no store, so the connectors are left out. */
+  private ClusterConfig createConfig(int agentPort) {
     ShardSet shards = ShardSet.ofCount(shardCount);
-    Address address = new Address("127.0.0.1", agent.getPort());
+    Address address = new Address("127.0.0.1", agentPort);
     CopyConfig copy = new CopyConfig(FakeCopyAgent.VIEW, shards, "none", null, (Copy) null, "");
     return new ClusterConfig(
         "test",

@@ -5,18 +5,20 @@ import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The periodic work of a leader: refreshing witnesses and connections, and following the
- * configuration.
+ * The periodic work of a leader: refreshing witnesses and connections, following the configuration,
+ * and yielding to a monitor that reaches other agents.
  */
 final class LeaderTasks {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
@@ -26,12 +28,16 @@ final class LeaderTasks {
   /** Lets a file that is being rolled out reach the leader before it resigns. */
   private static final Duration OUTDATED_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Outlasts the moment in which only some monitors have noticed an agent's start or failure. */
+  private static final Duration UNREACHED_AGENT_TIMEOUT = Duration.ofSeconds(6);
+
   private final ReplicaContext context;
   private final RatisReplica replica;
   private final FollowerConnections connections;
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(Void.TYPE);
   private long lastRunNanos = System.nanoTime() - INTERVAL.toNanos();
   private long lastUpToDateNanos = System.nanoTime();
+  private long lastFullReachNanos = System.nanoTime();
 
   LeaderTasks(ReplicaContext context, RatisReplica replica) {
     this.context = context;
@@ -44,6 +50,7 @@ final class LeaderTasks {
     Optional<PeerStatus> local = replica.findStatus();
     if (local.isEmpty() || !replica.getInfo().isLeaderReady()) {
       lastUpToDateNanos = nowNanos;
+      lastFullReachNanos = nowNanos;
       return;
     }
     if (nowNanos - lastRunNanos < INTERVAL.toNanos()) {
@@ -60,6 +67,35 @@ final class LeaderTasks {
     connections.reconnectSilentFollowers(PeerStatuses.selectNames(statuses, _ -> true));
     if (pendingChange.isDone()) {
       followConfig(statuses);
+    }
+    if (pendingChange.isDone()) {
+      yieldToBetterConnectedPeer(statuses);
+    }
+  }
+
+  /**
+   * Only the leader's reports become findings. If no monitor reaches every agent, they take turns.
+   *
+   * @param statuses the leader's first
+   */
+  private void yieldToBetterConnectedPeer(List<PeerStatus> statuses) {
+    PeerStatus leader = statuses.getFirst();
+    ToIntFunction<PeerStatus> gain = peer -> ReachedAgents.countAdditionalAgents(peer, leader);
+    Optional<String> successor =
+        statuses.stream()
+            .filter(peer -> hasSameConfig(peer, leader) && peer.getReplica().getIsRecovered())
+            .filter(peer -> gain.applyAsInt(peer) > 0)
+            .max(Comparator.comparingInt(gain))
+            .map(peer -> peer.getReplica().getName());
+    long nowNanos = System.nanoTime();
+    if (successor.isEmpty()) {
+      lastFullReachNanos = nowNanos;
+    } else if (nowNanos - lastFullReachNanos > UNREACHED_AGENT_TIMEOUT.toNanos()) {
+      lastFullReachNanos = nowNanos;
+      LOG.warn(
+          "{} reaches a copy agent that this monitor does not; transferring leadership to it",
+          successor.get());
+      trackChange(replica.requests.transferLeadership(successor.get()));
     }
   }
 

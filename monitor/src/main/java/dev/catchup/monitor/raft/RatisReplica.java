@@ -132,6 +132,7 @@ final class RatisReplica implements AutoCloseable {
               .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
               .setInventoryFingerprint(context.getInventoryFingerprint())
               .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
+              .setReachedAgents(context.reachedAgents.encodeBits())
               .addAllConfiguredMonitors(context.listConfiguredNames())
               .build());
     } catch (IllegalStateException | IllegalArgumentException e) {

@@ -25,6 +25,7 @@ public final class ReplicaContext implements AutoCloseable {
   final ReplicatedLog.RecoveryTarget recoveryTarget;
   final Witnesses witnesses;
   final Transport transport;
+  public final ReachedAgents reachedAgents = new ReachedAgents();
 
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
   private volatile ClusterConfig config;
@@ -48,12 +49,14 @@ public final class ReplicaContext implements AutoCloseable {
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     groupId = RatisSettings.createGroupId(config);
     witnesses.applyConfig(config);
+    reachedAgents.applyConfig(config);
   }
 
   void applyConfig(ClusterConfig newConfig, String newInventoryFingerprint) {
     config = newConfig;
     inventoryFingerprint = newInventoryFingerprint;
     witnesses.applyConfig(newConfig);
+    reachedAgents.applyConfig(newConfig);
   }
 
   ClusterConfig getConfig() {
