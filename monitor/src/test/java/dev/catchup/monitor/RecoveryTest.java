@@ -56,6 +56,8 @@ class RecoveryTest extends ClusterFixture {
     assertNoQuorumPersists(1, 1, 2);
     cluster.startMonitors(0);
     assertUnprovenFindings(2, 1, findings);
+    cluster.getAgent().setReporting(true);
+    assertFindingsAfterRestart(2, 1, findings);
   }
 
   @ParameterizedTest

@@ -35,6 +35,11 @@ class StorageTest extends ClusterFixture {
     for (int index = 0; index < 3; index++) {
       assertUnprovenFindings(index, 1, findings);
     }
+    cluster.getAgent().setGaps(1, 41);
+    cluster.getAgent().setReporting(true);
+    waitForStatus(0, 1, "MISSING");
+    assertThat(cluster.getVerdict(0, 1).get("findings").findValuesAsString("id"))
+        .isEqualTo(findings.findValuesAsString("id"));
   }
 
   @Test
@@ -66,6 +71,9 @@ class StorageTest extends ClusterFixture {
     waitForQuorum(0);
     JsonNode after = cluster.getVerdict(0, 0);
     assertThat(after.get("status").asString()).isEqualTo("UNKNOWN");
+    // The rebuild alone gives UNKNOWN. The prefix shows that the restored evidence does too.
+    assertThat(after.get("reason_detail").asString())
+        .matches("(copy_agent_unreachable|never_reported): .*");
     assertThat(after.get("source")).isEqualTo(before.get("source"));
     assertThat(after.get("age_seconds").asDouble())
         .isGreaterThan(before.get("age_seconds").asDouble());

@@ -22,6 +22,7 @@ class RecoveryRuleTest {
             1);
 
     assertThat(rule.decideFloor(false)).isEqualTo(new RecoveryFloor(7, new LogPosition(1, 9)));
+    assertThat(rule.isLossSuspected()).isTrue();
   }
 
   @Test

@@ -38,9 +38,12 @@ final class SourceReplicaRulesTest {
     "50, 50, 0, ''",
     "50, 43, 6, Status/wrong_lag",
     "150, 120, 29, ''",
+    "150, 112, 37, ''",
+    "150, 111, 38, Status/wrong_lag",
     "150, 99, 50, Status/wrong_lag",
     "150, 120, 10, Status/wrong_lag",
     "150, 150, 0, P1/verified_too_high Status/wrong_lag",
+    "206, 199, 6, Status/wrong_lag",
     "220, 220, 0, ''",
     "220, 213, 6, Status/wrong_lag"
   })
