@@ -1,5 +1,6 @@
 package dev.catchup.agent;
 
+import dev.catchup.config.DataDirectories;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
@@ -58,11 +59,7 @@ public final class Agent implements AutoCloseable {
         cluster
             .findAgent(nodeName)
             .orElseThrow(() -> new IllegalArgumentException("no agent is named " + nodeName));
-    try {
-      Files.createDirectories(config.dataDirectory());
-    } catch (IOException e) {
-      throw new IOException("cannot create data_directory " + config.dataDirectory() + ": " + e, e);
-    }
+    DataDirectories.createDirectory(config.dataDirectory());
     Transport transport =
         Transport.create(
             cluster.findCertificateDirectory(),

@@ -1,5 +1,7 @@
 package dev.catchup.cli;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Path;
 import static dev.catchup.cli.InProcessCluster.DOCUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -56,6 +58,23 @@ class FindingCommandsTest extends ClusterTestBase {
         .containsPattern(id + " .* repaired ");
     assertThat(cluster.runCommand("findings", "export", id).errorOutput())
         .contains("is closed (repaired)");
+  }
+
+  @Test
+  void hidesStoredAndExportedKeysFromOtherUsers() throws IOException {
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+    exportRows();
+
+    try (Stream<Path> files = Files.list(directory)) {
+      List<Path> paths = files.toList();
+      assertThat(paths).hasSizeGreaterThan(2);
+      for (Path path : paths) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("mode of %s", path)
+            .endsWith("------");
+      }
+    }
   }
 
   @Test

@@ -40,6 +40,15 @@ class InitCommandTest {
   }
 
   @Test
+  void drawsAnotherHashSeedForTheSameClusterName(@TempDir Path otherDirectory) {
+    runInit();
+    runCommand("init", "--directory=" + otherDirectory);
+
+    assertThat(ConfigLoader.load(getConfigFile()).hashSeed())
+        .isNotEqualTo(ConfigLoader.load(otherDirectory.resolve("cluster.yaml")).hashSeed());
+  }
+
+  @Test
   void assignsDistinctPortsToNodesOfOneHost() {
     runInit("--monitors=a.example,a.example,[::1]:9000", "--copy-agents=a.example,b.example");
 

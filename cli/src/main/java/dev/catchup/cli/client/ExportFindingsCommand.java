@@ -1,5 +1,13 @@
 package dev.catchup.cli.client;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.nio.channels.Channels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.cli.terminal.CommandException;
@@ -111,6 +119,12 @@ final class ExportFindingsCommand implements Runnable {
     return outputFile == null
         ? new BufferedWriter(
             new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))
-        : Files.newBufferedWriter(outputFile);
+        : new BufferedWriter(
+            Channels.newWriter(
+                Files.newByteChannel(
+                    outputFile,
+                    Set.of(CREATE, TRUNCATE_EXISTING, WRITE),
+                    PosixFilePermissions.asFileAttribute(Set.of(OWNER_READ, OWNER_WRITE))),
+                UTF_8));
   }
 }

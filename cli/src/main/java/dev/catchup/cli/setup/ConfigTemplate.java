@@ -1,5 +1,6 @@
 package dev.catchup.cli.setup;
 
+import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -29,6 +30,7 @@ record ConfigTemplate(
     Map<String, String> values =
         Map.of(
             "cluster", clusterName,
+            "hash_seed", Long.toString(new SecureRandom().nextLong(Long.MAX_VALUE)),
             "tokens", String.join("\n", tokenEntries),
             "monitors", formatMonitors(),
             "source_agents", formatAgents("source", sourceAgents, FIRST_SOURCE_AGENT_PORT, "true"),

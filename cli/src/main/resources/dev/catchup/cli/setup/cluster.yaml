@@ -2,6 +2,9 @@
 # Edit source, views and copies, then run: catchup check-config --config cluster.yaml --sample
 cluster: "{{cluster}}"
 
+# Seeds every record hash. Whoever knows it can construct a wrong record that passes.
+hash_seed: {{hash_seed}}
+
 # Each node stores its state in <data_directory>/<node name>. Paths are relative to this file.
 data_directory: data
 

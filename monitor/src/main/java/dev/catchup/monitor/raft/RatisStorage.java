@@ -1,5 +1,6 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.config.DataDirectories;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class RatisStorage {
           "monitor %s already has a log in %s; a backup is restored into a new cluster only"
               .formatted(node.name(), storage));
     }
+    DataDirectories.createDirectory(node.dataDirectory());
     Path file =
         formatStorage(storage.resolve(RatisSettings.createGroupId(config).getUuid().toString()))
             .resolve(SimpleStateMachineStorage.getSnapshotFileName(0, 1));

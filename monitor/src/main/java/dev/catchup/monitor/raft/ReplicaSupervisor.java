@@ -1,5 +1,6 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.config.DataDirectories;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.ReadTime;
@@ -46,7 +47,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
   /** Throws if the first replica cannot start for another cause than a full disk. */
   void start() throws IOException {
-    Files.createDirectories(context.node.dataDirectory());
+    DataDirectories.createDirectory(context.node.dataDirectory());
     Optional<Problem> diskProblem = findDiskProblem();
     diskProblem.ifPresent(this::setOutageCause);
     if (diskProblem.isEmpty()) {
