@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ public final class ConfigWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigWatcher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+  /** How many polls, 10 s, a file that is written in place must be stable to remove view-shards. */
+  static final int REMOVAL_POLL_COUNT = 40;
+
   private final Path file;
   private final Predicate<String> isLocalAgent;
   private final ClusterConfig initialConfig;
@@ -29,6 +33,9 @@ public final class ConfigWatcher implements AutoCloseable {
           Thread.ofPlatform().name("config-watcher").daemon().factory());
   private Map<String, Object> loadedAttributes;
   private Map<String, Object> polledAttributes;
+  private ClusterConfig appliedConfig;
+  private int remainingPollCount;
+  private boolean isRemovalDelayed;
 
   /**
    * Loads the first version, with the arguments of {@link ConfigLoader#load(Path, Predicate)}.
@@ -42,6 +49,7 @@ public final class ConfigWatcher implements AutoCloseable {
     loadedAttributes = readAttributes(file);
     polledAttributes = loadedAttributes;
     initialConfig = ConfigLoader.load(file, isLocalAgent);
+    appliedConfig = initialConfig;
   }
 
   public ClusterConfig getInitialConfig() {
@@ -65,11 +73,17 @@ public final class ConfigWatcher implements AutoCloseable {
   /** Loads a changed file once two polls agree, because a half-written file can be valid. */
   void pollFile(Consumer<ClusterConfig> consumer) {
     Map<String, Object> attributes = readAttributes(file);
-    boolean isStable = attributes.equals(polledAttributes);
-    polledAttributes = attributes;
-    if (!isStable || attributes.equals(loadedAttributes)) {
-      return;
+    if (!attributes.equals(polledAttributes)) {
+      polledAttributes = attributes;
+      remainingPollCount = 1;
+      isRemovalDelayed = false;
+    } else if (!attributes.equals(loadedAttributes) && --remainingPollCount == 0) {
+      reloadFile(attributes, consumer);
     }
+  }
+
+  private void reloadFile(Map<String, Object> attributes, Consumer<ClusterConfig> consumer) {
+    Map<String, Object> previousAttributes = loadedAttributes;
     loadedAttributes = attributes;
     try {
       ClusterConfig config = ConfigLoader.load(file, isLocalAgent);
@@ -78,8 +92,17 @@ public final class ConfigWatcher implements AutoCloseable {
             file,
             "adding or removing security, or changing its certificate_directory, needs a restart");
       }
-      if (attributes.equals(readAttributes(file))) {
+      boolean isWrittenInPlace =
+          Objects.equals(attributes.get("fileKey"), previousAttributes.get("fileKey"));
+      // A removal archives findings, and the writer of the file may only have stalled.
+      if (isWrittenInPlace && !isRemovalDelayed && removesViewShards(config)) {
+        LOGGER.info("Delaying the reload of {}, which removes view-shards", file);
+        loadedAttributes = previousAttributes;
+        remainingPollCount = REMOVAL_POLL_COUNT;
+        isRemovalDelayed = true;
+      } else if (attributes.equals(readAttributes(file))) {
         consumer.accept(config);
+        appliedConfig = config;
         LOGGER.info("Reloaded {}", file);
       }
     } catch (ConfigException e) {
@@ -87,6 +110,16 @@ public final class ConfigWatcher implements AutoCloseable {
     } catch (RuntimeException e) {
       LOGGER.error("Cannot apply the configuration in {}", file, e);
     }
+  }
+
+  private boolean removesViewShards(ClusterConfig config) {
+    return !appliedConfig.views().stream()
+        .allMatch(
+            view ->
+                config
+                    .findView(view.name())
+                    .filter(next -> next.shards().containsAll(view.shards()))
+                    .isPresent());
   }
 
   private static Map<String, Object> readAttributes(Path file) {

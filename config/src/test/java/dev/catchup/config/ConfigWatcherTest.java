@@ -79,6 +79,33 @@ class ConfigWatcherTest {
     assertThat(deliveredNames).containsExactly("third");
   }
 
+  @Test
+  void ignoresRemovalByStalledWriter() throws IOException {
+    SampleConfig.writeVariant(directory, "0-799", "0-700");
+    pollFile(ConfigWatcher.REMOVAL_POLL_COUNT);
+    SampleConfig.writeVariant(directory, "ledgerfield", "complete");
+    pollFile(2);
+
+    assertThat(deliveredNames).containsExactly("complete");
+  }
+
+  @Test
+  void deliversRemovalInPlaceOnceItIsStable() throws IOException {
+    SampleConfig.writeVariant(directory, "0-799", "0-700");
+    pollFile(3 * ConfigWatcher.REMOVAL_POLL_COUNT);
+
+    assertThat(deliveredNames).hasSize(1);
+  }
+
+  @Test
+  void deliversRemovalByRenameWithoutDelay() throws IOException {
+    Path stagedFile = SampleConfig.writeVariant(stagingDirectory, "0-799", "0-700");
+    Files.move(stagedFile, file, StandardCopyOption.ATOMIC_MOVE);
+    pollFile(2);
+
+    assertThat(deliveredNames).hasSize(1);
+  }
+
   private void pollFile(int pollCount) {
     for (int poll = 0; poll < pollCount; poll++) {
       watcher.pollFile(config -> deliveredNames.add(config.name()));
