@@ -60,6 +60,9 @@ final class Database {
     }
     options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
     options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
+    if (TlsPolicy.needsDefaultVerification(url)) {
+      PGProperty.SSL_MODE.set(properties, "verify-full");
+    }
     PGProperty.APPLICATION_NAME.set(properties, APPLICATION_NAME);
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "16");
     PGProperty.TARGET_SERVER_TYPE.set(properties, serverType);
@@ -119,12 +122,24 @@ final class Database {
   }
 
   private Connection connect(Properties connectionProperties, String settings) throws SQLException {
-    Connection connection = requireNonNull(driver.connect(url, connectionProperties));
+    Connection connection = openDriverConnection(connectionProperties);
     try {
       executeStatement(connection, settings);
       return connection;
     } catch (SQLException e) {
       abortConnection(connection);
+      throw e;
+    }
+  }
+
+  private Connection openDriverConnection(Properties connectionProperties) throws SQLException {
+    try {
+      return requireNonNull(driver.connect(url, connectionProperties));
+    } catch (SQLException e) {
+      if (PGProperty.SSL_MODE.isPresent(properties) && String.valueOf(e).contains("SSL")) {
+        String hint = " (sslmode defaults to verify-full; set sslrootcert or sslmode in the url)";
+        throw new SQLException(e.getMessage() + hint, e.getSQLState(), e);
+      }
       throw e;
     }
   }
