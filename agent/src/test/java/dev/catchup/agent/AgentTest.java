@@ -55,6 +55,22 @@ class AgentTest {
   }
 
   @Test
+  void reportsNoGapWhileStoreReordersWritesBeyondGapTimeout() throws IOException {
+    cluster.copy.storesWatermarks = false;
+    cluster.copy.reorderingWindow = Duration.ofMinutes(1);
+    long position = cluster.source.appendEntry(0, "unrefreshed", "{}");
+    cluster.replicateWrite(0, "refreshed", "{}");
+    cluster.startAgents();
+
+    assertThat(cluster.waitForReport(0, hasFailure(Reason.CONFIGURATION_MISMATCH)).result())
+        .isNull();
+
+    cluster.copy.putRecord(0, "unrefreshed", "{}", position);
+    cluster.copy.reorderingWindow = Duration.ZERO;
+    cluster.waitForReport(0, isVerifiedTo(11));
+  }
+
+  @Test
   void namesRecordThatSourceNeverHad() throws IOException {
     cluster.copy.putRecord(2, "uncommitted", "{}", 4);
     cluster.startAgents();

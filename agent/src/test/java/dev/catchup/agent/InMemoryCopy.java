@@ -1,5 +1,6 @@
 package dev.catchup.agent;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.Copy;
@@ -42,6 +43,7 @@ public final class InMemoryCopy implements Copy {
   public volatile boolean isScrubStuck;
   final AtomicInteger deliveredCount = new AtomicInteger();
   volatile boolean storesWatermarks = true;
+  volatile Duration reorderingWindow = Duration.ZERO;
 
   /** Runs at the end of each read. */
   volatile Runnable readListener = () -> {};
@@ -112,6 +114,11 @@ public final class InMemoryCopy implements Copy {
         }
       }
       readListener.run();
+    }
+
+    @Override
+    public Duration getReorderingWindow() {
+      return reorderingWindow;
     }
 
     @Override

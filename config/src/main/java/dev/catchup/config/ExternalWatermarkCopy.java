@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import java.time.Duration;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
@@ -69,6 +70,12 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
           sink.setWatermark(shard, Math.min(watermark, visibleWatermark));
         }
       }
+    }
+
+    /** The watermarks are withheld until their writes are visible, in whatever order. */
+    @Override
+    public Duration getReorderingWindow() {
+      return Duration.ZERO;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.catchup.spi;
 
+import java.time.Duration;
 import java.io.Closeable;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -37,6 +38,14 @@ public interface CopyReader extends Closeable {
    */
   default boolean hasReadWritesBefore(long nanos) {
     return true;
+  }
+
+  /**
+   * Returns for how long, as of the last {@link #readChanges}, a write may stay invisible after a
+   * later one has become visible. A watermark that is inferred from the rows passes such a write.
+   */
+  default Duration getReorderingWindow() {
+    return Duration.ZERO;
   }
 
   /**

@@ -62,6 +62,7 @@ final class StoreAuditor implements AutoCloseable {
   private final StoreCheckpoints checkpoints;
   private final StoreReader reader;
   private final StoreControl control;
+  private final ReorderingGuard reorderingGuard = new ReorderingGuard();
   private final @Nullable LivenessProbe probe;
   private final PeriodicThread thread;
   private volatile Duration roundInterval = Duration.ZERO;
@@ -148,7 +149,9 @@ final class StoreAuditor implements AutoCloseable {
   /** Adopts the settings that need no rescan of the store. */
   void applySettings(ClusterConfig cluster) {
     roundInterval = cluster.audit().roundInterval();
-    scrubSchedule.setPeriod(getView(cluster, identity.view()).scrubPeriod());
+    ViewConfig view = getView(cluster, identity.view());
+    scrubSchedule.setPeriod(view.scrubPeriod());
+    reorderingGuard.applySettings(view, roundInterval);
     SourceAssignment assignment = new SourceAssignment(cluster);
     shards.forEach((number, shard) -> shard.setSourceAgents(assignment.listAgents(number)));
   }
@@ -192,9 +195,10 @@ final class StoreAuditor implements AutoCloseable {
     if (active != null && active.shards.containsKey(shard)) {
       return active.findFailure(shard);
     }
-    Failure livenessFailure = probe == null ? null : probe.getFailure();
-    Failure storeFailure = livenessFailure != null ? livenessFailure : readFailure;
-    return storeFailure != null ? storeFailure : checkpoints.findFailure();
+    Failure failure = probe == null ? null : probe.getFailure();
+    failure = failure != null ? failure : readFailure;
+    failure = failure != null ? failure : reorderingGuard.getFailure();
+    return failure != null ? failure : checkpoints.findFailure();
   }
 
   private Duration auditStore() throws InterruptedException {
@@ -219,7 +223,10 @@ final class StoreAuditor implements AutoCloseable {
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         readFailure = null;
       }
-      runRounds(readTime);
+      reorderingGuard.recordWindow(reader.getReorderingWindow());
+      if (reorderingGuard.getFailure() == null) {
+        runRounds(readTime);
+      }
       nameKeys();
       reader.writeCheckpoint(false);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import java.time.Duration;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.spi.CopyReader;
@@ -60,6 +61,10 @@ final class StoreReader {
       scrubber.start();
     }
     return readTime;
+  }
+
+  Duration getReorderingWindow() {
+    return reader == null ? Duration.ZERO : reader.getReorderingWindow();
   }
 
   /** Asks for a scrub pass that starts after {@code nanos}. May be called on any thread. */

@@ -1,5 +1,6 @@
 package dev.catchup.connector.opensearch;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.CopyReader;
@@ -24,6 +25,7 @@ final class IndexReader implements CopyReader {
   private volatile List<ShardFollower> outdatedFollowers = List.of();
 
   private @Nullable ScrubPass scrubPass;
+  private Duration reorderingWindow = Duration.ZERO;
 
   IndexReader(OpenSearchConnector.IndexCopy copy, Set<Integer> shards, RowHasher hasher)
       throws IOException {
@@ -45,6 +47,11 @@ final class IndexReader implements CopyReader {
   @Override
   public boolean hasReadWritesBefore(long nanos) {
     return followers.stream().allMatch(follower -> follower.hasReadWritesBefore(nanos));
+  }
+
+  @Override
+  public Duration getReorderingWindow() {
+    return reorderingWindow;
   }
 
   @Override
@@ -87,6 +94,7 @@ final class IndexReader implements CopyReader {
   private void readShards(CopySink sink) throws IOException {
     long startNanos = System.nanoTime();
     IndexSettings settings = IndexSettings.fetchSettings(client, copy.index());
+    reorderingWindow = settings.computeReorderingWindow();
     List<ShardStats> stats = ShardStats.fetchAll(client, settings, copy.replica());
     List<ShardFollower> nextFollowers = followers;
     if (!canContinue(stats)) {

@@ -40,6 +40,9 @@ record IndexSettings(
               .formatted(indexOrAlias, indexes.propertyNames()));
     }
     String name = indexes.propertyNames().iterator().next();
+    if (!name.equals(indexOrAlias)) {
+      rejectRestrictedAlias(client, name, indexOrAlias);
+    }
     JsonNode settings = indexes.path(name).at("/settings/index");
     String defaultInterval =
         indexes.path(name).at("/defaults/index/refresh_interval").asString("-1");
@@ -49,6 +52,32 @@ record IndexSettings(
         settings.required("number_of_shards").asInt(),
         parseInterval(settings.path("refresh_interval").asString(defaultInterval)),
         settings.at("/replication/type").asString("").equalsIgnoreCase("SEGMENT"));
+  }
+
+  /** Each index shard refreshes by itself, so only a single one shows its writes in order. */
+  Duration computeReorderingWindow() {
+    if (shardCount == 1) {
+      return Duration.ZERO;
+    }
+    return refreshInterval.isNegative() ? ChronoUnit.FOREVER.getDuration() : refreshInterval;
+  }
+
+  /** The whole index is read, so a verdict would not describe what such an alias returns. */
+  private static void rejectRestrictedAlias(RestClient client, String index, String alias)
+      throws IOException {
+    JsonNode definition =
+        client
+            .fetchJson(
+                "/%s/_alias/%s"
+                    .formatted(RestClient.encodeComponent(index), RestClient.encodeComponent(alias)))
+            .path(index)
+            .path("aliases")
+            .path(alias);
+    if (definition.has("filter") || definition.has("search_routing")) {
+      throw new IOException(
+          "the alias %s has a filter or search routing; set the option index to %s"
+              .formatted(alias, index));
+    }
   }
 
   private static Duration parseInterval(String text) {

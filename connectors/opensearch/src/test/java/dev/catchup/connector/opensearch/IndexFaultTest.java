@@ -192,6 +192,20 @@ class IndexFaultTest {
   }
 
   @Test
+  void rejectsAliasThatHidesDocuments() throws Exception {
+    index =
+        cluster.createIndex(
+            "{\"aliases\": {\"filtered\": {\"filter\": {\"match_none\": {}}},"
+                + " \"routed\": {\"routing\": \"1\"}}}");
+
+    for (String alias : List.of("filtered", "routed")) {
+      assertThatIOException()
+          .isThrownBy(() -> followIndex(alias, Map.of()))
+          .withMessageContaining("has a filter or search routing");
+    }
+  }
+
+  @Test
   void reportsValueWrittenBeforeItsFieldWasMapped() throws Exception {
     index = cluster.createIndex("{\"mappings\": {\"dynamic\": false}}");
     String json = "{\"f\": \"\"}";
