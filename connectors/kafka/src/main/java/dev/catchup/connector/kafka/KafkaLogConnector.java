@@ -22,12 +22,12 @@ public final class KafkaLogConnector implements CopyConnector {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
-    boolean hasCluster = options.findString("bootstrap_servers").isPresent();
+    // By the broker's checkpoint alone, which is up to 5 s old, an intact replica would lag.
     return new BrokerLog(
         options.getPath("path"),
         KafkaSettings.parseTopic(options),
         RecordFormat.parseOptions(options),
-        hasCluster ? new KafkaSettings(options) : null);
+        new KafkaSettings(options));
   }
 
   /** The files of {@code topic} in {@code directory}; {@code cluster} supplies fresher heads. */

@@ -1,5 +1,8 @@
 package dev.catchup.connector.kafka;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.catchup.connector.contract.MapOptions;
+import java.util.Map;
 import static dev.catchup.connector.kafka.LogDirectory.createRecord;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -80,6 +83,14 @@ class KafkaLogFilesTest {
       assertState(1, createRow("a", 0), createRow("b", 1));
       assertThat(unavailableShards).isEmpty();
     }
+  }
+
+  @Test
+  void requiresBootstrapServers() {
+    MapOptions options = new MapOptions(Map.of("path", Path.of("logs"), "topic", "documents"));
+
+    assertThatThrownBy(() -> new KafkaLogConnector().configure(options, List.of()))
+        .hasMessageContaining("bootstrap_servers");
   }
 
   @Test

@@ -61,8 +61,8 @@ final class LogDirectory {
   }
 
   Copy configureCopy() {
-    return new KafkaLogConnector()
-        .configure(new MapOptions(Map.of("path", directory, "topic", TOPIC)), List.of());
+    return new KafkaLogConnector.BrokerLog(
+        directory, TOPIC, RecordFormat.parseOptions(new MapOptions(Map.of())), null);
   }
 
   Copy configureCopy(String bootstrapServers) {
