@@ -1,5 +1,8 @@
 package dev.catchup.connector.rocksdb;
 
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +13,9 @@ final class RescanSchedule {
   /** Paced scans pause this many times as long as they ran. */
   private static final int PAUSE_FACTOR = 3;
 
+  /** Leaves time to confirm a dropped record within 60 s. */
+  static final Duration MAX_FILTER_SCAN_DELAY = Duration.ofSeconds(40);
+
   private final KeySpace keySpace;
 
   /** The shards that must be scanned before the current read returns. */
@@ -17,6 +23,12 @@ final class RescanSchedule {
 
   /** The shards that probably did not change, in the order in which they are read again. */
   private final SequencedSet<Integer> pacedShards = new LinkedHashSet<>();
+
+  /** For each shard, the oldest run of a compaction filter that no scan has covered. */
+  private final Map<Integer, Long> filteredSinceNanos = new HashMap<>();
+
+  /** The entries of {@code filteredSinceNanos} that the present scan will cover. */
+  private final Map<Integer, Long> scannedSinceNanos = new HashMap<>();
 
   private final BitSet damagedShards = new BitSet();
   private long pauseEndNanos = System.nanoTime();
@@ -50,7 +62,19 @@ final class RescanSchedule {
   }
 
   void addPacedRange(KeyRange range) {
-    keySpace.findOverlappingShards(range).stream().forEach(pacedShards::add);
+    long nowNanos = System.nanoTime();
+    for (int shard : keySpace.findOverlappingShards(range).stream().toArray()) {
+      pacedShards.add(shard);
+      filteredSinceNanos.putIfAbsent(shard, nowNanos);
+    }
+  }
+
+  /** Returns the shards whose scan after a compaction filter is too late for a verdict. */
+  List<Integer> listOverdueShards(long nowNanos) {
+    return filteredSinceNanos.entrySet().stream()
+        .filter(entry -> nowNanos - entry.getValue() > MAX_FILTER_SCAN_DELAY.toNanos())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Schedules the shards that had read errors, though no file that is now damaged covers them. */
@@ -85,11 +109,18 @@ final class RescanSchedule {
 
   void removePacedShard(int shard) {
     pacedShards.remove(shard);
+    scannedSinceNanos.compute(shard, (_, _) -> filteredSinceNanos.remove(shard));
   }
 
   /** Returns {@code shards} to the front of the queue. */
   void restorePacedShards(List<Integer> shards) {
-    shards.reversed().forEach(pacedShards::addFirst);
+    for (int shard : shards.reversed()) {
+      pacedShards.addFirst(shard);
+      Long sinceNanos = scannedSinceNanos.remove(shard);
+      if (sinceNanos != null) {
+        filteredSinceNanos.put(shard, sinceNanos);
+      }
+    }
   }
 
   void pauseAfterScan(long scanNanos) {

@@ -37,6 +37,10 @@ final class RocksDbReader implements CopyReader {
   @Override
   public void readChanges(CopySink sink) throws IOException {
     follower.readChanges(decoder.createListener(sink));
+    for (int shard : follower.listOverdueShards()) {
+      sink.markUnavailable(
+          shard, "a compaction filter may have dropped rows, and the scan of the shard is overdue");
+    }
   }
 
   @Override

@@ -61,6 +61,10 @@ final class StoreFollower implements Closeable {
         "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
   }
 
+  List<Integer> listOverdueShards() {
+    return schedule.listOverdueShards(System.nanoTime());
+  }
+
   /** Returns null before the first read. */
   @Nullable ReaderCheckpoint createCheckpoint() {
     return feed == null ? null : feed.createCheckpoint();
