@@ -35,19 +35,12 @@ public final class MonitorState {
   private final EvidenceTable evidenceTable = new EvidenceTable();
   private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
   private final RecoveryState recovery = new RecoveryState();
-  private final CommandBacklog backlog = new CommandBacklog();
-
-  /** The view-shards whose findings may differ from their evidence, in round-robin order. */
-  private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
-
   private ReplicatedState replicated = new ReplicatedState();
+  private final FindingPlanner findingPlanner =
+      new FindingPlanner(evidenceTable, inventoryReconciler, () -> replicated);
   private Settings settings;
   private long inventoryChangedNanos;
 
-  /** May exceed the replicated ID: IDs up to this one were issued in entries that may be lost. */
-  private long reservedFindingId;
-
-  private long plannedFindingId;
   private LogPosition suspectedLoss = LogPosition.EMPTY;
 
   public MonitorState(Settings settings, long nowNanos) {
@@ -74,11 +67,8 @@ public final class MonitorState {
       evidenceTable.recordReport(
           viewShard, assignment.epoch(), report, requestNanos, responseNanos);
       AuditResult result = report.result();
-      if (result != null
-          && (result.gaps().stream().anyMatch(GapGroup::isConfirmed)
-              || !replicated.getFindings().getOpenFindings(viewShard).isEmpty()
-              || replicated.getRebuilds().isPending(viewShard))) {
-        unreconciled.add(viewShard);
+      if (result != null) {
+        findingPlanner.recordResult(viewShard, result);
       }
     }
   }
@@ -99,7 +89,7 @@ public final class MonitorState {
 
   /** Returns whether {@link #planBatch} may return a batch. */
   public boolean hasPendingChanges() {
-    return !unreconciled.isEmpty()
+    return findingPlanner.hasPendingChanges()
         || hasUnrecordedLoss()
         || replicated.getThrottles().hasExpiringThrottle()
         || !inventoryReconciler.isInventoryEqual();
@@ -130,7 +120,7 @@ public final class MonitorState {
       commands = replicated.getThrottles().planExpiries(timeMillis);
     }
     if (commands.isEmpty()) {
-      commands = planFindingCommands(timeMillis);
+      commands = findingPlanner.planCommands(timeMillis);
     }
     return commands.isEmpty()
         ? Optional.empty()
@@ -150,7 +140,7 @@ public final class MonitorState {
                     command instanceof Command.AssignOwner
                         || command instanceof Command.RemoveViewShard);
     if (replicated.applyBatch(batch, nowNanos)) {
-      backlog.recordBatch(batch);
+      findingPlanner.recordBatch(batch);
       if (changesInventory) {
         recordInventoryChange(nowNanos);
       }
@@ -200,14 +190,12 @@ public final class MonitorState {
 
   /** Returns the highest finding ID that is committed, planned or reserved. */
   public long getLastFindingId() {
-    return Math.max(
-        replicated.getFindings().getLastFindingId(), Math.max(plannedFindingId, reservedFindingId));
+    return findingPlanner.getLastFindingId();
   }
 
   /** Keeps new findings from having an ID up to {@code lastFindingId}. */
   public void reserveFindingIds(long lastFindingId) {
-    reservedFindingId = Math.max(reservedFindingId, lastFindingId);
-    backlog.clear();
+    findingPlanner.reserveFindingIds(lastFindingId);
   }
 
   /** Plans a {@link Command.RecordLoss}, unless the log has one for {@code position} or later. */
@@ -299,79 +287,11 @@ public final class MonitorState {
     return expected;
   }
 
-  private List<Command> planFindingCommands(long timeMillis) {
-    // The IDs of a lost batch are issued again, unless the backlog still holds some.
-    long lastId =
-        backlog.isEmpty()
-            ? Math.max(replicated.getFindings().getLastFindingId(), reservedFindingId)
-            : getLastFindingId();
-    PrimitiveIterator.OfLong findingIds = LongStream.iterate(lastId + 1, id -> id + 1).iterator();
-    List<Command> commands = new ArrayList<>();
-    backlog.beginBatch();
-    for (int remaining = unreconciled.size();
-        remaining > 0 && commands.size() < Batch.MAX_COMMAND_COUNT;
-        remaining--) {
-      ViewShard viewShard = unreconciled.removeFirst();
-      if (commands.addAll(
-          backlog.planCommands(
-              viewShard,
-              Batch.MAX_COMMAND_COUNT - commands.size(),
-              () -> reconcileFindings(viewShard, findingIds::nextLong, timeMillis)))) {
-        unreconciled.addLast(viewShard);
-      }
-    }
-    backlog.endBatch(commands);
-    plannedFindingId = Math.max(plannedFindingId, findingIds.nextLong() - 1);
-    return commands;
-  }
-
-  private List<Command> reconcileFindings(
-      ViewShard viewShard, LongSupplier findingIds, long timeMillis) {
-    Evidence evidence = findDecisiveEvidence(viewShard);
-    if (evidence == null) {
-      return List.of();
-    }
-    List<Command> commands =
-        new ArrayList<>(
-            FindingReconciler.reconcile(
-                viewShard,
-                evidence.result(),
-                replicated.getFindings().getOpenFindings(viewShard),
-                findingIds,
-                timeMillis));
-    if (canFinishRebuild(viewShard, evidence)) {
-      commands.add(new Command.FinishRebuild(viewShard));
-    }
-    return commands;
-  }
-
-  /** Returns the owner's evidence, unless the findings already reflect a newer result. */
-  private @Nullable Evidence findDecisiveEvidence(ViewShard viewShard) {
-    Assignment assignment = replicated.getInventory().getAssignment(viewShard);
-    Evidence evidence =
-        assignment == null ? null : evidenceTable.getOwnerEvidence(viewShard, assignment);
-    FindingTable.Change change = replicated.getFindings().getLastChange(viewShard);
-    return evidence != null && (change == null || evidence.isAtLeastAsNewAs(change))
-        ? evidence
-        : null;
-  }
-
-  /** The rebuild must outlast the inventory's batches, so that it covers the last of them too. */
-  private boolean canFinishRebuild(ViewShard viewShard, Evidence evidence) {
-    RebuildTable rebuilds = replicated.getRebuilds();
-    return rebuilds.isPending(viewShard)
-        && evidence.result().isSettled()
-        && evidence.earliestNanos() - rebuilds.getStartNanos() > 0
-        && inventoryReconciler.isInventoryEqual();
-  }
-
   private void recordInventoryChange(long nowNanos) {
-    backlog.clear();
     inventoryChangedNanos = nowNanos;
     inventoryReconciler.recordInventoryChange(replicated.getInventory(), nowNanos);
-    Set<ViewShard> viewShards = replicated.getInventory().getAssignments().keySet();
-    evidenceTable.retainViewShards(viewShards);
-    unreconciled.retainAll(viewShards);
+    evidenceTable.retainViewShards(replicated.getInventory().getAssignments().keySet());
+    findingPlanner.recordInventoryChange();
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {

@@ -1,0 +1,140 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the commands that bring the findings in line with the evidence, and issues their IDs. */
+final class FindingPlanner {
+  private final EvidenceTable evidenceTable;
+  private final InventoryReconciler inventoryReconciler;
+
+  /** A snapshot replaces the state. */
+  private final Supplier<ReplicatedState> replicated;
+
+  private final CommandBacklog backlog = new CommandBacklog();
+
+  /** The view-shards whose findings may differ from their evidence, in round-robin order. */
+  private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
+
+  /** May exceed the replicated ID: IDs up to this one were issued in entries that may be lost. */
+  private long reservedFindingId;
+
+  private long plannedFindingId;
+
+  FindingPlanner(
+      EvidenceTable evidenceTable,
+      InventoryReconciler inventoryReconciler,
+      Supplier<ReplicatedState> replicated) {
+    this.evidenceTable = evidenceTable;
+    this.inventoryReconciler = inventoryReconciler;
+    this.replicated = replicated;
+  }
+
+  void recordResult(ViewShard viewShard, AuditResult result) {
+    if (result.gaps().stream().anyMatch(GapGroup::isConfirmed)
+        || !replicated.get().getFindings().getOpenFindings(viewShard).isEmpty()
+        || replicated.get().getRebuilds().isPending(viewShard)) {
+      unreconciled.add(viewShard);
+    }
+  }
+
+  void recordBatch(Batch batch) {
+    backlog.recordBatch(batch);
+  }
+
+  void recordInventoryChange() {
+    backlog.clear();
+    unreconciled.retainAll(replicated.get().getInventory().getAssignments().keySet());
+  }
+
+  boolean hasPendingChanges() {
+    return !unreconciled.isEmpty();
+  }
+
+  long getLastFindingId() {
+    return Math.max(
+        replicated.get().getFindings().getLastFindingId(),
+        Math.max(plannedFindingId, reservedFindingId));
+  }
+
+  void reserveFindingIds(long lastFindingId) {
+    reservedFindingId = Math.max(reservedFindingId, lastFindingId);
+    backlog.clear();
+  }
+
+  /** Returns the commands of the next batch; those of a lost batch are derived anew. */
+  List<Command> planCommands(long timeMillis) {
+    // The IDs of a lost batch are issued again, unless the backlog still holds some.
+    long lastId =
+        backlog.isEmpty()
+            ? Math.max(replicated.get().getFindings().getLastFindingId(), reservedFindingId)
+            : getLastFindingId();
+    PrimitiveIterator.OfLong findingIds = LongStream.iterate(lastId + 1, id -> id + 1).iterator();
+    List<Command> commands = new ArrayList<>();
+    backlog.beginBatch();
+    for (int remaining = unreconciled.size();
+        remaining > 0 && commands.size() < Batch.MAX_COMMAND_COUNT;
+        remaining--) {
+      ViewShard viewShard = unreconciled.removeFirst();
+      if (commands.addAll(
+          backlog.planCommands(
+              viewShard,
+              Batch.MAX_COMMAND_COUNT - commands.size(),
+              () -> reconcileFindings(viewShard, findingIds::nextLong, timeMillis)))) {
+        unreconciled.addLast(viewShard);
+      }
+    }
+    backlog.endBatch(commands);
+    plannedFindingId = Math.max(plannedFindingId, findingIds.nextLong() - 1);
+    return commands;
+  }
+
+  private List<Command> reconcileFindings(
+      ViewShard viewShard, LongSupplier findingIds, long timeMillis) {
+    Evidence evidence = findDecisiveEvidence(viewShard);
+    if (evidence == null) {
+      return List.of();
+    }
+    List<Command> commands =
+        new ArrayList<>(
+            FindingReconciler.reconcile(
+                viewShard,
+                evidence.result(),
+                replicated.get().getFindings().getOpenFindings(viewShard),
+                findingIds,
+                timeMillis));
+    if (canFinishRebuild(viewShard, evidence)) {
+      commands.add(new Command.FinishRebuild(viewShard));
+    }
+    return commands;
+  }
+
+  /** Returns the owner's evidence, unless the findings already reflect a newer result. */
+  private @Nullable Evidence findDecisiveEvidence(ViewShard viewShard) {
+    Assignment assignment = replicated.get().getInventory().getAssignment(viewShard);
+    Evidence evidence =
+        assignment == null ? null : evidenceTable.getOwnerEvidence(viewShard, assignment);
+    FindingTable.Change change = replicated.get().getFindings().getLastChange(viewShard);
+    return evidence != null && (change == null || evidence.isAtLeastAsNewAs(change))
+        ? evidence
+        : null;
+  }
+
+  /** The rebuild must outlast the inventory's batches, so that it covers the last of them too. */
+  private boolean canFinishRebuild(ViewShard viewShard, Evidence evidence) {
+    RebuildTable rebuilds = replicated.get().getRebuilds();
+    return rebuilds.isPending(viewShard)
+        && evidence.result().isSettled()
+        && evidence.earliestNanos() - rebuilds.getStartNanos() > 0
+        && inventoryReconciler.isInventoryEqual();
+  }
+}
