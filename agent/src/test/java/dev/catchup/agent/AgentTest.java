@@ -192,7 +192,7 @@ class AgentTest {
     cluster.startAgents();
     cluster.waitForReport(0, report -> report.storageCheckedAgeMillis() >= 0);
 
-    cluster.copy.isScrubStuck = true;
+    cluster.copy.isScrubStalled = true;
 
     assertThat(
             cluster

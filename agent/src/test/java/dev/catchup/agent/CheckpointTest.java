@@ -142,7 +142,7 @@ class CheckpointTest {
   @Test
   void judgesRestoredIndexOnlyAfterScrubPass() throws IOException {
     runAndStopAgents();
-    cluster.copy.isScrubStuck = true;
+    cluster.copy.isScrubStalled = true;
 
     cluster.startAgents();
 
@@ -151,7 +151,7 @@ class CheckpointTest {
             0,
             hasFailure(Reason.REBUILDING).and(each -> each.failure().detail().contains("scrub")));
     assertThat(report.result()).isNull();
-    cluster.copy.isScrubStuck = false;
+    cluster.copy.isScrubStalled = false;
     assertThat(cluster.waitForReport(0, isVerifiedTo(9)).storageCheckedAgeMillis()).isNotNegative();
   }
 

@@ -40,7 +40,7 @@ public final class InMemoryCopy implements Copy {
   private final Queue<Change> unscrubbedChanges = new ConcurrentLinkedQueue<>();
   public final AtomicLong accessCount = new AtomicLong();
   public volatile boolean isUnreadable;
-  public volatile boolean isScrubStuck;
+  public volatile boolean isScrubStalled;
   final AtomicInteger deliveredCount = new AtomicInteger();
   volatile boolean storesWatermarks = true;
   volatile Duration reorderingWindow = Duration.ZERO;
@@ -125,7 +125,7 @@ public final class InMemoryCopy implements Copy {
     public ScrubStep scrubStorage(long maxByteCount) {
       accessCount.incrementAndGet();
       Stream.generate(unscrubbedChanges::poll).takeWhile(Objects::nonNull).forEach(changes::add);
-      return new ScrubStep(1, 1, !isScrubStuck);
+      return new ScrubStep(1, 1, !isScrubStalled);
     }
 
     @Override

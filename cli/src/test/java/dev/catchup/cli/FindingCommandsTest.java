@@ -113,12 +113,12 @@ class FindingCommandsTest extends ClusterTestBase {
     assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isEqualTo(2);
     cluster.waitForOutput("first-1", "findings", "list");
 
-    cluster.replica.isScrubStuck = true;
+    cluster.replica.isScrubStalled = true;
     CommandResult result = cluster.runCommand("findings", "recheck", "f-1", "--timeout=300ms");
     assertThat(result.output()).contains("The scrub did not complete");
     assertThat(result.exitCode()).isEqualTo(3);
 
-    cluster.replica.isScrubStuck = false;
+    cluster.replica.isScrubStalled = false;
     cluster.replica.putRecord(0, "skipped", DOCUMENT, position);
     assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isZero();
   }

@@ -116,7 +116,7 @@ public final class ShardOutcome {
     keyNames.put(key, Optional.ofNullable(name));
   }
 
-  synchronized boolean hasNewsSince(long nanos) {
+  synchronized boolean hasUpdateSince(long nanos) {
     return judged == null || failure != null || lastResultNanos - nanos >= 0;
   }
 

@@ -168,7 +168,7 @@ final class StoreAuditor implements AutoCloseable {
       Failure failure = findFailure(shard.getNumber());
       if (failure != null
           || sinceNanos.isEmpty()
-          || shard.getOutcome().hasNewsSince(sinceNanos.getAsLong())) {
+          || shard.getOutcome().hasUpdateSince(sinceNanos.getAsLong())) {
         reports.add(shard.getOutcome().createReport(failure, scrubSchedule));
       }
     }

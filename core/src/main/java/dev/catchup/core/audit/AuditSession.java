@@ -192,7 +192,7 @@ public final class AuditSession {
       return judgeRound(current, nowNanos);
     }
     long usedCount = undecidedCount + narrowing.getCorrectionCount();
-    long recordBudget = tracker.reserveRoom(usedCount, answer.recordBudget());
+    long recordBudget = tracker.reserveCapacity(usedCount, answer.recordBudget());
     if (recordBudget > 0) {
       return narrowing.createQuery(recordBudget);
     }

@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class GapTracker {
-  /** Damage that exceeds the key limit, and is known only by its extent. */
-  private record UntrackedRange(
-      long groupId, long fromPosition, long toPosition, long recordCount) {}
-
   /**
    * The previous tracker, the copy agent and the monitors may each know gaps that the others lack.
    */
@@ -121,8 +117,8 @@ public final class GapTracker {
     grouping.releaseLimit();
   }
 
-  /** Reserves room for up to {@code count} gaps beyond {@code usedCount}; returns how many fit. */
-  public long reserveRoom(long usedCount, long count) {
+  /** Reserves capacity for up to {@code count} gaps beyond {@code usedCount}; returns how many fit. */
+  public long reserveCapacity(long usedCount, long count) {
     long occupied = gaps.size() + usedCount;
     return Math.clamp(keyAllowance.requestAllowance(occupied + count) - occupied, 0, count);
   }
@@ -163,15 +159,15 @@ public final class GapTracker {
     hasUnjudgedInheritedGap = false;
   }
 
-  /** Returns the tracked gap, or null if there is no room for it. */
+  /** Returns the tracked gap, or null if there is no capacity for it. */
   public @Nullable Gap observeGap(GapEvidence evidence) {
     Gap gap = gaps.get(evidence.key());
-    if (gap == null && reserveRoom(0, 1) == 0) {
+    if (gap == null && reserveCapacity(0, 1) == 0) {
       return null;
     }
     if (gap == null || isSuperseded(gap, evidence)) {
       boolean wasVerified = gap == null && evidence.position() <= verifiedWatermark;
-      // A gap that waited for room is as old as the untracked range, or churn could starve a flood.
+      // A gap that waited for capacity is as old as the untracked range, or churn could starve a flood.
       boolean wasUntracked =
           gap == null
               && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
@@ -217,17 +213,13 @@ public final class GapTracker {
             && inheritedGaps.stream().anyMatch(inherited -> inherited.findGroup(key) != null);
   }
 
-  /** Records damage for which there is no room, before or during a round. */
+  /** Records damage for which there is no capacity, before or during a round. */
   public void observeUntrackedRange(long fromPosition, long toPosition, long recordCount) {
     UntrackedRange old = untrackedRange;
     untrackedRange =
         old == null
             ? new UntrackedRange(grouping.createGroupId(), fromPosition, toPosition, recordCount)
-            : new UntrackedRange(
-                old.groupId(),
-                Math.min(old.fromPosition(), fromPosition),
-                Math.max(old.toPosition(), toPosition),
-                recordCount);
+            : old.extendRange(fromPosition, toPosition, recordCount);
     untrackedRangeRound = roundNumber;
   }
 
@@ -284,7 +276,7 @@ public final class GapTracker {
       groups.stream()
           .filter(GapGroup::isConfirmed)
           .findFirst()
-          .map(sample -> createRangeGroup(range, sample))
+          .map(range::createGroup)
           .ifPresent(groups::add);
     }
     return groups;
@@ -348,7 +340,7 @@ public final class GapTracker {
 
   /** Decides on a gap that this round did not observe. */
   private boolean isRepaired(Gap gap, ToLongFunction<KeyId> validUntilFunction) {
-    // At the key limit the roots cannot match until repaired gaps make room. The untracked range
+    // At the key limit the roots cannot match until repaired gaps free capacity. The untracked range
     // then keeps the view-shard's findings open.
     if (!isModelProven && untrackedRange == null) {
       return false;
@@ -378,18 +370,5 @@ public final class GapTracker {
         || (watermark >= range.toPosition()
             && gaps.values().stream()
                 .noneMatch(gap -> !gap.isConfirmed && gap.validUntil < range.toPosition()));
-  }
-
-  private static GapGroup createRangeGroup(UntrackedRange range, GapGroup sample) {
-    return new GapGroup(
-        range.groupId(),
-        sample.kind(),
-        range.fromPosition(),
-        range.toPosition(),
-        Math.max(2, range.recordCount()),
-        Positions.NONE,
-        sample.ageMillis(),
-        true,
-        sample.firstKey());
   }
 }

@@ -8,10 +8,6 @@ import java.util.List;
 final class CommittedLog {
   private final List<RaftEntry> entries = new ArrayList<>();
 
-  int getLastIndex() {
-    return entries.size() - 1;
-  }
-
   void recordEntry(RaftEntry entry) {
     if (entry.index == entries.size()) {
       entries.add(entry);

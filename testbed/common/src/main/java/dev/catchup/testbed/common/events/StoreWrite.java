@@ -51,12 +51,6 @@ public final class StoreWrite {
     buffer.putInt(kind.length).put(kind).putInt(key.length).put(key).putInt(damage.faultId());
   }
 
-  /** Every key of the view-shard is now as of {@code position}; -1 empties the view-shard. */
-  public void addRestore(int shard, long position, int faultId) {
-    putHeader(RESTORE, shard, position, 0);
-    buffer.putInt(faultId);
-  }
-
   public boolean isEmpty() {
     return buffer.position() == 0;
   }
