@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka;
 
+import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -68,7 +69,7 @@ class KafkaPipelineTest {
     TITLES_BY_KEY.clear();
     createTopic();
     producer = cluster.createProducer(Map.of());
-    httpPort = TestCluster.findFreePort();
+    httpPort = findFreePort();
     String options =
         "topic: %s, bootstrap_servers: '%s', properties: %s"
             .formatted(
@@ -99,9 +100,9 @@ class KafkaPipelineTest {
       """
             .formatted(
                 httpPort,
-                TestCluster.findFreePort(),
+                findFreePort(),
                 options,
-                TestCluster.findFreePort(),
+                findFreePort(),
                 topic,
                 cluster.getSecureServer(),
                 cluster.getLogDirectory(0));

@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka;
 
+import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -172,11 +173,5 @@ public final class TestCluster implements AutoCloseable {
         .redirectErrorStream(true)
         .redirectOutput(directory.resolve(id + ".log").toFile())
         .start();
-  }
-
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.connector.opensearch;
 
+import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -113,11 +114,5 @@ final class TestCluster {
   private void stopNodes() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
     FileUtils.deleteQuietly(directory.toFile());
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -28,7 +29,7 @@ final class TestCluster implements AutoCloseable {
   /** One view; {@code settings} is its YAML mapping without the braces. */
   record View(String name, TestServer server, String watermarkSource, String settings) {}
 
-  private final int httpPort = TestServer.findFreePort();
+  private final int httpPort = findFreePort();
   private final ClusterConfig config;
   private final Map<String, Agent> agentsByName = new HashMap<>();
   private Monitor monitor;
@@ -44,7 +45,7 @@ final class TestCluster implements AutoCloseable {
     for (String name : sourceAgents) {
       agentLines.append(
           "- {name: %s, address: '127.0.0.1:%d', source: true}\n"
-              .formatted(name, TestServer.findFreePort()));
+              .formatted(name, findFreePort()));
     }
     StringBuilder viewLines = new StringBuilder();
     StringBuilder copyLines = new StringBuilder();
@@ -77,11 +78,11 @@ final class TestCluster implements AutoCloseable {
         """
             .formatted(
                 httpPort,
-                TestServer.findFreePort(),
+                findFreePort(),
                 sourceUrl,
                 viewLines,
                 agentLines,
-                TestServer.findFreePort(),
+                findFreePort(),
                 sourceAgents.isEmpty(),
                 copyLines);
     config = ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -42,12 +43,6 @@ public final class TestServer implements AutoCloseable {
     standby.runProgram("pg_basebackup", "-d", formatConnectionInfo(), "-R", "-N", "-c", "fast");
     standby.startServer();
     return standby;
-  }
-
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   Path getDataDirectory() {
