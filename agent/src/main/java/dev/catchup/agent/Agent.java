@@ -1,6 +1,5 @@
 package dev.catchup.agent;
 
-import dev.catchup.config.DataDirectories;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
@@ -13,12 +12,12 @@ import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.DataDirectories;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
 import dev.catchup.protocol.tls.NodeIdentity;
 import io.grpc.Server;
 import java.io.IOException;
-import java.nio.file.Files;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

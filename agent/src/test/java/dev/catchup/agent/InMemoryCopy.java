@@ -1,6 +1,5 @@
 package dev.catchup.agent;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.Copy;
@@ -11,6 +10,7 @@ import dev.catchup.spi.RowHasher;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -1,13 +1,13 @@
 package dev.catchup.cli;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Path;
 import static dev.catchup.cli.InProcessCluster.DOCUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

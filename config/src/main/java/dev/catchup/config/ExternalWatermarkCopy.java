@@ -1,6 +1,5 @@
 package dev.catchup.config;
 
-import java.time.Duration;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
@@ -9,6 +8,7 @@ import dev.catchup.spi.WatermarkSource;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;

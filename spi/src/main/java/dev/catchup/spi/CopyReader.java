@@ -1,9 +1,9 @@
 package dev.catchup.spi;
 
-import java.time.Duration;
 import java.io.Closeable;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Follows the storage of one copy. Confined to one thread, except for {@link #scrubStorage}. */

@@ -1,12 +1,12 @@
 package dev.catchup.agent.copy;
 
-import java.time.Duration;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

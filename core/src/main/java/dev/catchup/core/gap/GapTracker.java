@@ -117,7 +117,9 @@ public final class GapTracker {
     grouping.releaseLimit();
   }
 
-  /** Reserves capacity for up to {@code count} gaps beyond {@code usedCount}; returns how many fit. */
+  /**
+   * Reserves capacity for up to {@code count} gaps beyond {@code usedCount}; returns how many fit.
+   */
   public long reserveCapacity(long usedCount, long count) {
     long occupied = gaps.size() + usedCount;
     return Math.clamp(keyAllowance.requestAllowance(occupied + count) - occupied, 0, count);
@@ -167,7 +169,8 @@ public final class GapTracker {
     }
     if (gap == null || isSuperseded(gap, evidence)) {
       boolean wasVerified = gap == null && evidence.position() <= verifiedWatermark;
-      // A gap that waited for capacity is as old as the untracked range, or churn could starve a flood.
+      // A gap that waited for capacity is as old as the untracked range, or churn could starve a
+      // flood.
       boolean wasUntracked =
           gap == null
               && evidence.validUntil() < Math.min(untrackedWatermark, watermark)
@@ -340,7 +343,8 @@ public final class GapTracker {
 
   /** Decides on a gap that this round did not observe. */
   private boolean isRepaired(Gap gap, ToLongFunction<KeyId> validUntilFunction) {
-    // At the key limit the roots cannot match until repaired gaps free capacity. The untracked range
+    // At the key limit the roots cannot match until repaired gaps free capacity. The untracked
+    // range
     // then keeps the view-shard's findings open.
     if (!isModelProven && untrackedRange == null) {
       return false;

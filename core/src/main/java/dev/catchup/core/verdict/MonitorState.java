@@ -2,26 +2,18 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PrimitiveIterator;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every decision of one monitor, as a deterministic state machine.

@@ -1,7 +1,7 @@
 package dev.catchup.monitor.raft;
 
-import dev.catchup.config.DataDirectories;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.DataDirectories;
 import dev.catchup.config.MonitorConfig;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,16 +1,15 @@
 package dev.catchup.connector.kafka;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.catchup.connector.contract.MapOptions;
-import java.util.Map;
 import static dev.catchup.connector.kafka.LogDirectory.createRecord;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.CopyFollower;
 import dev.catchup.connector.contract.Fuzzer;
+import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingCopySink.Row;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;

@@ -1,12 +1,12 @@
 package dev.catchup.connector.opensearch;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

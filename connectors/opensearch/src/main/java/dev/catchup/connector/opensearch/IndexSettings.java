@@ -69,7 +69,8 @@ record IndexSettings(
         client
             .fetchJson(
                 "/%s/_alias/%s"
-                    .formatted(RestClient.encodeComponent(index), RestClient.encodeComponent(alias)))
+                    .formatted(
+                        RestClient.encodeComponent(index), RestClient.encodeComponent(alias)))
             .path(index)
             .path("aliases")
             .path(alias);

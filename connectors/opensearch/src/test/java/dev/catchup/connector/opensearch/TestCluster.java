@@ -9,8 +9,6 @@ import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;

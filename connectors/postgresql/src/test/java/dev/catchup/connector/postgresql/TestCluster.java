@@ -44,8 +44,7 @@ final class TestCluster implements AutoCloseable {
     StringBuilder agentLines = new StringBuilder();
     for (String name : sourceAgents) {
       agentLines.append(
-          "- {name: %s, address: '127.0.0.1:%d', source: true}\n"
-              .formatted(name, findFreePort()));
+          "- {name: %s, address: '127.0.0.1:%d', source: true}\n".formatted(name, findFreePort()));
     }
     StringBuilder viewLines = new StringBuilder();
     StringBuilder copyLines = new StringBuilder();

@@ -1,11 +1,11 @@
 package dev.catchup.connector.rocksdb;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /** Tracks the shards whose delivered state may differ from the store's. */
