@@ -69,6 +69,11 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-contract</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only orders the build: the integration test starts the product from cli/target/lib. -->
     <dependency>
       <groupId>dev.catchup</groupId>
