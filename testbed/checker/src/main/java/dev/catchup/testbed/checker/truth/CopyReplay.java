@@ -124,21 +124,10 @@ final class CopyReplay implements StoreHistory.Listener {
         gapTracker.recordSkip(log.findIndex(position), faultId);
       }
       case StoreHistory.Damaged(Damage damage) -> applyDamage(damage);
-      case StoreHistory.Restored(long position, int faultId) -> {
-        firedFaultIds.add(faultId);
-        int limit = log.findIndex(position);
-        commitEntriesThrough(limit);
-        restoreKeys(
-            keyId ->
-                state.getVersion(chains.findLastEntryThrough(chains.getFirstEntry(keyId), limit)),
-            faultId);
-      }
       case StoreHistory.DiskRestored(long snapshotTime) -> {
         Snapshot snapshot = Objects.requireNonNull(snapshots.get(snapshotTime));
         IntArrayList versions = snapshot.heldVersions();
-        restoreKeys(
-            keyId -> keyId < versions.size() ? versions.getInt(keyId) : ShardLog.ABSENT,
-            Damage.NO_FAULT);
+        restoreKeys(keyId -> keyId < versions.size() ? versions.getInt(keyId) : ShardLog.ABSENT);
         setWatermark(snapshot.watermark());
         for (int keyId : openBitFlips.keySet().toIntArray()) {
           if (openBitFlips.get(keyId).start().latest() > snapshotTime) {
@@ -190,7 +179,7 @@ final class CopyReplay implements StoreHistory.Listener {
     return positions.isEmpty() ? LongList.of(storedPosition) : positions;
   }
 
-  private void restoreKeys(IntUnaryOperator versionByKey, int faultId) {
+  private void restoreKeys(IntUnaryOperator versionByKey) {
     for (int keyId = 0; keyId < chains.countKeys(); keyId++) {
       int version = versionByKey.applyAsInt(keyId);
       if (version == state.getHeldVersion(keyId)) {
@@ -199,7 +188,7 @@ final class CopyReplay implements StoreHistory.Listener {
       holdVersion(keyId, version);
       // An old version under an equally old watermark is lag, and leaves no mark of damage.
       if (version == ShardLog.FOREIGN) {
-        damageKey(keyId, version, -1, faultId);
+        damageKey(keyId, version, -1, Damage.NO_FAULT);
       }
     }
   }

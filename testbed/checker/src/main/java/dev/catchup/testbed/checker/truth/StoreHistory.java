@@ -41,8 +41,6 @@ final class StoreHistory {
 
   record Damaged(Damage damage) implements Detail {}
 
-  record Restored(long position, int faultId) implements Detail {}
-
   record DiskRestored(long snapshotTime) implements Detail {}
 
   /** Receives one shard's writes in order. */
@@ -188,11 +186,6 @@ final class StoreHistory {
         firstBitFlipTime = Math.min(firstBitFlipTime, beginTimes.topLong());
       }
       addDetail(shard, new Damaged(damage));
-    }
-
-    @Override
-    public void visitRestore(int shard, long position, int faultId) {
-      addDetail(shard, new Restored(position, faultId));
     }
 
     private void addDetail(int shard, Detail detail) {

@@ -9,7 +9,6 @@ public final class StoreWrite {
   private static final byte WATERMARK = 1;
   private static final byte SKIPPED = 2;
   private static final byte DAMAGE = 3;
-  private static final byte RESTORE = 4;
   private static final int MAX_FIXED_OPERATION_BYTES = 32;
 
   private ByteBuffer buffer = ByteBuffer.allocate(256);
@@ -23,8 +22,6 @@ public final class StoreWrite {
     void visitSkipped(int shard, long position, int faultId);
 
     void visitDamage(int shard, Damage damage);
-
-    void visitRestore(int shard, long position, int faultId);
   }
 
   /** The key's rows now equal the projection of the entry at {@code position}, possibly none. */
@@ -68,7 +65,6 @@ public final class StoreWrite {
         case APPLIED -> visitor.visitApplied(shard, position);
         case WATERMARK -> visitor.visitWatermark(shard, position);
         case SKIPPED -> visitor.visitSkipped(shard, position, input.getInt());
-        case RESTORE -> visitor.visitRestore(shard, position, input.getInt());
         case DAMAGE -> {
           Damage.Kind kind = Damage.Kind.valueOf(getText(input));
           visitor.visitDamage(shard, new Damage(kind, getText(input), position, input.getInt()));
