@@ -9,6 +9,7 @@ import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -29,6 +30,9 @@ final class RowDeriver {
   /** Larger segments are split into document ranges whose text is hashed in parallel. */
   private static final int MIN_RANGE_SIZE = 250_000;
 
+  /** In a larger segment, the keys are read while the fields are hashed. */
+  private static final int MIN_CONCURRENT_SIZE = 20_000;
+
   interface KeyConsumer {
     void acceptKey(int document, BytesRef key);
   }
@@ -36,11 +40,13 @@ final class RowDeriver {
   private final LuceneOptions options;
   private final Set<Integer> shards;
   private final RowHasher hasher;
+  private final RowHasher keyHasher;
 
   RowDeriver(LuceneOptions options, Set<Integer> shards, RowHasher hasher) {
     this.options = options;
     this.shards = shards;
     this.hasher = hasher;
+    keyHasher = hasher.createCopy();
   }
 
   /** Returns whether a doc-values update of the field can change a row. */
@@ -52,11 +58,25 @@ final class RowDeriver {
 
   RowTable.Columns deriveRows(SegmentReader reader) throws IOException {
     RowTable.Columns columns = new RowTable.Columns(reader.maxDoc());
-    readShards(reader, readKeys(reader, columns), columns.shards);
-    readPositions(reader, columns);
-    for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
-      hashField(reader, fieldIndex, columns.rowHashes);
-    }
+    BitSet documentsWithSeveralKeys = new BitSet();
+    Callable<Void> keyTask =
+        () -> {
+          readShards(reader, readKeys(reader, columns, documentsWithSeveralKeys), columns.shards);
+          readPositions(reader, columns);
+          return null;
+        };
+    Callable<Void> fieldTask =
+        () -> {
+          for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+            hashField(reader, fieldIndex, columns.rowHashes);
+          }
+          return null;
+        };
+    new TaskExecutor(
+            reader.maxDoc() < MIN_CONCURRENT_SIZE ? Runnable::run : ForkJoinPool.commonPool())
+        .invokeAll(List.of(keyTask, fieldTask));
+    // Such a document also answers a lookup of another key.
+    documentsWithSeveralKeys.stream().forEach(columns::markDamaged);
     return columns;
   }
 
@@ -87,17 +107,16 @@ final class RowDeriver {
     }
   }
 
-  private FixedBitSet readKeys(SegmentReader reader, RowTable.Columns columns) throws IOException {
+  private FixedBitSet readKeys(SegmentReader reader, RowTable.Columns columns, BitSet documentsWithSeveralKeys) throws IOException {
     FixedBitSet documentsWithKeys = new FixedBitSet(reader.maxDoc());
     forEachKey(
         reader,
         (document, term) -> {
-          KeyId key = hasher.hashKey(term.bytes, term.offset, term.length);
+          KeyId key = keyHasher.hashKey(term.bytes, term.offset, term.length);
           columns.keyHighs[document] = key.high();
           columns.keyLows[document] = key.low();
           if (documentsWithKeys.getAndSet(document)) {
-            // The document also answers a lookup of another key.
-            columns.markDamaged(document);
+            documentsWithSeveralKeys.set(document);
           }
         });
     return documentsWithKeys;
