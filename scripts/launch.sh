@@ -54,11 +54,13 @@ exec_product() {
         exit $ERROR_EXIT_CODE
       exit
       ;;
-    # G1 answers pauses above 1% of the time by doubling the heap, which a capped young generation
-    # cannot use and which stays resident. Malloc keeps the index tables that were outgrown.
     run | agent)
+      # G1 would double the heap whenever pauses take over 1% of the time. A capped young
+      # generation gains nothing from that, and the memory stays resident.
       java_options+=(-XX:GCTimeRatio=1 -XX:G1HeapRegionSize=4m -XX:+UnlockExperimentalVMOptions
-        -XX:G1ExpandByPercentOfAvailable=0 -XX:TrimNativeHeapInterval=10000)
+        -XX:G1ExpandByPercentOfAvailable=0)
+      # glibc would raise this to 32 MiB, and keep up to 64 MiB of freed index tables per thread.
+      export MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-1048576}
       ;;
     # It decodes no foreign files, and its executors would hide the error from FatalErrorHandler.
     monitor) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
