@@ -107,7 +107,9 @@ final class RowDeriver {
     }
   }
 
-  private FixedBitSet readKeys(SegmentReader reader, RowTable.Columns columns, BitSet documentsWithSeveralKeys) throws IOException {
+  private FixedBitSet readKeys(
+      SegmentReader reader, RowTable.Columns columns, BitSet documentsWithSeveralKeys)
+      throws IOException {
     FixedBitSet documentsWithKeys = new FixedBitSet(reader.maxDoc());
     forEachKey(
         reader,
