@@ -51,3 +51,29 @@ Intervals are for on against off. Steal time on single machines moved between 0 
 | Kafka | Seed 120 | 2 | 63 | 75.6 / 71.3 / 71.7 | 1.060 (0.880 to 1.308) |
 | PostgreSQL | Aborted after one block, because the 2-core load machine had 5 to 23% steal time | 2 | 1 | 63 / 183 / 65 | |
 | PostgreSQL | 5,000 writes/s | 2 | 10 | 9,200 / 4,186 / 45.0 | 2.20 (0.01 to 311) |
+
+### PostgreSQL: two causes
+
+The first complete run was formally undecided, but two on windows had a p99 of 1.3 s and 9.3 s, and the backlog of the
+second spilled into an off window. Most other on windows were slower than their neighbours, so we treated it as a breach.
+`pgbench` and `psql` then imitated each part of an agent, on the same machines and without the product.
+
+| Two clients, in 12 interleaved windows of 3 s each, under 2,500 writes/s | p50 (ms) | Median of the windows' p99 (ms) |
+|---|---|---|
+| Nothing | 3.08 | 7.1 |
+| Logical decoding | 3.54 | 8.0 |
+| One open snapshot, without reads | 3.32 | 7.5 |
+| The scrub as it was: steps of 32 MiB, fetches of 8,192 rows | 3.69 | 9.8 |
+| Steps of 4 MiB, twice a second, fetches of 8,192 rows | 3.34 | 8.5 |
+| Steps of 32 MiB, fetches of 400 rows | 3.32 | 7.0 |
+
+1. **The scrub's fetches.** Small fetches removed the scrub's effect, probably because replies to writers no longer queue
+   behind megabytes. The source's scrub now fetches 128 KiB at a time, in transactions of 2 MiB, for at most 250 ms per read.
+2. **The snapshot at an agent's start.** Under 5,000 writes/s, an idle snapshot that stayed open for 12 s raised the mean
+   latency from 4 ms to 84 ms, 6.8 s and 263 ms in three tries. The hottest row gets about 350 updates/s, and an open snapshot
+   keeps PostgreSQL from pruning its versions. The experiment starts the agents before every on window, so it meets this ten times.
+   **Not fixed:** that needs a snapshot in short transactions, merged with the feed.
+
+**New rule for PostgreSQL, fixed before the runs.** With the smaller fetches, three runs, each reported by itself: two agents and
+one agent at 5,000 writes/s, and two agents at 2,000 writes/s. The last is added because 5,000 writes/s take half of the primary's
+CPU on these machines even without auditing, which is less headroom than the scenario assumes.
