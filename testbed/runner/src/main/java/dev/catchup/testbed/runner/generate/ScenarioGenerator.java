@@ -17,9 +17,13 @@ final class ScenarioGenerator {
   private static final int DURATION_SECONDS = 60;
   private static final int FAULT_COUNT = 24;
 
+  /** The load can reach its rate only if it outlasts each outage of a broker, and the restart. */
+  private static final int BROKER_RECOVERY_SECONDS = 20;
+
   private final long seed;
   private final SplittableRandom random;
   private final Topology topology;
+  private int loadSeconds = DURATION_SECONDS;
 
   ScenarioGenerator(long seed) {
     this.seed = seed;
@@ -32,7 +36,6 @@ final class ScenarioGenerator {
   String generateScenario() {
     List<String> lines = new ArrayList<>();
     lines.add("seed: " + seed);
-    lines.add("duration: " + DURATION_SECONDS + "s");
     lines.add(
         "topology: {shards: %d, source_nodes: %d, copy_hosts: %d, monitors: %d%s}"
             .formatted(
@@ -50,8 +53,9 @@ final class ScenarioGenerator {
     random.ints(FAULT_COUNT, 1, DURATION_SECONDS).sorted().boxed().toList().stream()
         .map(this::generateFault)
         .forEach(lines::add);
+    lines.add(1, "duration: " + loadSeconds + "s");
     // Gaps that remain are overdue by then, and there is time left to check that findings close.
-    lines.add("  - {at: %ds, kind: repair}".formatted(DURATION_SECONDS + 45));
+    lines.add("  - {at: %ds, kind: repair}".formatted(loadSeconds + 45));
     return String.join("\n", lines) + "\n";
   }
 
@@ -67,15 +71,16 @@ final class ScenarioGenerator {
   private String generateFault(int timeSeconds) {
     FaultKind kind = chooseValue(FaultKind.values());
     return "  - {at: %ds, kind: %s, %s}"
-        .formatted(timeSeconds, Names.formatConstant(kind), generateFields(kind));
+        .formatted(timeSeconds, Names.formatConstant(kind), generateFields(kind, timeSeconds));
   }
 
-  private String generateFields(FaultKind kind) {
+  private String generateFields(FaultKind kind, int timeSeconds) {
     String shard = "shard: " + random.nextInt(SHARD_COUNT);
     String viewShard = "view: " + chooseValue(View.values()).getName() + ", " + shard;
     String count = ", count: " + chooseValue(1, 1, 3, 20);
     String pick = ", pick: " + Names.formatConstant(chooseValue(KeyPick.values()));
-    String duration = ", duration: " + chooseValue(2, 8, 15, 35) + "s";
+    int durationSeconds = chooseValue(2, 8, 15, 35);
+    String duration = ", duration: " + durationSeconds + "s";
     String age = ", age: " + chooseValue(5, 20, 60) + "s";
     return switch (kind) {
       case SKIP_ENTRY,
@@ -96,9 +101,9 @@ final class ScenarioGenerator {
           shard + ", writes_per_second: " + chooseValue(5, 500) + chooseValue(count, duration);
       case SOURCE_FAILOVER -> chooseValue("shard: all", viewShard + count);
       case MOVE_SHARD -> viewShard + ", " + generateTarget(Role.COPY_HOST);
-      case KILL, PAUSE -> generateTarget(Role.values()) + duration;
+      case KILL, PAUSE -> generateOutageTarget(timeSeconds + durationSeconds) + duration;
       case PARTITION ->
-          generateTarget(Role.values())
+          generateOutageTarget(timeSeconds + durationSeconds)
               + duration
               + chooseValue("", ", from: sources", ", from: monitors");
       case WIPE_DISK -> generateDiskTarget() + duration;
@@ -108,13 +113,24 @@ final class ScenarioGenerator {
     };
   }
 
+  private String generateOutageTarget(int endSeconds) {
+    Role role = chooseValue(Role.values());
+    if (role == Role.SOURCE) {
+      loadSeconds = Math.max(loadSeconds, endSeconds + BROKER_RECOVERY_SECONDS);
+    }
+    return generateNode(role);
+  }
+
   /** Excludes brokers: the source could lose committed entries, and the ground truth with them. */
   private String generateDiskTarget() {
     return generateTarget(Role.COPY_HOST, Role.SOURCE_AGENT, Role.COPY_AGENT, Role.MONITOR);
   }
 
   private String generateTarget(Role... roles) {
-    Role role = chooseValue(roles);
+    return generateNode(chooseValue(roles));
+  }
+
+  private String generateNode(Role role) {
     String index = Integer.toString(random.nextInt(topology.getNodeCount(role)));
     return "target: \"%s:%s\""
         .formatted(
