@@ -12,7 +12,7 @@ final class CompiledProjection {
   private record SourceField(String name, MemberPath path, FieldHasher hasher) {}
 
   private final JsonHasher jsonHasher;
-  private final @Nullable DocumentFilter filter;
+  private final @Nullable CachingFilter filter;
   private final @Nullable MemberPath rowsPath;
   private final List<SourceField> documentFields = new ArrayList<>();
   private final List<SourceField> rowFields = new ArrayList<>();
@@ -20,7 +20,7 @@ final class CompiledProjection {
 
   CompiledProjection(Projection projection, ValueHasher hasher) {
     jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
-    filter = projection.filter() == null ? null : new DocumentFilter(projection.filter());
+    filter = projection.filter() == null ? null : new CachingFilter(projection.filter(), hasher);
     rowsPath =
         projection.rows() == null
             ? null

@@ -60,6 +60,10 @@ final class DocumentFilter {
     }
   }
 
+  boolean referencesMember(String name) {
+    return isReferenced.test(name);
+  }
+
   boolean matchesDocument(Node document) {
     try {
       Object result = program.eval(Map.of(VARIABLE_NAME, convertMembers(document, isReferenced)));
@@ -118,7 +122,7 @@ final class DocumentFilter {
     return switch (node.kind) {
       case OBJECT -> convertMembers(node, _ -> true);
       case ARRAY -> convertElements(node);
-      case STRING -> node.getText().toString();
+      case STRING -> node.getText();
       case LONG -> node.longValue;
       case DECIMAL -> convertNumber(node.getDecimal());
       case TRUE -> true;

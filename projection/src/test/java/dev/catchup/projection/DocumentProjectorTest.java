@@ -59,6 +59,22 @@ class DocumentProjectorTest {
   }
 
   @Test
+  void cachesFilterResultsOnlyForEqualMembers() {
+    CachingFilter filter = new CachingFilter("has(doc.a) && doc.b % 3 == 0", new ValueHasher(SEED));
+    JsonDocument document = new JsonDocument(new ValueHasher(SEED));
+    for (int index = 0; index < 20_000; index++) {
+      boolean hasMember = index % 2 == 0;
+      int value = index / 4 % 2500;
+      byte[] json =
+          "{\"%s\":null,\"b\":%d,\"c\":%d}"
+              .formatted(hasMember ? "a" : "x", value, index)
+              .getBytes(UTF_8);
+      assertThat(filter.matchesDocument(document.parseObject(json, 0, json.length)))
+          .isEqualTo(hasMember && value % 3 == 0);
+    }
+  }
+
+  @Test
   void rejectsOnlyAffectedProjectionsWithoutQuotingTheDocument() {
     List<ProjectionResult> results =
         projectAll(
