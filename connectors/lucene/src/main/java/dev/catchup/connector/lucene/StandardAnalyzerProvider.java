@@ -22,10 +22,10 @@ public final class StandardAnalyzerProvider implements TextAnalyzer.Provider {
 
   @Override
   public TextAnalyzer createAnalyzer() {
-    return StandardAnalyzerProvider::analyzeText;
+    return new AsciiAnalyzer(StandardAnalyzerProvider::analyzeText);
   }
 
-  private static void analyzeText(String text, TextAnalyzer.TermConsumer consumer) {
+  static void analyzeText(String text, TextAnalyzer.TermConsumer consumer) {
     try (TokenStream tokens = ANALYZER.tokenStream("", text)) {
       TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
