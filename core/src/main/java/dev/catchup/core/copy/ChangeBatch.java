@@ -22,21 +22,28 @@ public final class ChangeBatch {
   /** Stands for the row ID or the key of an operation that has none. */
   public static final KeyId NO_ID = new KeyId(0, 0);
 
-  private static final int CAPACITY = 32;
+  private static final int CAPACITY = 64;
+  private static final Operation[] OPERATIONS = Operation.values();
 
-  private final Operation[] operations = new Operation[CAPACITY];
-  private final KeyId[] rowIds = new KeyId[CAPACITY];
-  private final KeyId[] keys = new KeyId[CAPACITY];
+  // Primitive columns, since storing a reference costs a write barrier and keeps its object alive.
+  private final byte[] operations = new byte[CAPACITY];
+  private final long[] rowIdHighs = new long[CAPACITY];
+  private final long[] rowIdLows = new long[CAPACITY];
+  private final long[] keyHighs = new long[CAPACITY];
+  private final long[] keyLows = new long[CAPACITY];
   private final long[] positions = new long[CAPACITY];
   private final long[] rowHashes = new long[CAPACITY];
   private int size;
 
   /** Returns whether the batch is now full, and must be applied. */
+  @SuppressWarnings("EnumOrdinal")
   public boolean addChange(
       Operation operation, KeyId rowId, KeyId key, long position, long rowHash) {
-    operations[size] = operation;
-    rowIds[size] = rowId;
-    keys[size] = key;
+    operations[size] = (byte) operation.ordinal();
+    rowIdHighs[size] = rowId.high();
+    rowIdLows[size] = rowId.low();
+    keyHighs[size] = key.high();
+    keyLows[size] = key.low();
     positions[size] = position;
     rowHashes[size] = rowHash;
     return ++size == CAPACITY;
@@ -48,23 +55,25 @@ public final class ChangeBatch {
 
   /** Applies the changes in order, and empties the batch. */
   public void applyTo(CopyIndex index) {
+    index.prefetchKeys(rowIdHighs, keyHighs, size);
     for (int change = 0; change < size; change++) {
-      index.prefetchSlots(rowIds[change].high(), keys[change].high());
-    }
-    for (int change = 0; change < size; change++) {
-      KeyId key = keys[change];
-      switch (operations[change]) {
+      KeyId key = new KeyId(keyHighs[change], keyLows[change]);
+      switch (OPERATIONS[operations[change]]) {
         case PUT_RECORD -> index.putRecord(key, positions[change], rowHashes[change]);
         case DELETE_RECORD -> index.deleteRecord(key);
-        case PUT_ROW -> index.putRow(rowIds[change], key, positions[change], rowHashes[change]);
-        case DELETE_ROW -> index.deleteRow(rowIds[change]);
+        case PUT_ROW -> index.putRow(getRowId(change), key, positions[change], rowHashes[change]);
+        case DELETE_ROW -> index.deleteRow(getRowId(change));
         case PUT_KEYED_ROW ->
-            index.putKeyedRow(rowIds[change], key, positions[change], rowHashes[change]);
-        case DELETE_KEYED_ROW -> index.deleteKeyedRow(rowIds[change], key);
+            index.putKeyedRow(getRowId(change), key, positions[change], rowHashes[change]);
+        case DELETE_KEYED_ROW -> index.deleteKeyedRow(getRowId(change), key);
         case ADD_ROW -> index.addRow(key, positions[change], rowHashes[change]);
         case REMOVE_ROW -> index.removeRow(key, rowHashes[change]);
       }
     }
     size = 0;
+  }
+
+  private KeyId getRowId(int change) {
+    return new KeyId(rowIdHighs[change], rowIdLows[change]);
   }
 }

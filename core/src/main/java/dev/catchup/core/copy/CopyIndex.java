@@ -49,14 +49,17 @@ public final class CopyIndex {
 
   private static final int UNDO_STRIDE = 4;
   private static final int MAX_UNDO_LENGTH = UNDO_STRIDE << 19;
-  private static final int PREFETCH_LENGTH = UNDO_STRIDE * 32;
-  private static final long[] EMPTY_UNDO_LOG = {};
+  private static final int PREFETCH_LENGTH = UNDO_STRIDE * 128;
 
   private KeyTable records = new KeyTable(2);
   private final KeyTable rows = new KeyTable(3);
   private final boolean hasTtl;
   private BucketDigests digests = new BucketDigests();
-  private long[] undoLog = EMPTY_UNDO_LOG;
+  private long[] undoLog = {};
+
+  /** The slot that each key of the undo log had when it was logged. */
+  private int[] undoSlots = {};
+
   private int undoLength;
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
@@ -167,9 +170,11 @@ public final class CopyIndex {
     subtractTerm(key.high(), key.low(), Fingerprints.computeRowTerm(rowHash, hasTtl));
   }
 
-  void prefetchSlots(long rowIdHigh, long keyHigh) {
-    rows.prefetchSlot(rowIdHigh);
-    records.prefetchSlot(keyHigh);
+  void prefetchKeys(long[] rowIdHighs, long[] keyHighs, int changeCount) {
+    if (rows.getSize() > 0) {
+      rows.prefetchKeys(rowIdHighs, changeCount);
+    }
+    records.prefetchKeys(keyHighs, changeCount);
   }
 
   /** Returns false before the first snapshot, after {@link #clear}, and after too many changes. */
@@ -196,13 +201,14 @@ public final class CopyIndex {
   void takeSnapshot(ChangeConsumer consumer) {
     for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
       if (offset % PREFETCH_LENGTH == 0) {
-        prefetchUndoSlots(offset);
+        int endOffset = Math.min(offset + PREFETCH_LENGTH, undoLength);
+        records.prefetchSlots(undoSlots, offset / UNDO_STRIDE, endOffset / UNDO_STRIDE);
       }
       long high = undoLog[offset];
       long low = undoLog[offset + 1];
       long oldPosition = undoLog[offset + 2];
       long oldFingerprint = undoLog[offset + 3];
-      long slot = records.findSlot(high, low);
+      long slot = records.findMovedSlot(high, low, undoSlots[offset / UNDO_STRIDE]);
       long position = getPosition(slot);
       long fingerprint = getFingerprint(slot);
       settleSlot(slot);
@@ -212,7 +218,7 @@ public final class CopyIndex {
       }
     }
     if (undoLength < undoLog.length / 8) {
-      undoLog = Arrays.copyOf(undoLog, undoLog.length / 2);
+      resizeUndoLog(undoLog.length / 2);
     }
     undoLength = 0;
     if (!hasSnapshot) {
@@ -320,11 +326,9 @@ public final class CopyIndex {
         key.high(), key.low(), oldPosition, fingerprint, adoption.position(), fingerprint);
   }
 
-  private void prefetchUndoSlots(int firstOffset) {
-    int endOffset = Math.min(firstOffset + PREFETCH_LENGTH, undoLength);
-    for (int offset = firstOffset; offset < endOffset; offset += UNDO_STRIDE) {
-      records.prefetchSlot(undoLog[offset]);
-    }
+  private void resizeUndoLog(int length) {
+    undoLog = Arrays.copyOf(undoLog, length);
+    undoSlots = Arrays.copyOf(undoSlots, length / UNDO_STRIDE);
   }
 
   /** Adds or drops {@link #ROW_TAGS}. A reader uses one kind of row, so this copies few records. */
@@ -372,9 +376,10 @@ public final class CopyIndex {
     long slot = records.findOrInsertSlot(keyHigh, keyLow);
     if (hasSnapshot && !isChanged(slot)) {
       if (undoLength + UNDO_STRIDE > undoLog.length) {
-        undoLog = Arrays.copyOf(undoLog, Math.max(2 * undoLog.length, 4 * UNDO_STRIDE));
+        resizeUndoLog(Math.max(2 * undoLog.length, 4 * UNDO_STRIDE));
       }
       long fingerprint = getFingerprint(slot);
+      undoSlots[undoLength / UNDO_STRIDE] = (int) slot;
       undoLog[undoLength++] = keyHigh;
       undoLog[undoLength++] = keyLow;
       undoLog[undoLength++] = fingerprint == ABSENT ? Positions.BEFORE_FIRST : getPosition(slot);
@@ -406,7 +411,7 @@ public final class CopyIndex {
       settleSlot(records.findSlot(undoLog[offset], undoLog[offset + 1]));
     }
     hasSnapshot = false;
-    undoLog = EMPTY_UNDO_LOG;
+    resizeUndoLog(0);
     undoLength = 0;
   }
 

@@ -1,6 +1,8 @@
 package dev.catchup.core.index;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
@@ -19,6 +21,7 @@ public final class KeyTable {
 
   private static final int KEY_WORD_COUNT = 2;
   private static final long INITIAL_CAPACITY = 16;
+  private static final long CACHE_LINE_BYTE_COUNT = NativeBuffer.ALIGNMENT;
 
   // Together these keep the load above 0.68, so a 32-byte slot costs under 48 bytes per record.
   private static final double MAX_LOAD = 0.85;
@@ -43,10 +46,37 @@ public final class KeyTable {
     return size;
   }
 
-  /** Starts loading the slots in which a key is most likely, without waiting for them. */
-  public void prefetchSlot(long keyHigh) {
-    long slot = getHomeSlot(keyHigh);
-    prefetchedBits |= getKeyHigh(slot) | getKeyHigh(Math.min(slot + 2, capacity - 1));
+  /** Starts loading the slots in which some keys are most likely, without waiting for them. */
+  public void prefetchKeys(long[] keyHighs, int keyCount) {
+    // Few instructions per key let the processor overlap many cache misses.
+    MemorySegment memory = slots;
+    long lastOffset = memory.byteSize() - 3 * CACHE_LINE_BYTE_COUNT;
+    long slotByteCount = (long) slotWordCount * Long.BYTES;
+    long bits = 0;
+    for (int index = 0; index < keyCount; index++) {
+      long offset = Math.min(getHomeSlot(keyHighs[index]) * slotByteCount, lastOffset);
+      bits |= memory.get(JAVA_BYTE, offset);
+      bits |= memory.get(JAVA_BYTE, offset + CACHE_LINE_BYTE_COUNT);
+      bits |= memory.get(JAVA_BYTE, offset + 2 * CACHE_LINE_BYTE_COUNT);
+    }
+    prefetchedBits = bits;
+  }
+
+  /** Starts loading the slots {@code slotHints[fromIndex..toIndex)}; see {@link #findMovedSlot}. */
+  public void prefetchSlots(int[] slotHints, int fromIndex, int toIndex) {
+    long bits = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      bits |= getKeyHigh(Integer.toUnsignedLong(slotHints[index]));
+    }
+    prefetchedBits = bits;
+  }
+
+  /** Equals {@link #findSlot}, given a slot that the key has had since the last {@link #clear}. */
+  public long findMovedSlot(long keyHigh, long keyLow, int slotHint) {
+    long slot = Integer.toUnsignedLong(slotHint);
+    return getKeyHigh(slot) == keyHigh && getKeyLow(slot) == keyLow
+        ? slot
+        : findSlot(keyHigh, keyLow);
   }
 
   public long findSlot(long keyHigh, long keyLow) {
@@ -200,10 +230,10 @@ public final class KeyTable {
   }
 
   private long getWord(long slot, int word) {
-    return slots.getAtIndex(JAVA_LONG, slot * slotWordCount + word);
+    return slots.get(JAVA_LONG_UNALIGNED, (slot * slotWordCount + word) * Long.BYTES);
   }
 
   private void setWord(long slot, int word, long value) {
-    slots.setAtIndex(JAVA_LONG, slot * slotWordCount + word, value);
+    slots.set(JAVA_LONG_UNALIGNED, (slot * slotWordCount + word) * Long.BYTES, value);
   }
 }

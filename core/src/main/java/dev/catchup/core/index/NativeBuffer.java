@@ -1,6 +1,7 @@
 package dev.catchup.core.index;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -17,20 +18,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * afford, and an automatic arena keeps a replaced table until the next full collection.
  */
 final class NativeBuffer {
+  /** A cache line, so that no 32-byte or 64-byte slot lies in two. */
+  static final long ALIGNMENT = 64;
+
   private static final MethodHandle CALLOC =
       findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
 
+  private static final MethodHandle MADVISE =
+      findFunction("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final int MADV_HUGEPAGE = 14;
+  private static final long HUGE_PAGE_BYTE_COUNT = 2 << 20;
+
   private final AtomicBoolean isFreed = new AtomicBoolean();
+  private final MemorySegment allocation;
   private final MemorySegment segment;
 
   NativeBuffer(long byteCount) {
-    MemorySegment address = allocateMemory(byteCount);
+    MemorySegment address = allocateMemory(byteCount + ALIGNMENT);
     if (address.equals(MemorySegment.NULL)) {
       throw new OutOfMemoryError("cannot allocate off-heap memory: byteCount=" + byteCount);
     }
+    requestHugePages(address.address(), byteCount);
     AtomicBoolean flag = isFreed; // The cleanup action must not refer to this object.
-    segment = address.reinterpret(byteCount, Arena.ofAuto(), memory -> freeOnce(memory, flag));
+    allocation =
+        address.reinterpret(
+            byteCount + ALIGNMENT, Arena.ofAuto(), memory -> freeOnce(memory, flag));
+    segment = allocation.asSlice(-address.address() & (ALIGNMENT - 1), byteCount);
   }
 
   MemorySegment getSegment() {
@@ -39,7 +54,7 @@ final class NativeBuffer {
 
   /** The segment must not be accessed afterwards. */
   void free() {
-    freeOnce(segment, isFreed);
+    freeOnce(allocation, isFreed);
   }
 
   private static MemorySegment allocateMemory(long byteCount) {
@@ -47,6 +62,21 @@ final class NativeBuffer {
       return (MemorySegment) CALLOC.invokeExact(byteCount, 1L);
     } catch (Throwable e) {
       throw new IllegalStateException("calloc failed: byteCount=" + byteCount, e);
+    }
+  }
+
+  /** With small pages, nearly every access to a large table also misses the TLB. */
+  private static void requestHugePages(long address, long byteCount) {
+    long start = (address + HUGE_PAGE_BYTE_COUNT - 1) & -HUGE_PAGE_BYTE_COUNT;
+    long end = (address + byteCount) & -HUGE_PAGE_BYTE_COUNT;
+    if (!IS_LINUX || end <= start) {
+      return;
+    }
+    try {
+      // A kernel that refuses the advice costs only speed.
+      MADVISE.invokeExact(MemorySegment.ofAddress(start), end - start, MADV_HUGEPAGE);
+    } catch (Throwable e) {
+      throw new IllegalStateException("madvise failed: byteCount=" + byteCount, e);
     }
   }
 

@@ -129,6 +129,11 @@ public final class SourceShard {
         : history.getCommitNanos(entryIndex);
   }
 
+  /** Starts loading the slots of keys that are about to be written. */
+  public void prefetchKeys(long[] keyHighs) {
+    index.prefetchKeys(keyHighs, keyHighs.length);
+  }
+
   /**
    * Adds a committed entry. An entry below the last one is a repeated delivery, and is ignored.
    *
