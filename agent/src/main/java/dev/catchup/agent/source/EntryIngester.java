@@ -8,6 +8,7 @@ import dev.catchup.projection.Projection;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SourceSink;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +21,28 @@ import org.jspecify.annotations.Nullable;
  * reading, and each further reader would add load on the source.
  */
 final class EntryIngester implements SourceSink, AutoCloseable {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Entry(
+      long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {}
+
   private static final int MAX_WORKER_COUNT = 8;
+  private static final int MAX_RUN_LENGTH = 64;
+  private static final int MAX_RUN_BYTE_COUNT = 64 << 10;
+
+  /** The heap memory of a queued entry, besides its data. */
+  private static final int ENTRY_BYTE_COUNT = 128;
 
   private final Map<Integer, FollowedShard> shards;
   private final ChunkPool pool;
   private final int projectionCount;
   private final OrderedPipeline<EntryProjector> pipeline;
   private @Nullable Duration compactionAge;
+
+  /** The last entries, of {@code runShard}. They become one task, which locks the shard once. */
+  private List<Entry> run = new ArrayList<>();
+
+  private int runShard;
+  private int runByteCount;
 
   EntryIngester(
       Map<Integer, FollowedShard> shards, List<Projection> projections, long seed, ChunkPool pool) {
@@ -42,6 +58,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   /** See {@link OrderedPipeline#awaitTasks}. */
   void awaitCalls() {
+    submitRun();
     pipeline.awaitTasks();
   }
 
@@ -69,6 +86,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void markUnchanged(int shard, byte[] key) {
+    submitRun();
     pipeline.addTask(
         shard,
         key.length,
@@ -81,16 +99,12 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   @Override
   public void appendEntry(
       int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {
-    pipeline.addTask(
-        shard,
-        key.length + (document == null ? 0 : document.length),
-        projector -> {
-          KeyId keyId = projector.hashKey(key);
-          long[] fingerprints =
-              document == null ? null : projector.computeFingerprints(shard, position, document);
-          return () ->
-              getShard(shard).appendEntry(position, keyId, key, fingerprints, commitTimeMillis);
-        });
+    if (shard != runShard || run.size() == MAX_RUN_LENGTH || runByteCount >= MAX_RUN_BYTE_COUNT) {
+      submitRun();
+    }
+    runShard = shard;
+    runByteCount += ENTRY_BYTE_COUNT + key.length + (document == null ? 0 : document.length);
+    run.add(new Entry(position, key, document, commitTimeMillis));
   }
 
   @Override
@@ -122,7 +136,36 @@ final class EntryIngester implements SourceSink, AutoCloseable {
     }
   }
 
+  private void submitRun() {
+    if (run.isEmpty()) {
+      return;
+    }
+    int shard = runShard;
+    List<Entry> entries = run;
+    pipeline.addTask(
+        shard,
+        runByteCount,
+        projector -> {
+          List<ProjectedEntry> projected = new ArrayList<>(entries.size());
+          entries.forEach(entry -> projected.add(projectEntry(projector, shard, entry)));
+          return () -> getShard(shard).appendEntries(projected);
+        });
+    run = new ArrayList<>(entries.size());
+    runByteCount = 0;
+  }
+
+  private static ProjectedEntry projectEntry(EntryProjector projector, int shard, Entry entry) {
+    byte[] document = entry.document();
+    return new ProjectedEntry(
+        entry.position(),
+        projector.hashKey(entry.key()),
+        entry.key(),
+        document == null ? null : projector.computeFingerprints(shard, entry.position(), document),
+        entry.commitTimeMillis());
+  }
+
   private void addCall(int shard, Consumer<FollowedShard> call) {
+    submitRun();
     pipeline.addTask(shard, 0, _ -> () -> call.accept(getShard(shard)));
   }
 

@@ -22,6 +22,7 @@ import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,18 +132,35 @@ public final class FollowedShard {
         : names.stream().filter(name -> !knownNames.contains(name)).findFirst();
   }
 
-  public synchronized void appendEntry(
+  public void appendEntry(
       long position,
       KeyId key,
       byte[] keyBytes,
       long @Nullable [] fingerprints,
       long commitTimeMillis) {
-    getState()
-        .appendEntry(position, key, keyBytes, fingerprints, estimateCommitNanos(commitTimeMillis));
+    appendEntries(
+        List.of(new ProjectedEntry(position, key, keyBytes, fingerprints, commitTimeMillis)));
+  }
+
+  /** Adds a few consecutive entries, whose cache misses then overlap. */
+  synchronized void appendEntries(List<ProjectedEntry> entries) {
+    SourceShard target = getState();
+    long[] keyHighs = new long[entries.size()];
+    Arrays.setAll(keyHighs, index -> entries.get(index).key().high());
+    target.prefetchKeys(keyHighs);
+    SourceShardCodec.ClockReading now = readClocks();
+    for (ProjectedEntry entry : entries) {
+      target.appendEntry(
+          entry.position(),
+          entry.key(),
+          entry.keyBytes(),
+          entry.fingerprints(),
+          estimateCommitNanos(entry.commitTimeMillis(), now));
+    }
   }
 
   synchronized void deleteAllRecords(long position, long commitTimeMillis) {
-    getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis));
+    getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis, readClocks()));
   }
 
   public synchronized void markCompacted(long position) {
@@ -367,10 +385,9 @@ public final class FollowedShard {
    * Places a commit on this process's monotonic clock. The entry lies above the last head, so it
    * was committed between that read and now; the source's wall clock only chooses within that.
    */
-  private long estimateCommitNanos(long commitTimeMillis) {
-    long nowNanos = environment.readNanos();
-    long ageMillis =
-        Math.clamp(environment.readWallMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
+  private long estimateCommitNanos(long commitTimeMillis, SourceShardCodec.ClockReading now) {
+    long nowNanos = now.nanos();
+    long ageMillis = Math.clamp(now.wallMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
     return synchronization == null
         ? nowNanos - ageNanos

@@ -23,7 +23,8 @@ final class OrderedPipeline<S> implements AutoCloseable {
   /** What a task counts toward the size of a batch, besides its data. */
   private static final int TASK_BYTE_COUNT = 128;
 
-  private static final int MAX_QUEUED_BATCH_COUNT = 256;
+  /** A longer queue leaves the caches, and is copied by each garbage collection. */
+  private static final int MAX_QUEUED_BATCH_COUNT = 32;
 
   private final ExecutorService executor;
   private final ThreadLocal<S> workerState;

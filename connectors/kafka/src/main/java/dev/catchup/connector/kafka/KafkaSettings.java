@@ -25,7 +25,7 @@ final class KafkaSettings {
           "receive.buffer.bytes", "-1",
           "fetch.max.bytes", "16777216",
           "max.partition.fetch.bytes", "8388608",
-          "max.poll.records", "50000");
+          "max.poll.records", "5000");
 
   /** Verdicts, or the load on the brokers, depend on these; {@code properties} cannot set them. */
   private static final Map<String, String> FIXED_PROPERTIES =
