@@ -64,8 +64,6 @@ public final class ReportCodec {
             .setHistoryId(result.historyId())
             .setHead(result.head())
             .setHeadTimeMillis(result.headTimeMillis())
-            .setWatermark(result.watermark())
-            .setVerifiedPosition(result.verifiedPosition())
             .setLagMillis(result.lagMillis())
             .setLagEntryCount(result.lagEntryCount())
             .setIsComplete(result.isComplete())
@@ -74,6 +72,11 @@ public final class ReportCodec {
             .setTrackerId(result.trackerId())
             .setRoundNumber(result.roundNumber())
             .setTransientGapCount(result.transientGapCount());
+    if (result.watermark() == result.head() && result.verifiedPosition() == result.head()) {
+      proto.setIsAtHead(true);
+    } else {
+      proto.setWatermark(result.watermark()).setVerifiedPosition(result.verifiedPosition());
+    }
     result.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
     if (result.problem() != null) {
       proto.setProblem(encodeProblem(result.problem()));
@@ -86,8 +89,8 @@ public final class ReportCodec {
         proto.getHistoryId(),
         proto.getHead(),
         proto.getHeadTimeMillis(),
-        proto.getWatermark(),
-        proto.getVerifiedPosition(),
+        proto.getIsAtHead() ? proto.getHead() : proto.getWatermark(),
+        proto.getIsAtHead() ? proto.getHead() : proto.getVerifiedPosition(),
         proto.getLagMillis(),
         proto.getLagEntryCount(),
         proto.getIsComplete(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.CopySnapshotProto;
@@ -28,6 +29,20 @@ class AuditCodecTest {
 
       assertThat(AuditCodec.decodeCopyMessage(AuditCodec.encodeCopyMessage(0, snapshot)))
           .isEqualTo(snapshot);
+    }
+  }
+
+  @Test
+  void restoresResultsAtAndAroundTheHead() {
+    for (long watermark = 8; watermark <= 10; watermark++) {
+      for (long verified = -2; verified <= 9; verified++) {
+        AuditResult result =
+            new AuditResult(
+                "h", 9, 1, watermark, verified, 0, 0, true, false, true, 2, 3, List.of(), 0, null);
+
+        assertThat(ReportCodec.decodeAuditResult(ReportCodec.encodeAuditResult(result)))
+            .isEqualTo(result);
+      }
     }
   }
 
