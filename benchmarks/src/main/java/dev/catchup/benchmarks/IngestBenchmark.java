@@ -95,7 +95,7 @@ final class IngestBenchmark {
               .toList();
       String[] arguments = {"agent", "--config", configFile.toString(), "--node", "source"};
       try (ProductProcess agent =
-          new ProductProcess(directory.resolve("agent.log"), "512m", arguments)) {
+          new ProductProcess(directory.resolve("agent.log"), null, arguments)) {
         IngestBenchmark benchmark = new IngestBenchmark(workload, topic, agent, copies, executor);
         benchmark.waitForResults(IngestBenchmark::isVerified);
         String name =

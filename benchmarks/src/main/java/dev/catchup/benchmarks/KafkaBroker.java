@@ -43,6 +43,10 @@ final class KafkaBroker implements AutoCloseable {
     process = startJvm(logFile, "kafka.Kafka", configFile);
     shutdownHook = new Thread(process::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+    while (!Files.readString(logFile).contains("to STARTED")) {
+      Measurements.checkResult(process.isAlive(), Files.readString(logFile));
+      Thread.sleep(100);
+    }
   }
 
   String getAddress() {
