@@ -64,6 +64,13 @@ public final class ScenarioParser {
   }
 
   private static Node composeDocument(String fileName, byte[] bytes) {
+    // YAML reads it as text, so the parser would fail only on a later line.
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    int spaceIndex = text.indexOf('\u00A0');
+    if (spaceIndex >= 0) {
+      int line = (int) text.substring(0, spaceIndex + 1).lines().count();
+      throw new ScenarioException(fileName, line, "replace the no-break space (U+00A0)");
+    }
     try {
       return new Compose(LoadSettings.builder().build())
           .composeInputStream(new ByteArrayInputStream(bytes))

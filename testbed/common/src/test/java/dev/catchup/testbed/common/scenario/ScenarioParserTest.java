@@ -88,6 +88,7 @@ class ScenarioParserTest {
       {at: 1s, kind: flip_stored_bit, shard: 0}                      | exactly one of
       {at: 1s, kind: move_shard, view: search, shard: 0, target: "monitor:0"} | must be a copy_host
       {at: 1s, kind: ]}                                              | invalid YAML
+      {at:\u00A01s, kind: repair}                                    | no-break space
       """)
   void reportsFileLineAndCause(String fault, String expectedCause) {
     assertThatThrownBy(() -> parseScenario(HEADER + "faults:\n  - " + fault))
