@@ -1,0 +1,73 @@
+# A newcomer's first hours: a model-run check
+
+The tests must pass on 2 cores and 24 GiB, and the whole suite had never been run that way. A model that had not
+seen the project followed the README and the manual, and read code only after a stumble.
+
+## Method
+
+A fresh clone had an empty Maven repository and wrapper home, no `JAVA_HOME` (the default `java` was 17) and no
+test servers. Chromium was already installed, and packages came from a local mirror, so download times are too low.
+Commands ran under `taskset` on 2 of the 32 vCPUs of a shared machine (load average 60 to 110). Other work was
+pinned elsewhere, apart from a few unpinned processes. Memory was not capped: the JVMs saw 125 GiB and so had larger
+default heaps than on 24 GiB. Peak memory is the sum of the RSS of all pinned processes, sampled every 3 s.
+
+## The demo
+
+| | 2 cores, 32 shards | 30 cores, 256 shards |
+|---|---|---|
+| First build | 95 s | not measured |
+| Start-up, until every view-shard is `CAUGHT_UP` | 99 s | 40 s |
+| `LAGGING`, `MISSING` | 11 s, 23 s | 8 s, 8 s |
+| Peak memory | 3.4 GiB | not measured |
+
+`explain`, `status` and the web UI worked, and SIGTERM left no process or directory behind.
+
+| Stumble | Change |
+|---|---|
+| On 2 cores the demo reported the killed host 3 s before the kill had finished: the evidence had expired under load | It waits for the reason `copy_unreachable` |
+| The README's key was not the lost one, and the demo suggested neither `explain` nor the web UI | It prints both |
+| "160 of 160 view-shards are CAUGHT_UP; waiting for: CAUGHT_UP" | No progress line once complete |
+
+## The tests
+
+`scripts/test.sh` counted cores with `getconf`, which ignores the affinity, and would have tested eight modules at
+once on 2 cores. It now uses `nproc`. Everything else asks the JVM, which respects the affinity.
+
+All 21 modules before the scenarios passed on 2 cores at the first attempt, in 22 minutes.
+
+## A new PostgreSQL pair
+
+The tarball audited a PostgreSQL 18 primary and subscriber with 50,000 rows and password authentication: first with
+`catchup run`, then as three nodes with the certificates of `catchup init`. Each prerequisite was left out once.
+An altered and a deleted row were both findings at the first query, 4 s later, and closed within 4 s of their repair.
+
+| Stumble | Change |
+|---|---|
+| `check-config --sample` failed on a correct pair with "try another --shard" | It reads the copy for up to 5 s more, until a record is comparable |
+| The same advice for a copy with an inferred watermark, which can never be sampled | The message and the manual say so |
+| "password authentication failed" did not say on which server | Errors begin with "the source" or "the copy" |
+| PostgreSQL's detail line was printed after `\u000a` | The lines are joined |
+| An update on the primary repaired the altered row, but not the deleted one | The manual has a section on repairs, and numbered first steps |
+| No `--version` | Added |
+
+The rows of a source snapshot have the position of its head, so none is comparable until the subscriber's watermark
+passes it, and the sampler read the copy only once. The first guess, that this happens on every idle pair, was wrong:
+the old version failed once, directly after a restart of the subscriber, and then passed 21 times. With the
+subscription resumed 5 s into the command, the old version failed in 2 of 2 runs and the new one in none.
+
+## Files as people save them
+
+A script rewrote five cluster files (the three examples, the fixture of `config` and the output of `catchup init`)
+and one scenario in 178 ways, and the parsed configurations were compared. Two files had their fake or plugin
+connectors replaced by real ones. Line endings, blank lines, comments, document markers, non-Latin paths and an ASCII
+locale changed nothing. A changed name is read as written. Tabs, Markdown fences, empty files and missing values
+were refused with their line and cause.
+
+| Input | Before | Now |
+|---|---|---|
+| A no-break space after a key | "mapping values are not allowed here", on a later line | Its line and name, in scenarios too |
+| A no-break or zero-width space in an unquoted value | Part of the value | Refused |
+| `topic: “documents”` | A topic with quotation marks | Refused |
+| `password: ${PGPASSWORD}` | That text was the password | Refused, with the right form |
+
+The script found the first; the others came from reading the parser for faults of the same kind.
