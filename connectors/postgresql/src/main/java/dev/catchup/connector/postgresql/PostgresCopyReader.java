@@ -66,7 +66,9 @@ final class PostgresCopyReader implements CopyReader {
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     TableFollower current = follower;
     ScrubStep step =
-        current == null ? new ScrubStep(0, 0, false) : current.scrubTable(maxByteCount);
+        current == null
+            ? new ScrubStep(0, 0, false)
+            : current.scrubTable(maxByteCount, TableScanner.BULK_FETCH_BYTE_COUNT);
     if (step.readByteCount() == 0 && !step.isPassComplete()) {
       LockSupport.parkNanos(SCRUB_POLL_INTERVAL_NANOS); // The pass waits for the feed.
     }
@@ -82,6 +84,7 @@ final class PostgresCopyReader implements CopyReader {
           current.getConnection(),
           keys,
           keys.formatSelect(),
+          TableScanner.BULK_FETCH_BYTE_COUNT,
           (row, _) -> consumer.accept(row.encodeKey(keys.keyIndexes())));
     } catch (SQLException e) {
       throw Database.convertException(e);

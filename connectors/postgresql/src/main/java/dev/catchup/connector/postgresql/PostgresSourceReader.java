@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
@@ -18,8 +19,16 @@ final class PostgresSourceReader implements SourceReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSourceReader.class);
   private static final int SHARD = 0;
 
-  /** Paces the scrub: at two calls per second it reads 64 MiB/s. */
-  private static final long SCRUB_STEP_BYTE_COUNT = 32 << 20;
+  /** Paces the scrub: at two calls per second it reads up to 64 MiB/s. */
+  private static final int MAX_SCRUB_STEP_COUNT = 16;
+
+  private static final long SCRUB_STEP_BYTE_COUNT = 2 << 20;
+
+  /** The primary's replies to writers queue behind a fetch; see journal/write-latency.md. */
+  private static final int SCRUB_FETCH_BYTE_COUNT = 128 << 10;
+
+  /** Over a slow link, the many fetches must not delay the next read of the feed. */
+  private static final long MAX_SCRUB_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Database database;
   private final Set<Integer> shards;
@@ -107,10 +116,24 @@ final class PostgresSourceReader implements SourceReader {
     }
     isInPass = true;
     try {
-      isInPass = !current.scrubTable(SCRUB_STEP_BYTE_COUNT).isPassComplete();
+      isInPass = !runScrubSteps(current).isPassComplete();
     } catch (IOException e) {
       LOGGER.warn("A step of the scrub of {} failed: {}", database.getTableName(), e.getMessage());
     }
+  }
+
+  /** Returns the last step. One that reads nothing waits for the feed. */
+  private static ScrubStep runScrubSteps(TableFollower current) throws IOException {
+    long startNanos = System.nanoTime();
+    int stepCount = 0;
+    ScrubStep step;
+    do {
+      step = current.scrubTable(SCRUB_STEP_BYTE_COUNT, SCRUB_FETCH_BYTE_COUNT);
+    } while (!step.isPassComplete()
+        && step.readByteCount() > 0
+        && ++stepCount < MAX_SCRUB_STEP_COUNT
+        && System.nanoTime() - startNanos < MAX_SCRUB_NANOS);
+    return step;
   }
 
   private record SinkAdapter(SourceSink sink, TransactionHorizon horizon) implements RowListener {

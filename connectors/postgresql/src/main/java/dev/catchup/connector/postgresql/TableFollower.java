@@ -111,8 +111,8 @@ final class TableFollower implements AutoCloseable {
   }
 
   /** Damage that this finds makes the next {@link #readStatus} require a snapshot. */
-  ScrubStep scrubTable(long maxByteCount) throws IOException {
-    return scrubber.scrubTable(maxByteCount, deliveredPosition);
+  ScrubStep scrubTable(long maxByteCount, int fetchByteCount) throws IOException {
+    return scrubber.scrubTable(maxByteCount, fetchByteCount, deliveredPosition);
   }
 
   @Override
@@ -145,6 +145,7 @@ final class TableFollower implements AutoCloseable {
           connection,
           schema,
           schema.formatSelectWithXmin(),
+          TableScanner.BULK_FETCH_BYTE_COUNT,
           (row, result) -> {
             applier.putRow(commit, row, listener);
             listener.dateRow(row.encodeKey(schema.keyIndexes()), schema.readXmin(result));

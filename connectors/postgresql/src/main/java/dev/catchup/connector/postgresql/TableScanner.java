@@ -13,15 +13,21 @@ final class TableScanner {
     void acceptRow(Row row, ResultSet result) throws SQLException;
   }
 
+  /** The fetch for the highest throughput. */
+  static final int BULK_FETCH_BYTE_COUNT = 4 << 20;
+
   private static final int MIN_FETCH_SIZE = 16;
   private static final int MAX_FETCH_SIZE = 8192;
-  private static final int FETCH_BYTE_COUNT = 4 << 20;
 
   private TableScanner() {}
 
   /** Runs in the open transaction of {@code connection} or in a new one, and ends it. */
   static void scanRows(
-      Connection connection, TableSchema schema, String query, RowConsumer consumer)
+      Connection connection,
+      TableSchema schema,
+      String query,
+      int fetchByteCount,
+      RowConsumer consumer)
       throws SQLException, InterruptedIOException {
     connection.setAutoCommit(false);
     try (Statement statement = connection.createStatement()) {
@@ -33,7 +39,7 @@ final class TableScanner {
         if (rowByteCount > maxRowByteCount) {
           maxRowByteCount = rowByteCount;
           result.setFetchSize(
-              Math.clamp(FETCH_BYTE_COUNT / rowByteCount, MIN_FETCH_SIZE, MAX_FETCH_SIZE));
+              Math.clamp(fetchByteCount / rowByteCount, MIN_FETCH_SIZE, MAX_FETCH_SIZE));
         }
         consumer.acceptRow(row, result);
         checkInterrupt();

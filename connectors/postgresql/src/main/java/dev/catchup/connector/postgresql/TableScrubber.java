@@ -58,12 +58,13 @@ final class TableScrubber {
   }
 
   /** Reads about {@code maxByteCount} bytes. The feed has delivered {@code feedPosition}. */
-  ScrubStep scrubTable(long maxByteCount, long feedPosition) throws IOException {
+  ScrubStep scrubTable(long maxByteCount, int fetchByteCount, long feedPosition)
+      throws IOException {
     try {
       if (!isInPass) {
         beginPass();
       }
-      long readByteCount = unreadRanges.isEmpty() ? 0 : readNextRange(maxByteCount);
+      long readByteCount = unreadRanges.isEmpty() ? 0 : readNextRange(maxByteCount, fetchByteCount);
       boolean isComplete = unreadRanges.isEmpty() && finishPass(feedPosition);
       return new ScrubStep(readByteCount, passByteCount, isComplete);
     } catch (SQLException e) {
@@ -105,7 +106,8 @@ final class TableScrubber {
     isInPass = true;
   }
 
-  private long readNextRange(long maxByteCount) throws SQLException, IOException {
+  private long readNextRange(long maxByteCount, int fetchByteCount)
+      throws SQLException, IOException {
     BlockRange range = unreadRanges.getFirst();
     long end =
         range.start()
@@ -117,7 +119,7 @@ final class TableScrubber {
             + ",0)' AND ctid < '("
             + end
             + ",0)'";
-    TableScanner.scanRows(getConnection(), schema, query, (row, _) -> addRow(row));
+    TableScanner.scanRows(getConnection(), schema, query, fetchByteCount, (row, _) -> addRow(row));
     verifyRows();
     unreadRanges.removeFirst();
     if (end < range.end()) {
