@@ -32,3 +32,6 @@ figures are CPU time or profile shares, and single runs.
 The index does a second lookup per changed key when a round starts, and hashes the old and the new version for the
 digest; the roofline does neither, and runs at half the load. JSON parsing is two thirds of a stored row's cost, and
 Lucene's tokenizer nearly half of a source entry's. Going further means replacing those libraries.
+That was built and measured: a JSON lexer (`6a5c814`) and a tokenizer for ASCII text (`52516ff`). Both were removed
+again, because the project stays on well-kept libraries and writes each piece of logic once. Every verdict rests on
+these two, and a second implementation could disagree with the one that the audited store uses.

@@ -122,7 +122,7 @@ final class DocumentFilter {
     return switch (node.kind) {
       case OBJECT -> convertMembers(node, _ -> true);
       case ARRAY -> convertElements(node);
-      case STRING -> node.getText();
+      case STRING -> node.getText().toString();
       case LONG -> node.longValue;
       case DECIMAL -> convertNumber(node.getDecimal());
       case TRUE -> true;

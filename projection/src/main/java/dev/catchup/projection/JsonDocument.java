@@ -1,15 +1,24 @@
 package dev.catchup.projection;
 
-import dev.catchup.projection.MemberNameCache.Name;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
- * A parsed JSON value whose nodes are reused by the next parse, so that a document allocates no
- * object per value. Confined to one thread.
+ * A parsed JSON value whose nodes and text buffer are reused by the next parse, so that a document
+ * allocates no object per value. Confined to one thread.
  */
 final class JsonDocument {
   enum Kind {
@@ -24,7 +33,7 @@ final class JsonDocument {
     NULL
   }
 
-  /** One value; valid until the next parse, and while the input is unchanged. */
+  /** One value; valid until the next parse. */
   final class Node {
     Kind kind = Kind.NULL;
     String name = "";
@@ -34,24 +43,19 @@ final class JsonDocument {
     @Nullable Node nextSibling;
     private int textOffset;
     private int textLength;
-    private long stringHash;
 
-    /** Null if the text is ASCII, at {@code textOffset} of the input. */
-    private @Nullable String decodedText;
-
-    String getText() {
-      return decodedText != null ? decodedText : lexer.getAsciiText(textOffset, textLength);
+    CharSequence getText() {
+      return CharBuffer.wrap(text, textOffset, textLength);
     }
 
-    /** Hashes the text at most once, however many projections use it. */
+    /** Equals {@link ValueHasher#hashString} of the text, which reads one character at a time. */
     long hashString() {
-      if (stringHash == 0) {
-        stringHash =
-            decodedText != null
-                ? hasher.hashString(decodedText)
-                : hasher.hashAsciiString(lexer.getInput(), textOffset, textLength);
+      if (textBytes.length < textLength * Character.BYTES) {
+        textBytes = new byte[2 * textLength * Character.BYTES];
+        textView = createCharView(textBytes);
       }
-      return stringHash;
+      textView.put(0, text, textOffset, textLength);
+      return hasher.hashUtf16String(textBytes, textLength * Character.BYTES);
     }
 
     BigDecimal getDecimal() {
@@ -70,18 +74,25 @@ final class JsonDocument {
   /** Every integer with at most this many characters fits a long. */
   private static final int MAX_LONG_LENGTH = 18;
 
-  private static final int MAX_DEPTH = 500;
+  private static final int NAME_CACHE_SIZE = 256;
+
+  /** Threads that share a factory contend for its buffer pool and its table of names. */
+  private final JsonFactory factory =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   private final ValueHasher hasher;
-  private final JsonLexer lexer = new JsonLexer();
-  private final MemberNameCache names;
   private Node[] nodes = new Node[64];
   private int nodeCount;
+  private char[] text = new char[1024];
+  private int textSize;
+  private byte[] textBytes = new byte[1024];
+  private CharBuffer textView = createCharView(textBytes);
+  private final @Nullable String[] cachedNames = new String[NAME_CACHE_SIZE];
+  private final long[] cachedNameHashes = new long[NAME_CACHE_SIZE];
   private long[] nameHashes = new long[16];
 
   JsonDocument(ValueHasher hasher) {
     this.hasher = hasher;
-    names = new MemberNameCache(hasher);
   }
 
   Node parseObject(byte[] json, int offset, int length) {
@@ -94,48 +105,52 @@ final class JsonDocument {
 
   Node parseValue(byte[] json, int offset, int length) {
     nodeCount = 0;
-    lexer.setInput(json, offset, length);
-    if (lexer.peekToken() == JsonLexer.END) {
-      throw new InvalidValueException("document is empty");
+    textSize = 0;
+    try (JsonParser parser =
+        factory.createParser(ObjectReadContext.empty(), json, offset, length)) {
+      JsonToken token = parser.nextToken();
+      if (token == null) {
+        throw new InvalidValueException("document is empty");
+      }
+      Node root = readValue(parser, token);
+      if (parser.nextToken() != null) {
+        throw new InvalidValueException("document has more than one JSON value");
+      }
+      return root;
+    } catch (StreamConstraintsException e) {
+      throw new InvalidValueException("document exceeds a limit of JSON nesting or value length");
+    } catch (JacksonException e) {
+      // Jackson's message quotes the input.
+      throw new InvalidValueException("document is not valid JSON");
     }
-    Node root = readValue(1);
-    if (lexer.peekToken() != JsonLexer.END) {
-      throw new InvalidValueException("document has data after its JSON value");
-    }
-    return root;
   }
 
-  private Node readValue(int depth) {
+  private Node readValue(JsonParser parser, JsonToken token) {
     Node node = allocateNode();
     node.kind =
-        switch (lexer.peekToken()) {
-          case '"' -> readString(node);
-          case '{' -> readMembers(node, depth);
-          case '[' -> readElements(node, depth);
-          case 't' -> readLiteral("true", Kind.TRUE);
-          case 'f' -> readLiteral("false", Kind.FALSE);
-          case 'n' -> readLiteral("null", Kind.NULL);
-          default -> readNumber(node);
+        switch (token) {
+          case START_OBJECT -> readMembers(parser, node);
+          case START_ARRAY -> readElements(parser, node);
+          case VALUE_STRING -> readText(parser, node, Kind.STRING);
+          case VALUE_NUMBER_INT -> readInteger(parser, node);
+          case VALUE_NUMBER_FLOAT -> readText(parser, node, Kind.DECIMAL);
+          case VALUE_TRUE -> Kind.TRUE;
+          case VALUE_FALSE -> Kind.FALSE;
+          case VALUE_NULL -> Kind.NULL;
+          default -> throw new IllegalStateException("expected a value, but token=" + token);
         };
     return node;
   }
 
-  private Kind readMembers(Node object, int depth) {
-    checkLimit(depth <= MAX_DEPTH);
-    lexer.readToken('{');
-    if (lexer.skipToken('}')) {
-      return Kind.OBJECT;
-    }
+  private Kind readMembers(JsonParser parser, Node object) {
     int memberCount = 0;
     long seenLowBits = 0;
     long seenHighBits = 0;
     boolean mayRepeatName = false;
-    do {
-      Name name = readName();
-      lexer.readToken(':');
-      Node member = readValue(depth + 1);
-      member.name = name.text();
-      member.nameHash = name.hash();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      Node member = readValue(parser, parser.nextToken());
+      member.name = name;
+      member.nameHash = hashName(name);
       prependMember(object, member);
       memberCount++;
       // A two-bit Bloom filter spares almost every object the sort in hasRepeatedName.
@@ -144,71 +159,61 @@ final class JsonDocument {
       mayRepeatName |= (seenLowBits & lowBit) != 0 && (seenHighBits & highBit) != 0;
       seenLowBits |= lowBit;
       seenHighBits |= highBit;
-    } while (lexer.skipToken(','));
-    lexer.readToken('}');
+    }
     if (mayRepeatName && hasRepeatedName(object, memberCount)) {
       removeOverriddenMembers(object);
     }
     return Kind.OBJECT;
   }
 
-  private Name readName() {
-    lexer.readToken('"');
-    int offset = lexer.getIndex();
-    String decodedText = lexer.readString();
-    return decodedText != null
-        ? names.createName(decodedText)
-        : names.getAsciiName(lexer, offset, lexer.getIndex() - 1 - offset);
+  /** The parser returns the same string for a repeated name, so a hit costs one comparison. */
+  private long hashName(String name) {
+    int index = name.hashCode() & (NAME_CACHE_SIZE - 1);
+    if (!name.equals(cachedNames[index])) {
+      cachedNames[index] = name;
+      cachedNameHashes[index] = hasher.hashName(name);
+    }
+    return cachedNameHashes[index];
   }
 
-  private Kind readElements(Node array, int depth) {
-    checkLimit(depth <= MAX_DEPTH);
-    lexer.readToken('[');
-    if (lexer.skipToken(']')) {
-      return Kind.ARRAY;
-    }
+  private static CharBuffer createCharView(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();
+  }
+
+  private Kind readElements(JsonParser parser, Node array) {
     Node previous = null;
-    do {
-      Node element = readValue(depth + 1);
+    JsonToken token;
+    while ((token = parser.nextToken()) != JsonToken.END_ARRAY) {
+      Node element = readValue(parser, token);
       if (previous == null) {
         array.firstChild = element;
       } else {
         previous.nextSibling = element;
       }
       previous = element;
-    } while (lexer.skipToken(','));
-    lexer.readToken(']');
+    }
     return Kind.ARRAY;
   }
 
-  private Kind readString(Node node) {
-    lexer.readToken('"');
-    node.textOffset = lexer.getIndex();
-    node.decodedText = lexer.readString();
-    node.stringHash = 0;
-    node.textLength = lexer.getIndex() - 1 - node.textOffset;
-    return Kind.STRING;
-  }
-
-  private Kind readNumber(Node node) {
-    node.textOffset = lexer.getIndex();
-    node.decodedText = null;
-    node.longValue = lexer.readInteger();
-    boolean isInteger = !lexer.skipFractionAndExponent();
-    node.textLength = lexer.getIndex() - node.textOffset;
-    checkLimit(node.textLength <= Numbers.MAX_LENGTH);
-    return isInteger && node.textLength <= MAX_LONG_LENGTH ? Kind.LONG : Kind.DECIMAL;
-  }
-
-  private Kind readLiteral(String literal, Kind kind) {
-    lexer.readLiteral(literal);
-    return kind;
-  }
-
-  private static void checkLimit(boolean isWithinLimit) {
-    if (!isWithinLimit) {
-      throw new InvalidValueException("document exceeds a limit of JSON nesting or value length");
+  private Kind readInteger(JsonParser parser, Node node) {
+    if (parser.getStringLength() > MAX_LONG_LENGTH) {
+      return readText(parser, node, Kind.DECIMAL);
     }
+    node.longValue = parser.getLongValue();
+    return Kind.LONG;
+  }
+
+  private Kind readText(JsonParser parser, Node node, Kind kind) {
+    char[] characters = parser.getStringCharacters();
+    int length = parser.getStringLength();
+    if (text.length - textSize < length) {
+      text = Arrays.copyOf(text, Math.max(text.length * 2, textSize + length));
+    }
+    System.arraycopy(characters, parser.getStringOffset(), text, textSize, length);
+    node.textOffset = textSize;
+    node.textLength = length;
+    textSize += length;
+    return kind;
   }
 
   private boolean hasRepeatedName(Node object, int memberCount) {

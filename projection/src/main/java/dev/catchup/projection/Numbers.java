@@ -4,8 +4,8 @@ import java.math.BigDecimal;
 
 /** Parses numbers exactly. */
 final class Numbers {
-  /** Bounds the time of a parse, which is quadratic. */
-  static final int MAX_LENGTH = 1000;
+  /** Bounds the time of a parse, which is quadratic. The JSON parser has the same limit. */
+  private static final int MAX_LENGTH = 1000;
 
   private Numbers() {}
 

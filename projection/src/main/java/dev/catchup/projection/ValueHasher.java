@@ -5,17 +5,11 @@ import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.spi.KeyId;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteOrder;
 import java.time.Instant;
 
-/**
- * The seeded hash of each kind of canonical value. A tag keeps the kinds apart. Confined to one
- * thread.
- */
+/** The seeded hash of each kind of canonical value. A tag keeps the kinds apart. */
 final class ValueHasher {
   private static final long NULL_TAG = 1;
   private static final long BOOLEAN_TAG = 2;
@@ -32,14 +26,8 @@ final class ValueHasher {
 
   private static final int MAX_LONG_DIGIT_COUNT = 19;
 
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private final Hasher64 hasher;
   private final Hasher128 keyHasher;
-  private byte[] utf16Buffer = new byte[1024];
 
   ValueHasher(long seed) {
     hasher = Hashing.xxh3_64(seed);
@@ -96,22 +84,9 @@ final class ValueHasher {
     return hashPair(STRING_TAG, hasher.hashCharsToLong(value));
   }
 
-  /** Equals {@link #hashString}, which hashes UTF-16 in little-endian order. */
-  long hashAsciiString(byte[] ascii, int offset, int length) {
-    if (utf16Buffer.length < 2 * length) {
-      utf16Buffer = new byte[2 * length];
-    }
-    byte[] utf16 = utf16Buffer;
-    int index = 0;
-    for (; index <= length - Integer.BYTES; index += Integer.BYTES) {
-      long word = (int) INTS.get(ascii, offset + index);
-      word = (word | word << 16) & 0x0000ffff0000ffffL;
-      LONGS.set(utf16, 2 * index, (word | word << 8) & 0x00ff00ff00ff00ffL);
-    }
-    for (; index < length; index++) {
-      utf16[2 * index] = ascii[offset + index]; // The high bytes are always zero.
-    }
-    return hashPair(STRING_TAG, hasher.hashBytesToLong(utf16, 0, 2 * length));
+  /** Equals {@link #hashString} of the same characters, given in little-endian order. */
+  long hashUtf16String(byte[] characters, int byteCount) {
+    return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, 0, byteCount));
   }
 
   long hashTimestamp(Instant value, TimestampUnit precision) {

@@ -22,10 +22,10 @@ public final class StandardAnalyzerProvider implements TextAnalyzer.Provider {
 
   @Override
   public TextAnalyzer createAnalyzer() {
-    return new AsciiAnalyzer(StandardAnalyzerProvider::analyzeText);
+    return StandardAnalyzerProvider::analyzeText;
   }
 
-  static void analyzeText(String text, TextAnalyzer.TermConsumer consumer) {
+  private static void analyzeText(String text, TextAnalyzer.TermConsumer consumer) {
     try (TokenStream tokens = ANALYZER.tokenStream("", text)) {
       TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
