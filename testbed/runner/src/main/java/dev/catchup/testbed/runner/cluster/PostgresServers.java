@@ -14,6 +14,12 @@ public record PostgresServers(String primaryUrl, String subscriberUrl) {
   private static final String CONNECTOR = "postgresql";
   private static final String VIEW = "subscriber";
 
+  /** Gives the agents the driver's default {@code sslmode}, which the load generator has too. */
+  public PostgresServers {
+    primaryUrl = addDefaultSslMode(primaryUrl);
+    subscriberUrl = addDefaultSslMode(subscriberUrl);
+  }
+
   Map<String, Object> declareSource() {
     return Map.of("connector", CONNECTOR, "options", Map.of("url", primaryUrl, "table", TABLE));
   }
@@ -26,5 +32,11 @@ public record PostgresServers(String primaryUrl, String subscriberUrl) {
     Map<String, String> options =
         Map.of("url", subscriberUrl, "table", TABLE, "watermark_source", "subscription");
     return List.of(Map.of("view", VIEW, "connector", CONNECTOR, "options", options));
+  }
+
+  private static String addDefaultSslMode(String url) {
+    return url.contains("sslmode=")
+        ? url
+        : url + (url.contains("?") ? "&" : "?") + "sslmode=prefer";
   }
 }
