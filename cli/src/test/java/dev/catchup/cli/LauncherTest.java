@@ -75,8 +75,9 @@ class LauncherTest {
 
     Files.createFile(cacheFile);
 
-    assertThat(awaitResult(startLauncher("status")).output().lines())
-        .contains("-XX:AOTCache=" + cacheFile);
+    assertThat(awaitResult(startLauncher("status", "--view", "a b")).output().lines())
+        .contains("-XX:AOTCache=" + cacheFile)
+        .endsWith("dev.catchup.cli.Main", "status", "--view", "a b");
   }
 
   @Test

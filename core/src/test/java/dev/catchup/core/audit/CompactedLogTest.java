@@ -143,6 +143,19 @@ class CompactedLogTest {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.skipWrite(5, 77);
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.STALE, 100L));
+  }
+
+  @Test
+  void keepsInheritedGapThatCompactionCouldNowExplain() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
     fixture.advanceTime(Duration.ofSeconds(20));
     fixture.replaceSession(fixture.runRounds(2));
     fixture.commitEntry(fixture.head + 1, 5, 78);
