@@ -17,3 +17,15 @@ row compares the old check with the new one.
 - The test of restored evidence expected `UNKNOWN`, which the rebuild now gives by itself. It now also expects the
   underlying reason.
 - An assertion about a suspected loss was deleted instead of reversed.
+
+## Later changes
+
+| Commit | Change | Outcome |
+|---|---|---|
+| `a6630c9` | The independent check's rule for `explain` covers every lost record. An outage must last until the reply, not the request | The first is stricter. The second is right: a link that returns in between allows fresh evidence |
+| `47f3735` | The test of a flipped base offset gains segment edges | Stricter; it also fails at once on a head |
+| `ba740b9` | Eleven tests move to `CompactedLogTest` | Their text is the same |
+| `7f89817` | A test of compaction now inherits its gap | It replaced the case of a gap in one session, which was not wrong. Both cases exist again |
+| `55b2585` | The launcher's test passes its arguments to `agent` | Client commands take another branch, and had lost the check. Restored |
+| `f8dec22`, `efe9de5` | Collector flags; the demo waits for a specific reason | No check is weaker |
+| `95732af` | Brokers on separate machines get more replica fetchers | No check changed. A broker recovers sooner, so freshness after its failure cannot be compared with earlier runs |

@@ -30,12 +30,12 @@ held entries, overwritten skips, a flip in an overwritten record, the source age
 
 | Limit | Harm | Reason |
 |---|---|---|
-| A copy without positions or a watermark is over `gap_timeout` behind the start of the source agent's history, and a row returns to the value that the copy holds | Lag becomes `MISSING` until the copy catches up | The match is ambiguous whenever the history lacks the key's earlier versions. Distrusting all such matches would leave every copy that is damaged at the first start `UNKNOWN` for good. A `watermark_source` avoids it |
+| A copy without positions or a watermark is far behind the start of the source agent's history, and nearly every write repeats a value that it holds | Lag becomes `MISSING` until the copy catches up | One such write was enough, until the independent check produced it and [the rule was tightened](postgresql-connector.md#an-inferred-watermark-behind-the-snapshot). Distrusting every match would leave a copy that is damaged at the first start `UNKNOWN` for good. A `watermark_source` avoids it |
 | PostgreSQL's `watermark_source` defaults to `inferred` | The row above | The connector cannot tell whether a subscription follows the source or another copy; a foreign LSN would be worse |
 | `watermark_value` defaults to `last_applied` | With a `next_to_read` cursor, a stalled applier's next entry becomes `MISSING` | The other default hides a skipped last entry. The mistake shows as `watermark_ahead_of_source` when a shard is idle |
 | Without `security`, local users can read and operate | Keys are visible on that host | The documented default URL is plain HTTP on loopback. Any other address needs `security`, and `init` writes it |
 | A removed monitor's certificate opens the Raft port | It can read findings | It needs the key of a former member; replacing the CA ends it |
 | A monotonic clock stops in a suspended machine | After a resume, old evidence looks fresh until the next poll returns or fails | The wall clock would turn every clock step into `UNKNOWN` |
 | The leader appends after 300 ms without the witnesses | A finding can be lost in a triple fault | The agents report it again. Waiting would let five copy hosts stop all findings |
-| A RocksDB `disableWAL` write that no logged write follows; a flipped Kafka base offset at a segment's edge | A wrong verdict | Neither leaves a trace that an agent can read |
+| A RocksDB `disableWAL` write that no logged write follows; a flipped Kafka base offset that neither a neighbour nor a timestamp exposes | A wrong verdict | Neither leaves a trace that an agent can read |
 | An SST file replaced by a valid one of the same name; over 500 OpenSearch fields, of which one was unmapped at the write | Unseen damage | Not built |
