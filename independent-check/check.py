@@ -8,6 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 from checker.finding_rules import measure_detection
+from checker.limits import find_limit
 from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
@@ -49,15 +50,17 @@ def main():
     parser.add_argument("run_directory", type=Path)
     run_directory = parser.parse_args().run_directory
     truth, replies = Truth(run_directory), read_records(run_directory, "replies")
-    violation_counts = Counter()
+    violation_counts, limit_counts = Counter(), Counter()
     with open(run_directory / "violations.jsonl", "w") as output_file:
         for rule, reply, detail in find_violations(truth, replies):
-            violation_counts[rule] += 1
+            if limit := find_limit(truth, rule, reply, detail):
+                rule = f"{rule} ({limit})"
+            (limit_counts if limit else violation_counts)[rule] += 1
             request = reply and {name: reply[name] for name in ("monitor", "request", "sent", "received")}
             seconds = reply and round(reply["sent"] - truth.end["start"], 2)
             line = {"rule": rule, "seconds": seconds, "request": request, "detail": detail}
             print(json.dumps(line, default=vars), file=output_file)
-    print(json.dumps(summarize_coverage(truth, replies) | {"violations": violation_counts}))
+    print(json.dumps(summarize_coverage(truth, replies) | {"limits": limit_counts, "violations": violation_counts}))
     sys.exit(1 if violation_counts else 0)
 
 

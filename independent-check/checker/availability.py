@@ -38,6 +38,7 @@ class Availability:
                     certain |= get_ticks(outage["start"], outage["end"])
                     possible |= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
         self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
+        self._source_read_ticks = set.union(*(self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS))
         self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
         self._no_quorum_ticks = {
             monitor: set.intersection(
@@ -50,9 +51,18 @@ class Availability:
             for monitor in MONITORS
         }
 
+    def get_clock_ticks(self, view, start, end):
+        """Returns the ticks of the interval at which P2's clock ran."""
+        return get_ticks(start, end) - self._stopped_ticks[view]
+
     def count_clock_seconds(self, view, start, end):
-        """Returns how long P2's clock ran in the interval."""
-        return len(get_ticks(start, end) - self._stopped_ticks[view]) * TICK_SECONDS
+        return len(self.get_clock_ticks(view, start, end)) * TICK_SECONDS
+
+    def count_agent_failures(self, start, end):
+        """Returns how many of the copy agent and the pair of source agents were down at some time in the interval."""
+        driver_host, ticks = self._plan["driver_host"], get_ticks(start, end)
+        groups = [COPY_AGENT], SOURCE_AGENTS
+        return sum(any(ticks & self._possible[driver_host, agent] for agent in group) for group in groups)
 
     def is_undisturbed(self, view, monitor, time):
         tick = round(time / TICK_SECONDS)
@@ -67,8 +77,7 @@ class Availability:
         return get_ticks(start, end) <= self._no_quorum_ticks[monitor]
 
     def is_source_read_interrupted(self, start, end):
-        links = [self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS]
-        return not get_ticks(start, end).isdisjoint(set.union(*links))
+        return not get_ticks(start, end).isdisjoint(self._source_read_ticks)
 
     def _get_link(self, ticks_by_link, caller, callee):
         """A link is also down while its caller is, which the driver's host observes."""

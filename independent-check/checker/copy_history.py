@@ -30,8 +30,8 @@ class CopyHistory:
     def __init__(self, source_log, project_row, polls, table, faulty_keys):
         self.source_log, self._project_row = source_log, project_row
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
-        self._limits, self._limit_changes = {}, {}
-        self._starts, self._ends, self._verified_positions = [], [], []
+        self._limits, self._row_changes = {}, {}
+        self._starts, self._ends, self._verified_positions, self._progress_by_poll = [], [], [], []
         self._progress, self._source_index = -1, 0
         previous_sent = 0
         for poll in polls:
@@ -46,11 +46,16 @@ class CopyHistory:
         first_index, end_index = self._select_polls(start, end)
         return max(self._verified_positions[first_index:end_index], default=math.inf)
 
+    def get_progress(self, time):
+        return self._progress_by_poll[bisect.bisect_left(self._ends, time) - 1]
+
     def get_key_limit(self, key, start, end):
-        first_index, end_index = self._select_polls(start, end)
-        changes = [(-1, self._compute_limit(key, None, 0)), *self._limit_changes.get(key, [])]
-        first, last = (bisect.bisect_left(changes, (index, -math.inf)) for index in (first_index, end_index))
-        return max(limit for _, limit in changes[first - 1 : last])
+        """Returns the highest limit of the rows that the key had in the interval, against the source at its end."""
+        changes = [(-1, None), *self._row_changes.get(key, [])]
+        first, last = (
+            bisect.bisect_left(changes, index, key=lambda change: change[0]) for index in self._select_polls(start, end)
+        )
+        return max(self._compute_limit(key, row, end) for _, row in changes[first - 1 : last])
 
     def list_certain_gaps(self, start, end):
         """Yields the gaps that held throughout the interval."""
@@ -69,15 +74,15 @@ class CopyHistory:
         for entry in poll["entries"].get(table, []):
             for key, row in entry["changes"].items():
                 self.rows[key] = row and tuple(row)
+                self._row_changes.setdefault(key, []).append((len(self._starts) - 1, self.rows[key]))
                 self._update_limit(key, poll["received"])
                 self._progress = max(self._progress, self.source_log.position_by_version.get(row and row[0], -1))
             verified_position = max(verified_position, min(self._limits.values()))
         self._verified_positions.append(verified_position)
+        self._progress_by_poll.append(self._progress)
 
     def _update_limit(self, key, time):
-        limit = self._compute_limit(key, self.rows.get(key), time)
-        self._limit_changes.setdefault(key, []).append((len(self._starts) - 1, limit))
-        self._limits[key] = limit
+        self._limits[key] = self._compute_limit(key, self.rows.get(key), time)
 
     def _compute_limit(self, key, row, time):
         versions = self.source_log.get_versions(key)

@@ -40,7 +40,18 @@ def _prepare_postgresql(plan, data_directory, host, port):
     if not data_directory.exists():
         data_directory.mkdir()
         shutil.chown(data_directory, options["user"] or os.geteuid())
-        command = [program_directory / "initdb", "-D", data_directory, "-U", "postgres", "-E", "UTF8", "--no-locale"]
+        command = [
+            program_directory / "initdb",
+            "-D",
+            data_directory,
+            "-U",
+            "postgres",
+            "-A",
+            "trust",
+            "-E",
+            "UTF8",
+            "--no-locale",
+        ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, **options)
         hosts = {plan["driver_host"]} | {address[0] for address in plan["addresses"].values()}
         rules = "".join(f"host all postgres {socket.gethostbyname(name)}/32 trust\n" for name in hosts)

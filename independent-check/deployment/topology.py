@@ -42,7 +42,10 @@ def format_address(plan, process, port_offset=0):
 
 def build_cluster_file(plan):
     def build_table_options(process, table):
-        return {"url": f"jdbc:postgresql://{format_address(plan, process)}/postgres?user=postgres", "table": table}
+        return {
+            "url": f"jdbc:postgresql://{format_address(plan, process)}/postgres?user=postgres&sslmode=disable",
+            "table": table,
+        }
 
     def build_view(settings):
         view = {"projection": {"fields": {"version": "integer", "state": "string", "body": "string"}}}
