@@ -107,8 +107,7 @@ final class AgentPoller implements AutoCloseable {
     @Override
     public void onNext(CollectResponse response) {
       long responseNanos = System.nanoTime();
-      List<ViewShardReport> reports =
-          response.getReportsList().stream().map(ReportCodec::decodeViewShardReport).toList();
+      List<ViewShardReport> reports = ReportCodec.decodeViewShardReports(response.getReportsList());
       state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
       cursor = OptionalLong.of(response.getCursor());
       reachedAgents.recordCall(agentName, true);

@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import com.google.common.collect.Lists;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -16,6 +17,10 @@ import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Converts the records of {@code dev.catchup.core.report} to and from protobuf messages. Decoding
@@ -45,13 +50,25 @@ public final class ReportCodec {
     return proto.build();
   }
 
+  /** The reports share equal names, which halves the objects that a monitor keeps for each. */
+  public static List<ViewShardReport> decodeViewShardReports(List<ViewShardReportProto> protos) {
+    Map<String, String> names = new HashMap<>();
+    UnaryOperator<String> interner = name -> names.computeIfAbsent(name, UnaryOperator.identity());
+    return protos.stream().map(proto -> decodeViewShardReport(proto, interner)).toList();
+  }
+
   public static ViewShardReport decodeViewShardReport(ViewShardReportProto proto) {
+    return decodeViewShardReport(proto, UnaryOperator.identity());
+  }
+
+  private static ViewShardReport decodeViewShardReport(
+      ViewShardReportProto proto, UnaryOperator<String> interner) {
     return new ViewShardReport(
-        proto.getView(),
+        interner.apply(proto.getView()),
         proto.getShard(),
-        proto.hasResult() ? decodeAuditResult(proto.getResult()) : null,
+        proto.hasResult() ? decodeAuditResult(proto.getResult(), interner) : null,
         proto.getResultAgeMillis(),
-        proto.getSourceAgent(),
+        interner.apply(proto.getSourceAgent()),
         proto.hasFailure() ? decodeProblem(proto.getFailure()) : null,
         proto.getFailureAgeMillis(),
         proto.getStorageCheckedAgeMillis(),
@@ -85,8 +102,13 @@ public final class ReportCodec {
   }
 
   public static AuditResult decodeAuditResult(AuditResultProto proto) {
+    return decodeAuditResult(proto, UnaryOperator.identity());
+  }
+
+  private static AuditResult decodeAuditResult(
+      AuditResultProto proto, UnaryOperator<String> interner) {
     return new AuditResult(
-        proto.getHistoryId(),
+        interner.apply(proto.getHistoryId()),
         proto.getHead(),
         proto.getHeadTimeMillis(),
         proto.getIsAtHead() ? proto.getHead() : proto.getWatermark(),
@@ -98,7 +120,8 @@ public final class ReportCodec {
         proto.getIsSettled(),
         proto.getTrackerId(),
         proto.getRoundNumber(),
-        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),
+        // Unlike the result of a stream, an empty copy is shared.
+        List.copyOf(Lists.transform(proto.getGapsList(), ReportCodec::decodeGapGroup)),
         proto.getTransientGapCount(),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
   }

@@ -10,7 +10,6 @@ import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
@@ -73,8 +72,8 @@ final class EvidenceTable {
         agent, (_, previous) -> extendFailure(previous, problem, requestNanos));
   }
 
-  void retainViewShards(Set<ViewShard> viewShards) {
-    observations.keySet().retainAll(viewShards);
+  void removeViewShard(ViewShard viewShard) {
+    observations.remove(viewShard);
   }
 
   @Nullable Observation getObservation(ViewShard viewShard) {

@@ -51,9 +51,9 @@ final class FindingPlanner {
     backlog.recordBatch(batch);
   }
 
-  void recordInventoryChange() {
+  void recordInventoryChange(List<ViewShard> removedViewShards) {
     backlog.clear();
-    unreconciled.retainAll(replicated.get().getInventory().getAssignments().keySet());
+    removedViewShards.forEach(unreconciled::remove);
   }
 
   boolean hasPendingChanges() {

@@ -3,10 +3,8 @@ package dev.catchup.core.verdict;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated list of expected view-shards and their owners. */
@@ -16,24 +14,26 @@ final class Inventory {
   /** The same entries: every report needs a lookup, which in the tree dominated collection. */
   private final Map<ViewShard, Assignment> assignmentIndex = new HashMap<>();
 
-  private final Map<String, Set<ViewShard>> viewShardsByOwner = new HashMap<>();
+  private final Map<String, Map<ViewShard, Assignment>> assignmentsByOwner = new HashMap<>();
 
   void assign(ViewShard viewShard, Assignment assignment) {
     remove(viewShard);
     assignments.put(viewShard, assignment);
     assignmentIndex.put(viewShard, assignment);
-    viewShardsByOwner.computeIfAbsent(assignment.owner(), _ -> new TreeSet<>()).add(viewShard);
+    assignmentsByOwner
+        .computeIfAbsent(assignment.owner(), _ -> new TreeMap<>())
+        .put(viewShard, assignment);
   }
 
   void remove(ViewShard viewShard) {
     assignmentIndex.remove(viewShard);
     Assignment previous = assignments.remove(viewShard);
     if (previous != null) {
-      viewShardsByOwner.computeIfPresent(
+      assignmentsByOwner.computeIfPresent(
           previous.owner(),
-          (_, viewShards) -> {
-            viewShards.remove(viewShard);
-            return viewShards.isEmpty() ? null : viewShards;
+          (_, owned) -> {
+            owned.remove(viewShard);
+            return owned.isEmpty() ? null : owned;
           });
     }
   }
@@ -46,7 +46,7 @@ final class Inventory {
     return Collections.unmodifiableSortedMap(assignments);
   }
 
-  Set<ViewShard> getViewShards(String owner) {
-    return viewShardsByOwner.getOrDefault(owner, Set.of());
+  Map<ViewShard, Assignment> getAssignments(String owner) {
+    return assignmentsByOwner.getOrDefault(owner, Map.of());
   }
 }

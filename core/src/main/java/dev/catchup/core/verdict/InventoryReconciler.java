@@ -1,10 +1,12 @@
 package dev.catchup.core.verdict;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Tracks how the replicated inventory differs from this monitor's configuration.
@@ -15,51 +17,59 @@ import java.util.SortedMap;
 final class InventoryReconciler {
   static final Duration REVERT_DELAY = Duration.ofMinutes(1);
 
+  private final SortedMap<ViewShard, Command> assignments = new TreeMap<>();
+  private final SortedMap<ViewShard, Command> removals = new TreeMap<>();
   private SortedMap<ViewShard, String> owners = Collections.emptySortedMap();
-  private List<Command> difference = List.of();
   private boolean isSuperseded;
   private long supersededSinceNanos;
 
   void applyOwners(SortedMap<ViewShard, String> newOwners, Inventory inventory) {
     if (!newOwners.equals(owners)) {
       owners = newOwners;
-      difference = computeDifference(inventory);
+      assignments.clear();
+      removals.clear();
+      compareOwners(owners.keySet(), inventory);
+      compareOwners(inventory.getAssignments().keySet(), inventory);
       isSuperseded = false;
     }
   }
 
-  void recordInventoryChange(Inventory inventory, long nowNanos) {
-    boolean wasEqual = difference.isEmpty();
-    difference = computeDifference(inventory);
-    if (wasEqual || difference.isEmpty()) {
-      isSuperseded = !difference.isEmpty();
+  /** Takes time in proportion to {@code changedViewShards}, as an inventory needs many batches. */
+  void recordInventoryChange(
+      Collection<ViewShard> changedViewShards, Inventory inventory, long nowNanos) {
+    boolean wasEqual = isInventoryEqual();
+    compareOwners(changedViewShards, inventory);
+    if (wasEqual || isInventoryEqual()) {
+      isSuperseded = !isInventoryEqual();
       supersededSinceNanos = nowNanos;
     }
   }
 
+  /** Returns the commands of one batch. */
   List<Command> planCommands(long nowNanos) {
-    boolean isDelayed = isSuperseded && nowNanos - supersededSinceNanos < REVERT_DELAY.toNanos();
-    return isDelayed ? List.of() : difference;
+    if (isSuperseded && nowNanos - supersededSinceNanos < REVERT_DELAY.toNanos()) {
+      return List.of();
+    }
+    return Stream.concat(assignments.values().stream(), removals.values().stream())
+        .limit(Batch.MAX_COMMAND_COUNT)
+        .toList();
   }
 
   boolean isInventoryEqual() {
-    return difference.isEmpty();
+    return assignments.isEmpty() && removals.isEmpty();
   }
 
-  private List<Command> computeDifference(Inventory inventory) {
-    List<Command> commands = new ArrayList<>();
-    owners.forEach(
-        (viewShard, owner) -> {
-          Assignment assignment = inventory.getAssignment(viewShard);
-          if (assignment == null || !assignment.owner().equals(owner)) {
-            commands.add(new Command.AssignOwner(viewShard, owner));
-          }
-        });
-    for (ViewShard viewShard : inventory.getAssignments().keySet()) {
-      if (!owners.containsKey(viewShard)) {
-        commands.add(new Command.RemoveViewShard(viewShard));
+  private void compareOwners(Collection<ViewShard> viewShards, Inventory inventory) {
+    for (ViewShard viewShard : viewShards) {
+      String owner = owners.get(viewShard);
+      Assignment assignment = inventory.getAssignment(viewShard);
+      assignments.remove(viewShard);
+      removals.remove(viewShard);
+      if (owner == null && assignment != null) {
+        removals.put(viewShard, new Command.RemoveViewShard(viewShard));
+      } else if (owner != null && (assignment == null || !assignment.owner().equals(owner))) {
+        assignments.put(viewShard, new Command.AssignOwner(viewShard, owner));
       }
     }
-    return commands;
   }
 }

@@ -7,9 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the gaps that a monitor returns to a copy agent that may have lost its state. */
@@ -21,13 +19,13 @@ final class KnownGapsPlanner {
 
   static Map<ViewShard, KnownGaps> listKnownGaps(
       String agent, ReplicatedState state, EvidenceTable evidenceTable, long nowNanos) {
-    Set<ViewShard> viewShards = state.getInventory().getViewShards(agent);
     boolean hasCallFailed = evidenceTable.getCallFailure(agent) != null;
     Map<ViewShard, KnownGaps> knownGaps = new LinkedHashMap<>();
-    for (ViewShard viewShard : viewShards) {
-      Assignment assignment = Objects.requireNonNull(state.getInventory().getAssignment(viewShard));
+    for (Map.Entry<ViewShard, Assignment> entry :
+        state.getInventory().getAssignments(agent).entrySet()) {
+      ViewShard viewShard = entry.getKey();
       Observation observation = evidenceTable.getObservation(viewShard);
-      Evidence evidence = evidenceTable.getOwnerEvidence(viewShard, assignment);
+      Evidence evidence = evidenceTable.getOwnerEvidence(viewShard, entry.getValue());
       if (hasCallFailed || evidence == null || observation == null || !observation.hasResult()) {
         collectGaps(viewShard, evidence, state.getFindings(), nowNanos)
             .ifPresent(gaps -> knownGaps.put(viewShard, gaps));

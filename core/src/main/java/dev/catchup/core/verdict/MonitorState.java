@@ -125,17 +125,20 @@ public final class MonitorState {
 
   /** Applies a committed batch. */
   public void applyBatch(Batch batch, long nowNanos) {
-    boolean changesInventory =
-        batch.commands().stream()
-            .anyMatch(
-                command ->
-                    command instanceof Command.AssignOwner
-                        || command instanceof Command.RemoveViewShard);
-    if (replicated.applyBatch(batch, nowNanos)) {
-      findingPlanner.recordBatch(batch);
-      if (changesInventory) {
-        recordInventoryChange(nowNanos);
+    if (!replicated.applyBatch(batch, nowNanos)) {
+      return;
+    }
+    findingPlanner.recordBatch(batch);
+    List<ViewShard> changedViewShards = new ArrayList<>();
+    for (Command command : batch.commands()) {
+      if (command instanceof Command.AssignOwner assign) {
+        changedViewShards.add(assign.viewShard());
+      } else if (command instanceof Command.RemoveViewShard remove) {
+        changedViewShards.add(remove.viewShard());
       }
+    }
+    if (!changedViewShards.isEmpty()) {
+      recordInventoryChange(changedViewShards, nowNanos);
     }
   }
 
@@ -144,15 +147,13 @@ public final class MonitorState {
   }
 
   public void restoreSnapshot(Snapshot snapshot, long nowNanos) {
-    replicated = new ReplicatedState(snapshot, nowNanos);
-    recordInventoryChange(nowNanos);
+    replaceReplicatedState(new ReplicatedState(snapshot, nowNanos), nowNanos);
   }
 
   /** Discards the replicated state, and the evidence that was recorded under its epochs. */
   public void resetReplicatedState(long nowNanos) {
     restoreSourceReads(listSourceReads());
-    replicated = new ReplicatedState();
-    recordInventoryChange(nowNanos);
+    replaceReplicatedState(new ReplicatedState(), nowNanos);
   }
 
   /** Returns what {@link #restoreSourceReads} takes after a restart. */
@@ -279,11 +280,24 @@ public final class MonitorState {
     return expected;
   }
 
-  private void recordInventoryChange(long nowNanos) {
+  private void replaceReplicatedState(ReplicatedState replacement, long nowNanos) {
+    List<ViewShard> viewShards =
+        new ArrayList<>(replicated.getInventory().getAssignments().keySet());
+    viewShards.addAll(replacement.getInventory().getAssignments().keySet());
+    replicated = replacement;
+    recordInventoryChange(viewShards, nowNanos);
+  }
+
+  private void recordInventoryChange(List<ViewShard> changedViewShards, long nowNanos) {
+    Inventory inventory = replicated.getInventory();
+    List<ViewShard> removedViewShards =
+        changedViewShards.stream()
+            .filter(viewShard -> inventory.getAssignment(viewShard) == null)
+            .toList();
     inventoryChangedNanos = nowNanos;
-    inventoryReconciler.recordInventoryChange(replicated.getInventory(), nowNanos);
-    evidenceTable.retainViewShards(replicated.getInventory().getAssignments().keySet());
-    findingPlanner.recordInventoryChange();
+    inventoryReconciler.recordInventoryChange(changedViewShards, inventory, nowNanos);
+    removedViewShards.forEach(evidenceTable::removeViewShard);
+    findingPlanner.recordInventoryChange(removedViewShards);
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {

@@ -18,6 +18,8 @@ import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
 import dev.catchup.protocol.tls.NodeCredentials;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -66,6 +68,7 @@ public final class ApiServer implements AutoCloseable {
         Server.builder()
             .maxNumConnections(MAX_CONNECTION_COUNT)
             .maxRequestLength(MAX_BODY_BYTE_COUNT)
+            .childChannelPipelineCustomizer(ApiServer::consolidateFlushes)
             .disableServerHeader()
             .errorHandler(new JsonErrorHandler());
     Optional<NodeCredentials> credentials = operator.transport().findCredentials();
@@ -103,6 +106,14 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     server.close();
     listExecutor.shutdownNow();
+  }
+
+  /** The responses that one read barrier releases on a connection then share one system call. */
+  private static void consolidateFlushes(ChannelPipeline pipeline) {
+    pipeline.addFirst(
+        new FlushConsolidationHandler(
+            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+            /* consolidateWhenNoReadInProgress= */ true));
   }
 
   private static void addPort(

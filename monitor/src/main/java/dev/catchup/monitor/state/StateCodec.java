@@ -102,7 +102,7 @@ final class StateCodec {
     for (AssignmentProto entry : proto.getInventoryList()) {
       inventory.put(
           decodeViewShard(entry.getViewShard()),
-          new Assignment(entry.getOwner(), entry.getEpoch()));
+          new Assignment(entry.getOwner().intern(), entry.getEpoch()));
     }
     Map<ViewShard, Round> lastChanges = new TreeMap<>();
     for (LastChangeProto entry : proto.getLastChangesList()) {
@@ -167,7 +167,7 @@ final class StateCodec {
       case ASSIGN_OWNER ->
           new Command.AssignOwner(
               decodeViewShard(proto.getAssignOwner().getViewShard()),
-              proto.getAssignOwner().getOwner());
+              proto.getAssignOwner().getOwner().intern());
       case REMOVE_VIEW_SHARD ->
           new Command.RemoveViewShard(decodeViewShard(proto.getRemoveViewShard()));
       case PUT_FINDING -> new Command.PutFinding(decodeFinding(proto.getPutFinding()));
@@ -246,8 +246,9 @@ final class StateCodec {
         .build();
   }
 
+  /** Interns the view, so that a comparison of keys reads a string that is in the CPU cache. */
   static ViewShard decodeViewShard(ViewShardProto proto) {
-    return new ViewShard(proto.getView(), proto.getShard());
+    return new ViewShard(proto.getView().intern(), proto.getShard());
   }
 
   private static RoundProto encodeRound(Round round) {
