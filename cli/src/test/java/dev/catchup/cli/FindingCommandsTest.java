@@ -82,7 +82,11 @@ class FindingCommandsTest extends ClusterTestBase {
     Stream.of("=1+1", "a,\"b\"", "line\nbreak", "größe").forEach(key -> cluster.skipWrite(0, key));
     cluster.replica.putRecord(1, "only-in-copy", DOCUMENT, 0);
     cluster.startNodes();
-    cluster.waitForCommand(result -> countRecords(result) == 5, "findings", "list", "--json");
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0 && countRecords(result) == 5,
+        "findings",
+        "list",
+        "--json");
 
     assertThat(exportRows("--format=csv", "--shard=0"))
         .map(line -> line.replaceAll(",f-\\d+$", ""))
