@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
 public final class ClusterLayout {
-  private static final int SHARDS_PER_FETCHER = 1_000;
+  private static final int SHARDS_PER_FETCHER = 2_000;
 
   private final Topology topology;
   private final int fetcherCount;
