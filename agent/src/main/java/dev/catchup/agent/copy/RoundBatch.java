@@ -50,14 +50,17 @@ final class RoundBatch {
   private static final long MAX_REQUEST_BYTE_COUNT = 4 << 20;
   private static final long OVERRIDE_BYTE_COUNT = 32;
 
-  private record Destination(AgentConfig sourceAgent, boolean isFlooded) {}
+  /** Has the agent's name, because hashing its configuration takes time for each of its shards. */
+  private record Destination(String agentName, boolean isFlooded) {}
 
-  private final Destination destination;
+  private final AgentConfig sourceAgent;
+  private final boolean isFlooded;
   private final Map<AuditedShard, CopyMessage> pendingMessages = new LinkedHashMap<>();
   private long byteCount;
 
-  private RoundBatch(Destination destination) {
-    this.destination = destination;
+  private RoundBatch(AgentConfig sourceAgent, boolean isFlooded) {
+    this.sourceAgent = sourceAgent;
+    this.isFlooded = isFlooded;
   }
 
   static List<RoundBatch> createBatches(List<Round> rounds) {
@@ -69,10 +72,11 @@ final class RoundBatch {
               + OVERRIDE_BYTE_COUNT * round.snapshot().overrides().size();
       Destination destination =
           new Destination(
-              round.sourceAgent(), round.isFlooded() || byteCount > MAX_REQUEST_BYTE_COUNT / 4);
+              round.sourceAgent().name(),
+              round.isFlooded() || byteCount > MAX_REQUEST_BYTE_COUNT / 4);
       RoundBatch batch = openBatches.get(destination);
       if (batch == null || batch.isFull()) {
-        batch = new RoundBatch(destination);
+        batch = new RoundBatch(round.sourceAgent(), destination.isFlooded());
         batches.add(batch);
         openBatches.put(destination, batch);
       }
@@ -83,7 +87,7 @@ final class RoundBatch {
   }
 
   boolean isFlooded() {
-    return destination.isFlooded();
+    return isFlooded;
   }
 
   /** Ends every round, whatever fails; {@code header} is a request without messages. */
@@ -120,14 +124,13 @@ final class RoundBatch {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readTime.startNanos()));
     AuditResponse response =
         client.exchangeMessages(
-            destination.sourceAgent(), request.build(), isSlow ? FLOOD_CALL_TIMEOUT : CALL_TIMEOUT);
+            sourceAgent, request.build(), isSlow ? FLOOD_CALL_TIMEOUT : CALL_TIMEOUT);
     Map<AuditedShard, Query> queries = new HashMap<>();
     int index = 0;
     for (AuditedShard shard : List.copyOf(pendingMessages.keySet())) {
       switch (AuditCodec.decodeSourceMessage(response.getMessages(index++))) {
         case Query query -> queries.put(shard, query);
-        case Judgement judgement ->
-            shard.finishRound(judgement, readTime, destination.sourceAgent().name());
+        case Judgement judgement -> shard.finishRound(judgement, readTime, sourceAgent.name());
         case Restart _ -> shard.abandonRound();
         case Refusal(Problem problem) ->
             shard.failRound(describeProblem(problem.reason(), problem.detail()));
@@ -174,8 +177,8 @@ final class RoundBatch {
   }
 
   private Problem describeProblem(Reason reason, String detail) {
-    AgentConfig agent = destination.sourceAgent();
     return new Problem(
-        reason, "source agent %s at %s: %s".formatted(agent.name(), agent.address(), detail));
+        reason,
+        "source agent %s at %s: %s".formatted(sourceAgent.name(), sourceAgent.address(), detail));
   }
 }
