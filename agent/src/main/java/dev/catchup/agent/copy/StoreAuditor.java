@@ -241,6 +241,7 @@ final class StoreAuditor implements AutoCloseable {
     if (readTime.storageCheckedNanos().isEmpty()) {
       shards.values().forEach(AuditedShard::skipRoundIfRestored);
     }
+    long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
         shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
@@ -252,8 +253,9 @@ final class StoreAuditor implements AutoCloseable {
         awaitedThreads.add(batchThread);
       }
     }
+    // A slow read overlaps the rounds of the one before, so that their times do not add up.
     for (Thread batchThread : awaitedThreads) {
-      batchThread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      batchThread.join(Duration.ofNanos(deadlineNanos - readNanos - System.nanoTime()));
     }
   }
 
