@@ -46,12 +46,18 @@ with 267 shards had saved 181 after a minute, and one with 2,667 needs 11 minute
 copy checkpoints. Files under 4 MiB are now not synced, and count as at least 128 KiB. One file for all shards would
 have to be rewritten whole, and would be lost whole when the assignment changes.
 
+## Where a restart's time goes
+
+`large-shard.yaml` first took 17 s for the copy agent and 9 s for the source agent, on three busy cores. On four to
+eight cores the same restart code took about 8 s and 6 s, so the miss was contention for the cores and the disk. The copy
+agent's 8.1 s were 2.6 s for the JVM, 1.3 s to load 850 MiB of checkpoints, 1.6 s for the first read, and 2.4 s for the
+scrub, the first round and the monitor's poll. The end of the scrub now wakes the store's thread, which saves half a
+round interval by calculation; that is below the difference between two runs.
+
 ## Not done
 
 The first scrub starts only after the first read, because the connectors' scrubs need what that read found.
-`large-shard.yaml` (figures in `docs/agents.md`) also showed the source agent falling over 3 s behind while a copy had
-600,000 to a million gaps. The likely cause is that a round holds the shard's lock for a time that grows with
-the gaps; full collections were not ruled out.
+Agents use no class data archive, which could save part of the JVM's start.
 
 After a failed read the index may hold half of that read, and the reader's state is unknown, so the
 store is scanned again. Reloading the checkpoint instead would cost a load per retry.
