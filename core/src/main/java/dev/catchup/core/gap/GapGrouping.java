@@ -4,6 +4,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -88,10 +89,13 @@ final class GapGrouping {
     }
     Map<Object, GroupBuilder> unconfirmed = new LinkedHashMap<>();
     boolean isExact = unconfirmedGaps.size() <= MAX_UNCONFIRMED_KEY_COUNT;
+    int movingGapCount = 0;
     for (Gap gap : unconfirmedGaps) {
       yieldPoint.run();
+      // Only its key identifies such a gap to the next tracker: it leaves any range of positions.
+      boolean isMoving = gap.validUntil == Positions.NONE && gap.getPosition() > gap.firstWatermark;
       Object group =
-          isExact
+          isExact || (isMoving && ++movingGapCount <= MAX_UNCONFIRMED_KEY_COUNT)
               ? gap
               : new Onset(
                   gap.evidence.kind(),

@@ -235,6 +235,24 @@ class GapConfirmationTest {
   }
 
   @Test
+  void keepsAgeOfCorruptHotKeyAmongManyGapsAcrossFailover() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.putRecord(99, 99, -1);
+    for (int key = 0; key < 40; key++) {
+      fixture.skipWrite(key, 1_000);
+    }
+    fixture.skipWrite(99, 1_000);
+    fixture.skipWrite(98, 1_000);
+    fixture.putRecord(98, 98, -1);
+    fixture.runRound();
+    fixture.skipWrite(99, 2_000);
+    fixture.replaceSession(fixture.runRounds(39));
+    fixture.skipWrite(99, 3_000);
+
+    assertThat(fixture.runRounds(8).gaps()).isNotEmpty().allMatch(GapGroup::isConfirmed);
+  }
+
+  @Test
   void keepsAgesOfManyKeysWhoseWritesAreDroppedAcrossFailover() {
     AuditFixture fixture = createVerifiedCopy(false);
     for (int key = 0; key < 40; key++) {
