@@ -27,6 +27,10 @@ public final class KeyTable {
   private static final double MAX_LOAD = 0.85;
   private static final double GROWTH_FACTOR = 1.25;
 
+  // Two of these steps equal one of the above. They keep the load of a large table above 0.76.
+  private static final double LARGE_GROWTH_FACTOR = Math.sqrt(GROWTH_FACTOR);
+  private static final long LARGE_CAPACITY = 1 << 17;
+
   private final int slotWordCount;
   private NativeBuffer buffer;
   private MemorySegment slots;
@@ -91,7 +95,7 @@ public final class KeyTable {
       return slot;
     }
     if (size + 1 > capacity * MAX_LOAD) {
-      resize((long) (capacity * GROWTH_FACTOR));
+      resize((long) (capacity * (capacity < LARGE_CAPACITY ? GROWTH_FACTOR : LARGE_GROWTH_FACTOR)));
       slot = probeSlot(keyHigh, keyLow);
     }
     setWord(slot, 0, keyHigh);
@@ -203,7 +207,10 @@ public final class KeyTable {
   }
 
   private NativeBuffer allocateSlots(long slotCount) {
-    return new NativeBuffer(slotCount * slotWordCount * Long.BYTES);
+    NativeBuffer allocated = new NativeBuffer(slotCount * slotWordCount * Long.BYTES);
+    // A probe would map the kernel's zero page first, and replacing that interrupts every core.
+    allocated.getSegment().fill((byte) 0);
+    return allocated;
   }
 
   private void copySlot(MemorySegment fromSlots, long fromSlot, long toSlot) {
