@@ -137,6 +137,8 @@ class ScenarioIT {
             List.of(
                 "@" + PROJECT_DIRECTORY.resolve("cli/jvm.options"),
                 "-XX:ActiveProcessorCount=" + CORE_COUNT,
+                // As for the nodes: optimizing compilation would take a tenth of two cores.
+                "-XX:TieredStopAtLevel=1",
                 "-Dcatchup.home=" + PROJECT_DIRECTORY,
                 "-cp",
                 "target/lib/*",
