@@ -78,3 +78,6 @@ second spilled into an off window. Most other on windows were slower than their 
 **New rule for PostgreSQL, fixed before the runs.** With the smaller fetches, three runs, each reported by itself: two agents and
 one agent at 5,000 writes/s, and two agents at 2,000 writes/s. The last is added because 5,000 writes/s take half of the primary's
 CPU on these machines even without auditing, which is less headroom than the scenario assumes.
+
+**Amendment, after the first of the three.** That run overloaded the primary in all three arms, also in off windows that
+followed no on window, so 5,000 writes/s measure nothing on these machines. The run with one agent uses 2,000 writes/s too.
