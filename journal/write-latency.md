@@ -50,8 +50,10 @@ Intervals are for on against off. Steal time on single machines moved between 0 
 | Kafka | Pilot; two machines with 7 to 8% steal time were then exchanged | 2 | 10 | 39.3 / 37.4 / 34.8 | 1.051 (0.861 to 1.823) |
 | Kafka | Seed 120 | 2 | 63 | 75.6 / 71.3 / 71.7 | 1.060 (0.880 to 1.308) |
 | Kafka | Seed 121 | 1 | 63 | 50.8 / 42.5 / 47.0 | 1.194 (1.010 to 1.380) |
+| Kafka | Seed 122 | 2 | 63 | 42.7 / 42.4 / 44.4 | 1.008 (0.957 to 1.061) |
 | PostgreSQL | Aborted after one block, because the 2-core load machine had 5 to 23% steal time | 2 | 1 | 63 / 183 / 65 | |
 | PostgreSQL | 5,000 writes/s | 2 | 10 | 9,200 / 4,186 / 45.0 | 2.20 (0.01 to 311) |
+| PostgreSQL | 5,000 writes/s, small fetches | 2 | 10 | 6,279 / 5,304 / 2,111 | 1.18 (0.42 to 3.65) |
 
 ### PostgreSQL: two causes
 
