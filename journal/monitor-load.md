@@ -1,0 +1,41 @@
+# A monitor's CPU time and query latency
+
+## Problem
+
+The goals are 10,000 status queries per second at a p99 of 10 ms, and 200,000 view-shards on one core. Every run below had
+four vCPUs for three monitors, 200 stand-in agents and the client, on a 32-vCPU machine with a load average of 40 to 85.
+Profiles are from async-profiler.
+
+The first run measured the benchmark: Armeria's client used a whole core and paused for up to 240 ms, and 11,883 queries
+failed. `QueryLoad` uses Netty's HTTP/2 codec directly, and raises the rate in steps. All figures here use it.
+
+## Changes
+
+| Profile showed | Change | Its own effect, in single runs |
+|---|---|---|
+| Armeria's route caches hold 4,096 paths, so they only missed and evicted, and Netty sampled buffers for leaks: 11% of the CPU time | Both are off | p50 15.4 to 8.0 ms, p99 96 to 53 ms |
+| The read barrier ran back to back, with a thread switch for each response | At most one read per 2 ms, and a direct executor | With the next two rows: p50 4.4 ms, p99 24 ms |
+| From the code: a writer that waits for a full listing blocks every later reader | A single verdict's read overtakes waiting writers | Not measured alone |
+| The views `a` to `e` collided five to a bucket, as do `replica-a` and `replica-b` | Another hash code for `ViewShard` | Not measured alone |
+| One `writev` per response was 20% | Flushes are consolidated | No change beyond the noise |
+| Each batch of 1,000 assignments compared the whole inventory: 43% of a starting monitor with 200,000 view-shards | The difference is updated per view-shard | Under 4% |
+| Copying the evidence in young collections was 34% of collection | Reports share their names and their empty list | 29% |
+
+## What failed
+
+| Idea | Result, in single runs |
+|---|---|
+| Huge pages | p99 60 against 53 ms |
+| ZGC | p99 108 against 53 ms, and later 252 against 24 ms. It let the heap grow to its limit of 4 GB |
+| Generational Shenandoah | p99 14.6 against 23.5 ms. Not the default, because not every JDK has it, and its memory use was not measured |
+
+## What is left
+
+Under queries, catchup's own handler is 9% of the monitor's CPU time; Armeria, Netty and their system calls are 43%. Each
+young collection copies the evidence of all view-shards, because all of it was replaced since the last: a pause of about 10 ms
+every second or two, which alone reaches the 99th percentile. The benchmark's processes also keep the four vCPUs about 80% busy,
+so each of a query's thread switches can wait for a core.
+
+In collection, the garbage collector is 29% and cache misses in the hash tables about 20%. G1 answers the pauses by growing the
+heap to its limit. Evidence in mutable arrays, indexed by view and shard, would remove most of both, and most of the time of
+`explain` for an absent key, which is 20,000 such lookups. It was not built.
