@@ -1,6 +1,7 @@
 package dev.catchup.connector.rocksdb;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A half-open range of storage keys in bytewise order. */
 final class KeyRange {
@@ -42,5 +43,17 @@ final class KeyRange {
   boolean overlapsRange(KeyRange other) {
     return Arrays.compareUnsigned(start, other.end) < 0
         && Arrays.compareUnsigned(other.start, end) < 0;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyRange range
+        && Arrays.equals(start, range.start)
+        && Arrays.equals(end, range.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(start) + Arrays.hashCode(end);
   }
 }

@@ -22,6 +22,9 @@ final class RangeReader<T extends AbstractRocksIterator<?>> {
   /** How many bytes longer than the last readable key a block boundary may be. */
   private static final int EXTRA_KEY_LENGTH = 64;
 
+  /** The distance between keys without extra bytes, where nearly every block boundary lies. */
+  private static final BigInteger GRID_STEP = BigInteger.ONE.shiftLeft(8 * EXTRA_KEY_LENGTH);
+
   /** The resolution at which readable blocks between two damaged ones are searched. */
   private static final int PROBE_COUNT = 256;
 
@@ -78,7 +81,8 @@ final class RangeReader<T extends AbstractRocksIterator<?>> {
     int length = Math.max(start.length, end.length) + EXTRA_KEY_LENGTH;
     BigInteger origin = encodeKey(start, length);
     BigInteger limit = encodeKey(end, length);
-    BigInteger distance = BigInteger.ONE;
+    BigInteger distance =
+        canSeek(origin.add(GRID_STEP).min(limit), length) ? BigInteger.ONE : GRID_STEP;
     while (origin.add(distance).compareTo(limit) < 0 && !canSeek(origin.add(distance), length)) {
       distance = distance.shiftLeft(1);
     }
@@ -89,20 +93,31 @@ final class RangeReader<T extends AbstractRocksIterator<?>> {
     while (low.add(step).compareTo(high) < 0 && !canSeek(low.add(step), length)) {
       low = low.add(step);
     }
-    high = bisectKeys(low, low.add(step).min(high), length);
+    high = bisectKeys(low, low.add(step).min(high), GRID_STEP, length);
+    if (canSeek(high.subtract(BigInteger.ONE), length)) {
+      high = bisectKeys(low, high, BigInteger.ONE, length);
+    }
     return high.equals(limit) ? end : decodeKey(high, length);
   }
 
-  private BigInteger bisectKeys(BigInteger low, BigInteger high, int length) throws IOException {
-    while (high.subtract(low).compareTo(BigInteger.ONE) > 0) {
-      BigInteger middle = low.add(high).shiftRight(1);
+  /**
+   * Lowers {@code high} to the lowest multiple of {@code unit} above {@code low} that is readable.
+   */
+  private BigInteger bisectKeys(BigInteger low, BigInteger high, BigInteger unit, int length)
+      throws IOException {
+    while (true) {
+      BigInteger first = low.divide(unit).add(BigInteger.ONE);
+      BigInteger last = high.subtract(BigInteger.ONE).divide(unit);
+      if (first.compareTo(last) > 0) {
+        return high;
+      }
+      BigInteger middle = first.add(last).shiftRight(1).multiply(unit);
       if (canSeek(middle, length)) {
         high = middle;
       } else {
         low = middle;
       }
     }
-    return high;
   }
 
   private boolean canSeek(BigInteger key, int length) throws IOException {

@@ -15,6 +15,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -134,14 +136,18 @@ final class Scrubber {
   }
 
   private void updateDamage(TableFile file, @Nullable Damage damage) {
-    Damage previous = damageByFileNumber.remove(file.number());
-    if (previous != null) {
-      damageLog.addChangedRanges(previous.unreadableRanges);
-    }
-    if (damage != null) {
-      damageByFileNumber.put(file.number(), damage);
-      damageLog.addChangedRanges(damage.unreadableRanges);
-    }
+    Damage previous =
+        damage == null
+            ? damageByFileNumber.remove(file.number())
+            : damageByFileNumber.put(file.number(), damage);
+    Set<KeyRange> oldRanges = previous == null ? Set.of() : Set.copyOf(previous.unreadableRanges);
+    Set<KeyRange> newRanges = damage == null ? Set.of() : Set.copyOf(damage.unreadableRanges);
+    // Scanning known damage again with each new flip would take quadratic time.
+    List<KeyRange> changedRanges =
+        Stream.concat(oldRanges.stream(), newRanges.stream())
+            .filter(range -> oldRanges.contains(range) != newRanges.contains(range))
+            .toList();
+    damageLog.addChangedRanges(changedRanges.isEmpty() ? List.copyOf(newRanges) : changedRanges);
   }
 
   /** The store serves cached pages from memory. Direct I/O keeps the rest out of the cache. */
