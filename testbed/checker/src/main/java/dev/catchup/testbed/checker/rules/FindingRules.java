@@ -108,7 +108,10 @@ final class FindingRules {
     matches.stream().forEach(index -> recordDetection(index, finding, lifetime));
     // No journal tells which other records a flipped bit made unreadable, or when they were
     // repaired.
-    boolean namesOnlyBitFlip = finding.recordCount() == 1 && !matches.isEmpty();
+    boolean namesOnlyBitFlip =
+        finding.recordCount() == 1
+            && matches.stream()
+                .anyMatch(index -> gaps.get(index).start().earliest() <= firstReadTime);
     if (truth.firstBitFlipTime() <= firstReadTime
         && !namesOnlyBitFlip
         && !truth.hasIsolatedBitFlips()) {
