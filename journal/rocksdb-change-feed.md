@@ -64,3 +64,17 @@ A test compares the result with point lookups on the writer's handle, and expose
   same damaged block sometimes reported success. Each probe now uses a new iterator.
 - A handle without a filter policy ignores the stored Bloom filters. It reported older records under a
   damaged block as unreadable, although the writer served them.
+
+## Many flipped bits in one store
+
+`peak-detection.yaml` flips about 60 bits in each `replica-b` store. At `48f99b9`, 126 gaps missed the 60 s limit, the
+slowest by a minute. The scrub found each flip on time; the scans that followed were slow. The search for the end of one
+damaged block took about 1,300 seeks, each over some 60 files, and each new flip in a file rescanned all its earlier ones.
+The search now tries keys of ordinary length first, and only changed ranges are scanned. The two were not timed apart.
+
+One copy host of that scenario, with 124 flips in RocksDB and Lucene; one run each, side by side on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Detection: p50 / p99 / max (s) | 18.6 / 88.0 / 90.7 | 22.5 / 46.7 / 50.1 |
+| CPU seconds of the copy agent | 268 | 103 |
