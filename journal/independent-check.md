@@ -1,58 +1,86 @@
 # Independent check
 
-A model-run check that used only the stated promises, the README and `docs/`: neither the implementation nor the
-testbed's checker. Its recorder and checker were throwaway Python scripts, and are not in the repository.
+A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
+nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
 
 ## Promises
 
 | Promise | Rule on the recorded replies |
 |---|---|
-| P1 | The verified position is below every entry that the copy has not applied, and every damaged record. A damaged copy is not `CAUGHT_UP` |
-| P2 | A fault is listed within 60 s, with its key; a skip also with its position and kind, unless the source took a new snapshot. Every finding matches a fault |
-| P3 | A verdict other than `UNKNOWN` has a position, a time and an age of at most 10 s. Its position covers every write acknowledged before that age. An outage of 10 s is `UNKNOWN`, with a reason and its age |
-| P4 | Once a monitor has listed a fault, every reply lists it until its repair, or says `no_quorum`. Without a majority, none answers otherwise |
-| Findings | An ID names one record. Acknowledgements survive unless all disks are lost. A repair closes the finding |
-| Statuses | `CAUGHT_UP` is within `max_lag`. `MISSING` has a finding. Repaired copies end as `CAUGHT_UP` |
-| `explain`, `wait` | A damaged record is not `CAUGHT_UP`, and an intact one is not `MISSING`. `wait` succeeds only on current evidence |
-| Not checked | P5, flipped bits, floods, hot-key faults, partitions, full disks, TTL, throttles, export, backups, reloads, TLS, other connectors |
+| P1 | Under every status, the copy was correct through `verified_position` at one instant between the stated age and the reply. That position covers no finding |
+| P2 | A gap is in a finding after 60 s on P2's clock. A finding names a key that had a gap, at one of that key's positions. So lag, replays and repeated values are never findings |
+| P3 | A verdict other than `UNKNOWN` has a position, a time and an age of at most 10 s. The position covers every write acknowledged before that age, within 0.1 s. After 10.5 s of a broken link the status is `UNKNOWN`, with a reason and its age. No view-shard is omitted |
+| P4 | Once any monitor has listed a key, every later status, list and complete export has it until its repair, or says `no_quorum`. A monitor without a majority says nothing else |
+| Findings | An ID names one finding, and an acknowledgement stays, unless all monitors lose their disks. A finding closes within 15 s of its repair, on P2's clock |
+| Statuses | `CAUGHT_UP` is within `max_lag` + 1 s. Neither it nor `LAGGING` hides a gap of 6 s. `MISSING` has a finding. Repaired copies end as `CAUGHT_UP` on every monitor |
+| `explain` | The source state was true within its age. A wrong record is not `CAUGHT_UP`, a lost one not `behind`, and an intact one not `MISSING`. No healthy answer rests on expired evidence |
+| `wait` | It succeeds only on current evidence that verifies the position |
+| Not checked | P5; flipped bits and the scrub; copies other than PostgreSQL tables, and standbys; Debezium; failover, truncation or old disks of the stores; floods above 1,024 findings; full disks; clock skew; TTL; throttles; `recheck`; backups; reloads; incidents; metrics; the UI; the command line; a finding's kind; the value of `lag_seconds`; `explain` by position |
 
 ## Method
 
-PostgreSQL 18.6 with one table of about 2,600 rows and 150 writes/s, a logical subscriber (`contiguous`), and a sink
-that a script applies (inferred watermark). Three monitors, two source agents and one copy agent ran as separate
-processes with default timeouts. A `test_decoding` slot gave the true positions. Two clients per monitor recorded
-every request and reply on one monotonic clock.
+Three monitors, two source agents and one copy agent run with TLS and default timeouts. The source is PostgreSQL 18, or
+one Kafka 4.4 broker with two partitions, which compacts after about 10 s in the `kafka-compacted` runs. It takes about
+120 row writes per second over 3,500 to 6,000 keys: hot keys, deletes, archived rows, new keys, and keys that alternate
+between two values. Each source has two views in PostgreSQL tables:
 
-Each run deletes, alters and inserts rows, skips inserts, updates and deletes, repairs them, and stops both appliers
-for 52 s. Meanwhile it stages 16 outages in a seeded order: SIGKILL, SIGSTOP, or an empty or old data directory, for the
-leader, one, two and all monitors and for the agents; SIGKILL or SIGSTOP for the databases. A dense run injects a fault
-every 1.5 s. A sparse run has one at a time, so that healthy verdicts are tested too. The P2 clock excludes the
-documented outages, and 8 s for each restart. The checker caught all four wrong replies planted in a record.
+| Source | `contiguous` view | Filtered view with an inferred watermark |
+|---|---|---|
+| PostgreSQL | A logical subscriber | A script's sink |
+| Kafka | A script's consumer, with group offsets | A script's sink, with `position_column` |
 
-## Results
+The ground truth is the source's log and the copy server's WAL, read by `test_decoding` every 0.15 s. Its replay must
+equal the final tables. Five clients per monitor record status, findings, export, `explain`, `wait` and acknowledgements.
 
-| Commit | Seed | Verdicts | Faults | Listed | Longest detection, subscriber / sink | Violations |
-|---|---|---|---|---|---|---|
-| `9b89a69` | 101, dense | 8,049 | 123 | 109 | 6.5 s / 47.1 s | `explain`: 5 replies |
-| `9b89a69` | 102, 103, sparse | 14,291 | 29 | 12 | 8.2 s / 4.2 s | `explain`: 5 replies |
-| `bff86a2` | 105, dense | 9,114 | 123 | 107 | 8.1 s / 47.3 s | `explain`: 1 reply |
-| `bff86a2` | 106, sparse, with lag in 10 more outages | 10,415 | 15 | 11 | 5.4 s / 2.3 s | None |
-| `ede8b4f` | 201, dense | 9,216 | 124 | 94 | 24.9 s / **75.5 s** | **P2: 2 faults**; `explain`: 10 replies |
-| `ede8b4f` | 202, sparse | 7,666 | 15 | 6 | 6.3 s / none | None |
+- **Faults**: deleted, altered, reverted and phantom rows; up to 120 rows at once; skipped inserts, updates and deletes; a
+  hot key whose every write is dropped; stopped and replaying appliers; a skip after which the applier stops and the key is
+  rewritten. Dense runs start one every 5 s in each view. Sparse runs have one at a time, so that healthy verdicts are tested.
+- **Outages on one machine**: SIGKILL, SIGTERM, SIGSTOP, and empty or old data directories, for 0.5 to 20 s. `redundant`
+  hits the leader, one monitor or one source agent; `disk-loss` hits groups of nodes; `mixed` adds the stores.
+- **Outages on nine machines**: one-way and two-way partitions of up to 75 s, and a power loss of each kind of node.
 
-The faults that were not listed were repaired before their 60 s had passed. No run had a false finding, or broke P1,
-P4, or P3 for a verdict. At `bff86a2`, truncated copies, and a copy and a primary restored from old disks, ended with
-exactly as many missing records as the tables differed by.
+P2's clock stops during the documented outages and for 8 s after each. A case that `docs/guarantees.md` lists as a limit is
+counted apart, if the record shows that limit's conditions. `plant.py` falsifies a record in 19 ways, and each fired its rule.
 
-- **P2.** In seed 201 the source agents restarted 19 s apart while the sink was behind. It was
-  `history_unavailable` until its applier resumed, and the ages of its gaps restarted. Two faults took 117 s by the
-  wall clock. Gaps and positions now [survive a snapshot](postgresql-connector.md#what-survives-a-snapshot).
-- **`explain`.** For a key that no shard has, a view with a left-over row was `CAUGHT_UP`, with no age, even
-  on expired evidence. `8f0d4d8` requires usable evidence. Seed 201 still got that answer under `history_unavailable`.
-  Any problem of the evidence now prevents it, also under `MISSING`.
-- **Positions.** A new snapshot of the source moved open findings to its own position; they now keep theirs.
+## Defects found
 
-The check has not been repeated since these three fixes.
+| | Defect | Seeds | Outcome |
+|---|---|---|---|
+| 1 | A repaired finding stayed open while the applier was stopped on a compacted topic | 2, 302, 307, 312, 321 | Fixed in `ba740b9` |
+| 2 | P2, P4: a disabled subscription had the watermark -1 after a restart, so damage went unreported and a rebuild omitted findings | 301, 306, 311 | Fixed in `33941b4` |
+| 3 | P2: when a source agent read the source again, a repeated value moved a stopped sink's inferred watermark to the head. Hundreds of rows that were only behind became findings | 301, 306, 311, 312, 331, 332 | Fixed in `518e55a`, `7f89817` |
+| 4 | P2: compaction excused a gap that had been seen, once the applier stopped | 302, 304, 307, 312, 321, 331 | Fixed in `64bfece`, `7f89817`. One that no round saw is a limit |
+| 5 | P2: no finding was committed while only the leader was cut off from the copy agent (87 s) | 312 | Fixed in `e061629` |
+| 6 | A finding that was repaired during an agent's failover stays open until the copy catches up (220 s) | 342, 352 | A documented limit |
+| 7 | P2: the age of a corrupt hot key restarted with the copy agent (70 s) | 343 | Fixed in `13866f1` |
+| 8 | P2: a hot key's gap of 44 s was dropped on failover to a source agent that had rebuilt from the compacted log (75 s) | 351 | Open |
 
-The setup worked at the first attempt. The manual lacked an example with three monitors and these three behaviors, and
-the runbook did not cover PostgreSQL under `copy_unreadable` and `history_unavailable`. All are now documented.
+Defects 1 to 4, 6 and 8 need an applier that stays stopped while something else happens. Defect 3 was a documented limit
+("can be placed too far ahead"), but any column with few values triggered it.
+
+## Results before the last fix
+
+| Commit | Seeds | Violations |
+|---|---|---|
+| `5dcad0e` | 1, 2 (70 s, no outages); 301 to 307; 311, 312 (nine machines) | Defects 1 to 5. None in 1, 303, 305 |
+| `b47b1d4` | 321, 322 | Defects 1 and 4. None in 322 |
+| `c53d43b` | 331 to 333 | Defects 3 and 4. In 333, one gap took 60.25 s after every node had lost its disk; in 331, a finding closed late while agents took 30 s to start |
+| `e061629` | 341 to 343 | Defects 6 and 7. Limits in 341 (P2, and P4 after the loss of all monitors' disks) and 342 (P2) |
+| `7dd273b` | 351, 352 | Defects 6 and 8. A limit of P2 in 352 |
+
+Seeds 331 to 343 ran three at a time on four busy cores, where a node often needed more than the 8 s to recover.
+
+The checker was wrong four times, each corrected before the final runs. It took a null key in an incomplete export for a
+false finding, and ignored the age in a `never_committed` message. It expected `UNKNOWN` from a reply that arrived after
+the outage had ended, and rejected "correctly absent" for a row that a later delete matched. `plant.py` showed that the
+rule for `behind` missed most cases.
+
+## Earlier checks
+
+Their scripts were not kept, and they used PostgreSQL on one machine. Seven runs at `9b89a69`, `bff86a2` and `ede8b4f`
+(seeds 101 to 202; 58,751 verdicts) found no false finding, and no violation of P1, P3 or P4. They found that `explain`
+called a left-over row `CAUGHT_UP` on unusable evidence, and that a new PostgreSQL snapshot
+[moved findings and restarted the ages of gaps](postgresql-connector.md#what-survives-a-snapshot) (75.5 s).
+
+An interrupted check found `never_committed` for a committed key after a source agent's crash (`e90904a`), omitted findings
+after the monitors and the copy agent lost their disks (`a84a3d4`), and the first form of defect 4.

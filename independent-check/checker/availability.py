@@ -37,6 +37,7 @@ class Availability:
                 if outage["process"] == link[1]:
                     certain |= get_ticks(outage["start"], outage["end"])
                     possible |= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
+        self._copy_agent_ticks = self._get_link(self._possible, COPY_AGENT, COPY)
         self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
         self._source_read_ticks = set.union(*(self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS))
         self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
@@ -58,11 +59,13 @@ class Availability:
     def count_clock_seconds(self, view, start, end):
         return len(self.get_clock_ticks(view, start, end)) * TICK_SECONDS
 
-    def count_agent_failures(self, start, end):
-        """Returns how many of the copy agent and the pair of source agents were down at some time in the interval."""
-        driver_host, ticks = self._plan["driver_host"], get_ticks(start, end)
-        groups = [COPY_AGENT], SOURCE_AGENTS
-        return sum(any(ticks & self._possible[driver_host, agent] for agent in group) for group in groups)
+    def has_double_failure(self, start, end):
+        """Tells whether the copy agent and a source agent failed within RECOVERY_SECONDS of each other."""
+        return bool(get_ticks(start, end) & self._copy_agent_ticks & self._source_read_ticks)
+
+    def has_agent_failure(self, start, end):
+        ticks = get_ticks(start, end)
+        return bool(ticks & self._copy_agent_ticks or ticks & self._source_read_ticks)
 
     def is_undisturbed(self, view, monitor, time):
         tick = round(time / TICK_SECONDS)
@@ -102,7 +105,7 @@ class Availability:
             return set.union(*(self._get_link(self._possible, *link) for link in links))
 
         ticks = set.intersection(*(get_majority_ticks(*pair) for pair in itertools.combinations(MONITORS, 2)))
-        ticks |= self._get_source_path(self._possible) | self._get_link(self._possible, COPY_AGENT, COPY)
+        ticks |= self._get_source_path(self._possible) | self._copy_agent_ticks
         if self._plan["views"][view]["watermark"] == "group":
             ticks |= self._get_link(self._possible, COPY_AGENT, SOURCE)
         return ticks

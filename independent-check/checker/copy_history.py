@@ -61,6 +61,9 @@ class CopyHistory:
         """Yields the gaps that held throughout the interval."""
         return (gap for gaps in self.certain_gaps.values() for gap in gaps if gap.start <= start and end <= gap.end)
 
+    def get_last_possible_gap(self, key, time):
+        return next((gap for gap in reversed(self.possible_gaps.get(key, [])) if gap.start <= time), None)
+
     def _select_polls(self, start, end):
         return bisect.bisect_left(self._ends, start), bisect.bisect_right(self._starts, end)
 

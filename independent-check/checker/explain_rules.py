@@ -14,11 +14,13 @@ def check_explanations(truth, replies):
             key = reply["request"][1]["key"]
             shard = get_shard(truth.plan, key)
             for record in reply["body"]["records"]:
-                rules = list(_check_source_state(truth.source_logs[shard].get_versions(key), key, reply, record))
-                for answer in record["views"]:
-                    rules += _check_answer(truth, truth.histories[answer["view"], shard], key, reply, record, answer)
-                for rule in rules:
+                for rule in _check_source_state(truth.source_logs[shard].get_versions(key), key, reply, record):
                     yield rule, reply, record
+                for answer in record["views"]:
+                    history = truth.histories[answer["view"], shard]
+                    gap = history.get_last_possible_gap(key, reply["received"])
+                    for rule in _check_answer(truth, history, key, reply, record, answer):
+                        yield rule, reply, {"view": answer["view"], "gap": gap, "record": record}
 
 
 def _check_source_state(versions, key, reply, record):
@@ -54,10 +56,9 @@ def _check_answer(truth, history, key, reply, record, answer):
                 if truth.availability.count_clock_seconds(answer["view"], gap.start, start) > HEALTHY_WITH_GAP_SECONDS:
                     yield "explain behind_for_lost_record"
     elif answer["status"] == "MISSING":
-        gaps = [gap for gap in history.possible_gaps.get(key, []) if gap.start <= end]
+        gap = history.get_last_possible_gap(key, end)
         if (
-            not gaps
-            or truth.availability.count_clock_seconds(answer["view"], min(gaps[-1].end, end), end)
-            > CLOSE_TIMEOUT_SECONDS
+            not gap
+            or truth.availability.count_clock_seconds(answer["view"], min(gap.end, end), end) > CLOSE_TIMEOUT_SECONDS
         ):
             yield "explain missing_for_intact_record"

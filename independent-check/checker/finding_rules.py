@@ -48,12 +48,12 @@ def _check_foundation(truth, view, history, listings):
     for listing in listings:
         reply = listing.reply
         for key in list_named_keys(listing):
-            gaps = [gap for gap in history.possible_gaps.get(key, []) if gap.start <= reply["received"]]
-            if not gaps:
+            gap = history.get_last_possible_gap(key, reply["received"])
+            if not gap:
                 yield "P2 false_finding", reply, {"view": view, "key": key}
-            elif listing.is_complete and gaps[-1].end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
-                if truth.availability.count_clock_seconds(view, gaps[-1].end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
-                    yield "findings not_closed", reply, {"view": view, "gap": gaps[-1]}
+            elif listing.is_complete and gap.end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
+                if truth.availability.count_clock_seconds(view, gap.end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
+                    yield "findings not_closed", reply, {"view": view, "gap": gap}
         for finding in listing.findings:
             identity = tuple(
                 finding[name] for name in ("id", "first_key", "from_position", "to_position", "record_count")

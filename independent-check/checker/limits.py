@@ -1,49 +1,72 @@
-"""Tells which violations of P2 and P4 the manual lists as limits. They are counted apart, not ignored."""
+"""Tells which violations docs/guarantees.md lists as limits. They are counted apart, not ignored."""
 
 from checker.availability import TICK_SECONDS
-from checker.finding_rules import DETECTION_TIMEOUT_SECONDS
+from checker.finding_rules import CLOSE_TIMEOUT_SECONDS, DETECTION_TIMEOUT_SECONDS
 from deployment.topology import COPY_AGENT, MONITORS
 from workload.sources import get_shard
 
-# An audit round has certainly seen a gap of this age.
+# An audit round has certainly seen a gap, or an entry, of this age.
 OBSERVATION_SECONDS = 3
 
 
 def find_limit(truth, rule, reply, detail):
-    """Returns the name of the limit in docs/guarantees.md that covers the violation, or None."""
-    if rule not in ("P2 gap_not_reported", "P4 finding_forgotten") or truth.plan["source"] == "kafka":
+    """Returns the name of the limit that covers the violation, or None. Each needs a copy that is behind."""
+    if rule not in _LIMITS or not detail["gap"] or truth.plan["source"] == "kafka":
         return None
-    gap, view, availability = detail["gap"], detail["view"], truth.availability
-    history = truth.histories[view, get_shard(truth.plan, gap.key)]
-    name, applies = (
-        ("behind_history", _is_behind_snapshot)
-        if truth.plan["source"] == "postgresql"
-        else ("compaction", _is_superseded_above_progress)
-    )
-    end = reply["sent"] if reply else gap.end
-    if rule == "P4 finding_forgotten":
-        outages = [outage for outage in availability.outages if gap.start < outage["start"] < end]
+    name, is_covered = _LIMITS[rule]
+    case = _Case(truth, detail["view"], detail["gap"])
+    if not is_covered(case, reply["sent"] if reply else case.gap.end):
+        return None
+    return name or ("behind_history" if truth.plan["source"] == "postgresql" else "compaction")
+
+
+class _Case:
+    """One gap, on a PostgreSQL source or a compacted topic."""
+
+    def __init__(self, truth, view, gap):
+        self._view, self.gap, self._availability = view, gap, truth.availability
+        self._is_compacted = truth.plan["source"] == "kafka-compacted"
+        self._history = truth.histories[view, get_shard(truth.plan, gap.key)]
+
+    def is_detection_excused(self, end):
+        ticks = self._availability.get_clock_ticks(self._view, self.gap.start, end)
+        remaining_tick_count = sum(not self._is_undecidable(tick * TICK_SECONDS) for tick in ticks)
+        return remaining_tick_count * TICK_SECONDS <= DETECTION_TIMEOUT_SECONDS
+
+    def is_loss_excused(self, time):
+        outages = [outage for outage in self._availability.outages if self.gap.start < outage["start"] < time]
         lost_disks = {outage["process"] for outage in outages if outage["action"].endswith("_disk")}
         restarts = {outage["process"] for outage in outages if outage["action"] != "pause"}
-        is_lost_everywhere = lost_disks >= set(MONITORS) and COPY_AGENT in restarts
-        return f"loss_of_most_disks, {name}" if is_lost_everywhere and applies(truth, view, history, gap, end) else None
-    times = [tick * TICK_SECONDS for tick in availability.get_clock_ticks(view, gap.start, end)]
-    remaining_seconds = TICK_SECONDS * sum(not applies(truth, view, history, gap, time) for time in times)
-    return name if remaining_seconds <= DETECTION_TIMEOUT_SECONDS else None
+        return lost_disks >= set(MONITORS) and COPY_AGENT in restarts and self._is_undecidable(time)
+
+    def is_late_closing_excused(self, time):
+        is_behind = any(self._is_behind_history(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
+        repair_time = self.gap.end
+        return is_behind and self._availability.has_agent_failure(repair_time - 1, repair_time + OBSERVATION_SECONDS)
+
+    def _is_behind_history(self, time):
+        """PostgreSQL: the copy lacks an entry from before the last time that a source agent lost the source."""
+        commit_time = self._history.source_log.get_entry_above(self._history.get_progress(time)).latest
+        if commit_time > time - OBSERVATION_SECONDS:
+            return False
+        return self._is_compacted or self._availability.is_source_read_interrupted(commit_time, time)
+
+    def _is_undecidable(self, time):
+        """Compaction explains a gap whose key was written again, but one that was seen must survive one failure."""
+        if not self._is_compacted:
+            return self._is_behind_history(time)
+        versions, progress = self._history.source_log.get_versions(self.gap.key), self._history.get_progress(time)
+        later_version = next((entry for entry in versions if entry.position > progress), None)
+        if later_version is None or later_version.latest > time - OBSERVATION_SECONDS:
+            return False
+        visible_seconds = self._availability.count_clock_seconds(self._view, self.gap.start, later_version.earliest)
+        return visible_seconds <= OBSERVATION_SECONDS or self._availability.has_double_failure(self.gap.start, time)
 
 
-def _is_behind_snapshot(truth, view, history, gap, time):
-    """Tells whether the copy lacks an entry from before the last time that a source agent lost the source."""
-    first_unapplied_entry = history.source_log.get_entry_above(history.get_progress(time))
-    is_lagging = first_unapplied_entry.latest < time - 2
-    return is_lagging and truth.availability.is_source_read_interrupted(first_unapplied_entry.latest, time)
-
-
-def _is_superseded_above_progress(truth, view, history, gap, time):
-    """Tells whether compaction could explain the gap. A gap that was seen earlier must survive one failure."""
-    versions = history.source_log.get_versions(gap.key)
-    later_version = next((entry for entry in versions if entry.position > history.get_progress(time)), None)
-    if later_version is None or later_version.latest > time - 2:
-        return False
-    was_seen = truth.availability.count_clock_seconds(view, gap.start, later_version.earliest) > OBSERVATION_SECONDS
-    return not was_seen or truth.availability.count_agent_failures(gap.start, time) > 1
+# For each rule: the limit's name if it is the same for both sources, and its condition.
+_LIMITS = {
+    "P2 gap_not_reported": (None, _Case.is_detection_excused),
+    "P4 finding_forgotten": ("loss_of_most_disks", _Case.is_loss_excused),
+    "findings not_closed": ("late_closing", _Case.is_late_closing_excused),
+    "explain missing_for_intact_record": ("late_closing", _Case.is_late_closing_excused),
+}
