@@ -94,11 +94,12 @@ public final class ShardOutcome {
     }
     String historyId = dated.gaps().historyId();
     Stream<GapGroup> gaps = advanceAges(dated.gaps().gaps(), dated.nanos());
-    if (monitorGaps == null
+    if (isSessionStarting
         && judged != null
-        && !judged.result().isComplete()
+        && (monitorGaps != null || !judged.result().isComplete())
         && judged.result().historyId().equals(historyId)) {
       // Results stay incomplete while the copy is behind the history, and may add gaps meanwhile.
+      // A monitor's list may predate the last result too.
       gaps = Stream.concat(gaps, advanceAges(judged.result().gaps(), lastResultNanos));
     }
     return dated.gaps().withGaps(gaps.toList());

@@ -32,6 +32,14 @@ class ShardOutcomeTest implements Environment {
   }
 
   @Test
+  void handsOverItsOwnGapsTogetherWithThoseOfAMonitor() {
+    recordResult(true, List.of(createGap(1)));
+    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0));
+
+    assertThat(outcome.getKnownGaps(true).gaps()).containsExactly(createGap(2), createGap(1));
+  }
+
+  @Test
   void ignoresGapsOfAMonitorThatReturnsMuchLater() {
     recordResult();
     nowNanos += Duration.ofMinutes(1).toNanos();
