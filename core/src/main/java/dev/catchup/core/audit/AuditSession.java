@@ -260,8 +260,10 @@ public final class AuditSession {
     undecidedCount = judge.getUndecidedCount();
     lastWatermark = watermark;
 
+    // An omitted row reads as absent, which would be correct until its key was first written.
+    boolean hasUnknownContent = start != null && start.hasUnreadableRows() && tracker.hasDamage();
     long verified =
-        source.getFirstPosition() > 0 || tracker.hasUntrackedRange()
+        source.getFirstPosition() > 0 || hasUnknownContent || tracker.hasUntrackedRange()
             ? Positions.NONE
             : assessment.findVerifiedPosition(context.head());
     inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);

@@ -22,6 +22,9 @@ public final class Gap {
   /** Whether the gap appeared with a scan that omitted damaged rows. */
   boolean isAfterDamagedScan;
 
+  /** Whether the gap appeared with a fall of the watermark, so that its entry may be in flight. */
+  boolean isAfterRewind;
+
   boolean isConfirmed;
 
   /** Meaningful once the gap is confirmed. */

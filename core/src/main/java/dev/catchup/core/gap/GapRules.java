@@ -25,7 +25,8 @@ public record GapRules(boolean isWatermarkContiguous, Duration gapTimeout) {
     }
     Long lastWriteNanos = evidence.lastWriteNanos();
     boolean isAtRest = lastWriteNanos == null || hasTimedOut(lastWriteNanos, nowNanos);
-    boolean wasCorrect = gap.wasVerified || (gap.wasApplied && !mayBeReplay);
+    boolean wasCorrect =
+        (gap.wasVerified && !gap.isAfterRewind) || (gap.wasApplied && !mayBeReplay);
     return isWatermarkContiguous || (wasCorrect && isAtRest);
   }
 

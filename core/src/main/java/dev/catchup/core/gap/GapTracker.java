@@ -108,6 +108,11 @@ public final class GapTracker {
         && groups.stream().anyMatch(group -> group.isConfirmed() && !groupIds.contains(group.id()));
   }
 
+  /** Returns whether some gap is a finding, or appeared with a scan that omitted damaged rows. */
+  public boolean hasDamage() {
+    return gaps.values().stream().anyMatch(gap -> gap.isConfirmed || gap.isAfterDamagedScan);
+  }
+
   public boolean isTracked(KeyId key) {
     return gaps.containsKey(key);
   }
@@ -178,6 +183,7 @@ public final class GapTracker {
       long firstSeenNanos = wasUntracked ? untrackedSinceNanos : roundNanos;
       Gap newGap = new Gap(evidence, roundNumber, watermark, firstSeenNanos, wasVerified);
       newGap.isAfterDamagedScan = isAfterDamagedScan;
+      newGap.isAfterRewind = watermark < verifiedWatermark;
       gaps.put(evidence.key(), newGap);
       return newGap;
     }

@@ -153,6 +153,33 @@ class GapConfirmationTest {
     assertThat(listConfirmed(fixture.runRounds(2))).hasSize(confirmedCount);
   }
 
+  @Test
+  void provesNoPositionForAnUnreadableRecord() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.putRecord(5, 5, -1);
+    fixture.runRounds(2);
+
+    fixture.deleteRecord(5);
+    fixture.copy.endSession();
+    fixture.copy.markRowsUnreadable();
+    assertThat(fixture.runRounds(2).verifiedPosition()).isEqualTo(Positions.NONE);
+
+    fixture.replicateWrite(5, 77);
+    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  @Test
+  void waitsForTheTimeoutWhenAVerifiedCopyIsRebuilt() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.advanceTime(Duration.ofMinutes(1));
+
+    fixture.copy.reset();
+    fixture.copy.setWatermark(1);
+
+    assertThat(listConfirmed(fixture.runRounds(40))).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(10))).isNotEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void statesTheExactAgeOfTheOldestOfManyGaps(int startSeconds) {
