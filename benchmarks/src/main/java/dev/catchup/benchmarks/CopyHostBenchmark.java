@@ -120,7 +120,7 @@ final class CopyHostBenchmark {
       try (ProductProcess agent =
           new ProductProcess(
               configFile.resolveSibling("agent.log"),
-              null,
+              "4g",
               "agent",
               "--config",
               configFile.toString(),
