@@ -52,9 +52,14 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
 
   /**
    * Appliers may lag, but a starved broker fails the load, so copy hosts yield on a saturated
-   * machine. On a small one they would then barely run.
+   * machine. On a small one they would then barely run. Two shared cores are saturated while the
+   * JVMs warm up, and the few threads of an agent would get less than the many of each store, so
+   * there all other nodes yield equally. See journal/newcomer-check.md.
    */
   int chooseNiceness(Role role) {
+    if (!isDedicated && machine.coreCount() <= 2) {
+      return role == Role.SOURCE_AGENT || role == Role.COPY_AGENT ? 0 : 6;
+    }
     return role == Role.COPY_HOST && !machine.isSmall() ? 5 : 0;
   }
 
