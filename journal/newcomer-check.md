@@ -33,7 +33,32 @@ default heaps than on 24 GiB. Peak memory is the sum of the RSS of all pinned pr
 `scripts/test.sh` counted cores with `getconf`, which ignores the affinity, and would have tested eight modules at
 once on 2 cores. It now uses `nproc`. Everything else asks the JVM, which respects the affinity.
 
-All 21 modules before the scenarios passed on 2 cores at the first attempt, in 22 minutes.
+The run had `-Dmaven.test.failure.ignore`, so that one failure would not hide the next. At commit d2f75fa the 21
+modules before the scenarios passed at the first attempt, in 21 minutes with the installations and a peak of 6.0 GiB.
+The end-to-end tests (1 minute) and the three examples (3 minutes) passed separately on a later commit, on 2 other cores.
+
+### A scenario that failed
+
+`data-faults.yaml` missed the limit of 99.9% fresh verdicts: 99.587%, with every verdict right. The cores were
+saturated for the first 30 s of the load, while 13 JVMs compiled the code for writes, faults and narrowing. In the
+recording, the shards of one agent aged together for about 4 s, so rounds were waiting for the CPU. Linux divides it
+by runnable threads, and the agents, with a fifth of the demand, have few.
+
+| Attempt | Result |
+|---|---|
+| An hour of other changes, among them cheaper status queries | Passed once, with a highest age of 4.0 s. The first guess, that this had fixed it, was wrong |
+| C1 only in the runner, whose C2 took 10 to 18% of a core | The runner's CPU time fell from 21 s to 15 s, and the run failed with 99.889%. Kept, but not enough |
+| Niceness 6 for brokers, copy hosts and monitors | See below. Kept, for 2 shared cores only |
+
+Alternating runs of the first 28 s of the load, with about 9,800 verdicts each:
+
+| | Highest age (s) | Verdicts older than 3 s | Older than 5 s |
+|---|---|---|---|
+| Equal priority | 6.2, 5.7, 6.0 | 690, 398, 730 | 13, 2, 69 |
+| Agents first | 4.0, 3.5, 4.2 | 208, 28, 117 | 0, 0, 0 |
+
+No limit, timing, workload or seed changed, but this is a change to the testbed and not to the product: an agent that
+shares saturated cores with its stores at equal priority can still exceed 5 s. The margin on 2 cores is about 1 s.
 
 ## A new PostgreSQL pair
 
