@@ -28,12 +28,15 @@ public final class BenchCommand implements Callable<Integer> {
     SOURCE,
     COPY,
     LUCENE,
-    MONITOR
+    MONITOR,
+    GROWTH
   }
 
   @Parameters(
       paramLabel = "NAME",
-      description = "index, projection, traffic, ingest, source, copy, lucene or monitor.")
+      description =
+          "index, projection, traffic, ingest, source, copy, lucene, monitor or growth, which runs"
+              + " 'ingest' and 'copy' with a tenth of the records and with all.")
   List<Name> names = List.of(Name.values());
 
   @Option(names = "--shards", description = "The shards in 'index' and 'copy'.")
@@ -70,25 +73,38 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Workload workload = new Workload(shardCount, recordsPerShard, documentBytes);
-    Duration duration = Duration.ofSeconds(seconds);
     for (Name name : names) {
-      Path directory = Files.createTempDirectory("catchup-bench");
-      try {
-        switch (name) {
-          case INDEX -> IndexBenchmark.runBenchmark(workload);
-          case PROJECTION -> ProjectionBenchmark.runBenchmark(workload);
-          case TRAFFIC -> TrafficBenchmark.runBenchmark();
-          case INGEST -> IngestBenchmark.runBenchmark(workload, duration, directory);
-          case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
-          case COPY -> CopyHostBenchmark.runBenchmark(workload, copyOptions, duration, directory);
-          case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
-          case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);
-        }
-      } finally {
-        MoreFiles.deleteRecursively(directory);
-      }
+      runBenchmark(name, new Workload(shardCount, recordsPerShard, documentBytes));
     }
     return 0;
+  }
+
+  private void runBenchmark(Name name, Workload workload) throws Exception {
+    Duration duration = Duration.ofSeconds(seconds);
+    Path directory = Files.createTempDirectory("catchup-bench");
+    try {
+      switch (name) {
+        case INDEX -> IndexBenchmark.runBenchmark(workload);
+        case PROJECTION -> ProjectionBenchmark.runBenchmark(workload);
+        case TRAFFIC -> TrafficBenchmark.runBenchmark();
+        case INGEST -> IngestBenchmark.runBenchmark(workload, duration, directory);
+        case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
+        case COPY -> CopyHostBenchmark.runBenchmark(workload, copyOptions, duration, directory);
+        case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
+        case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);
+        case GROWTH -> measureGrowth();
+      }
+    } finally {
+      MoreFiles.deleteRecursively(directory);
+    }
+  }
+
+  private void measureGrowth() throws Exception {
+    for (Name name : List.of(Name.INGEST, Name.COPY)) {
+      for (int recordCount : List.of(recordsPerShard / 10, recordsPerShard)) {
+        System.out.println("growth, " + recordCount + " records per shard:");
+        runBenchmark(name, new Workload(shardCount, recordCount, documentBytes));
+      }
+    }
   }
 }
