@@ -21,6 +21,8 @@ agent so that their ages survive a failover.
   ones are test fixtures, enumerations and the simulation's own list of faults, which must not depend on the testbed.
 - `SourceShard` is the largest file. Its methods all keep one invariant, that the key index and the history describe
   the same state, and a split would expose the index's columns to the other half.
+- `FollowedShard` holds both a shard and its sessions. A round yields the shard's lock and must notice that its session
+  was discarded meanwhile, so the two share one monitor.
 - The test for a loopback host stands in `config` and in the PostgreSQL connector, which may depend on `spi` only.
 - The testbed parses durations and journals by itself, because the checker shares no code with the product.
 - No hand-written replacement for a library was found in the product. The readers of RocksDB's WAL and of `pgoutput`
