@@ -8,7 +8,7 @@ over all its writes, and a bootstrap over blocks. The statistic was fixed before
 with SIGSTOP, which needs no hook in the product. The testbed's usual `linger.ms` of 20 would have made up much
 of the latency, so the experiment uses Kafka's default of 5.
 
-**Runs.** All four are in `docs/performance.md`; none was dropped.
+**First runs.** None was dropped.
 
 | Runs | Circumstances | Two agents per shard | One agent |
 |---|---|---|---|
@@ -23,7 +23,7 @@ auditing cannot plausibly speed up writes; treat that run's pass with caution.
 
 **Not done.** The Kafka reader was not changed, because no run shows a cost to remove. Its head requests and topic
 descriptions, twice a second, remain the first suspects, and grow with the partition count, which was only 256
-here. A decision needs quieter machines or a run of hours. PostgreSQL was not measured.
+here. A decision needs quieter machines or a run of hours.
 
 ## Pooled runs
 
@@ -51,9 +51,16 @@ Intervals are for on against off. Steal time on single machines moved between 0 
 | Kafka | Seed 120 | 2 | 63 | 75.6 / 71.3 / 71.7 | 1.060 (0.880 to 1.308) |
 | Kafka | Seed 121 | 1 | 63 | 50.8 / 42.5 / 47.0 | 1.194 (1.010 to 1.380) |
 | Kafka | Seed 122 | 2 | 63 | 42.7 / 42.4 / 44.4 | 1.008 (0.957 to 1.061) |
+| Kafka | Seed 123 | 2 | 63 | 48.1 / 47.2 / 47.9 | 1.020 (0.989 to 1.051) |
+| Kafka | Seeds 120, 122 and 123, pooled | 2 | 189 | 59.8 / 57.4 / 58.6 | 1.041 (0.937 to 1.156) |
 | PostgreSQL | Aborted after one block, because the 2-core load machine had 5 to 23% steal time | 2 | 1 | 63 / 183 / 65 | |
 | PostgreSQL | 5,000 writes/s | 2 | 10 | 9,200 / 4,186 / 45.0 | 2.20 (0.01 to 311) |
 | PostgreSQL | 5,000 writes/s, small fetches | 2 | 10 | 6,279 / 5,304 / 2,111 | 1.18 (0.42 to 3.65) |
+
+**Wrong guess.** We expected pooling to narrow the interval. It is wider than those of two of its three runs, because the
+slowest minutes of the noisiest run supply most of the pooled p99. The statistic was kept all the same. A further series needs
+machines without steal time, not more runs. Three times the slowest window of a run was an on window with a p99 near 200 ms, TCP's
+minimum retransmission timeout (207, 160 and 229 ms); the cause was not found, and the last three runs had no such window.
 
 ### PostgreSQL: two causes
 
