@@ -154,10 +154,7 @@ final class DeviationJudge {
     return tracker
         .streamEarlierGaps(deviation.key)
         .filter(gap -> gap.fromPosition() <= Math.min(watermark, source.getSnapshotPosition()))
-        .filter(
-            gap ->
-                gap.firstKey()
-                    .hasFoundRecord(getFoundPosition(deviation), deviation.heldFingerprint))
+        .filter(gap -> hasSameRecord(gap, deviation))
         .findFirst()
         .orElse(null);
   }
@@ -166,7 +163,16 @@ final class DeviationJudge {
   private boolean wasMissedBeforeCompaction(Deviation deviation, GapTracker tracker) {
     return tracker
         .streamEarlierGaps(deviation.key)
-        .anyMatch(gap -> gap.validUntil() == deviation.validUntil && gap.toPosition() <= watermark);
+        .filter(gap -> gap.toPosition() <= watermark)
+        .anyMatch(
+            gap ->
+                deviation.validUntil == Positions.NONE
+                    ? hasSameRecord(gap, deviation)
+                    : gap.validUntil() == deviation.validUntil);
+  }
+
+  private static boolean hasSameRecord(GapGroup gap, Deviation deviation) {
+    return gap.firstKey().hasFoundRecord(getFoundPosition(deviation), deviation.heldFingerprint);
   }
 
   private static long getFoundPosition(Deviation deviation) {
