@@ -20,7 +20,10 @@ below come from reasoning about those cases; no alternative was built or measure
   judged the finding's positions and lists no group that could contain its records (`RepairRule`).
 - **A tracker's own findings close while other keys are deferred.** A copy that is stopped on a compacted log has
   keys that cannot be judged, so its results are incomplete. The independent check found that a repaired finding then
-  stayed open until the applier resumed. Only another tracker's findings, and flood ranges, can hide such a key.
+  stayed open until the applier resumed. Only another tracker's findings, and flood ranges, can hide such a key,
+  so a result also names the inherited findings that its tracker has judged in full.
+- **A gap does not stand once the history hides its key's later versions.** That was tried for compacted logs, and
+  `AuditRoundPropertyTest` refuted it: a hidden delete can make an absent record correct.
 - **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch
   per flooded view-shard.
 - **A monitor waits a minute before it reverts an inventory that used to match its own file.** Otherwise an

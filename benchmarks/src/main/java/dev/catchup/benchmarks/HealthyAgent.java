@@ -8,6 +8,7 @@ import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Set;
 
 /** Stands in for a copy agent whose view-shards have all caught up. */
 final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
@@ -30,6 +31,7 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                 0,
                 true,
                 false,
+                Set.of(),
                 true,
                 shard,
                 1,

@@ -20,6 +20,7 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Hash, index and digest update per write, with one round per 30,000 writes of a shard. */
@@ -29,7 +30,8 @@ final class IndexBenchmark {
   private static final int WRITES_PER_ROUND = 30_000;
   private static final Judgement JUDGEMENT =
       new Judgement(
-          new AuditResult("", 0, 0, 0, 0, 0, 0, true, false, true, 0, 0, List.of(), 0, null),
+          new AuditResult(
+              "", 0, 0, 0, 0, 0, 0, true, false, Set.of(), true, 0, 0, List.of(), 0, null),
           List.of(),
           -1);
 

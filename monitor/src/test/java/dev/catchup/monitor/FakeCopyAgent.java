@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A copy agent that reports every shard of one view as caught up, except for the gaps it is given.
@@ -99,6 +100,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
               0,
               true,
               false,
+              Set.of(),
               true,
               7,
               roundNumber,

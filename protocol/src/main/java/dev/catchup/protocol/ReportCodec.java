@@ -20,6 +20,7 @@ import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -85,6 +86,7 @@ public final class ReportCodec {
             .setLagEntryCount(result.lagEntryCount())
             .setIsComplete(result.isComplete())
             .setOmitsOnlyDeferredKeys(result.omitsOnlyDeferredKeys())
+            .addAllInheritedGroupIds(result.inheritedGroupIds())
             .setIsSettled(result.isSettled())
             .setTrackerId(result.trackerId())
             .setRoundNumber(result.roundNumber())
@@ -117,6 +119,7 @@ public final class ReportCodec {
         proto.getLagEntryCount(),
         proto.getIsComplete(),
         proto.getOmitsOnlyDeferredKeys(),
+        Set.copyOf(proto.getInheritedGroupIdsList()),
         proto.getIsSettled(),
         proto.getTrackerId(),
         proto.getRoundNumber(),

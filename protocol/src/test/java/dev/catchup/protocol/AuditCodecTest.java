@@ -12,6 +12,7 @@ import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.spi.KeyId;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AuditCodecTest {
@@ -38,7 +39,8 @@ class AuditCodecTest {
       for (long verified = -2; verified <= 9; verified++) {
         AuditResult result =
             new AuditResult(
-                "h", 9, 1, watermark, verified, 0, 0, true, false, true, 2, 3, List.of(), 0, null);
+                "h", 9, 1, watermark, verified, 0, 0, true, false, Set.of(), true, 2, 3, List.of(),
+                0, null);
 
         assertThat(ReportCodec.decodeAuditResult(ReportCodec.encodeAuditResult(result)))
             .isEqualTo(result);

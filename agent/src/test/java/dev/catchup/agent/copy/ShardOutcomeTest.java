@@ -13,6 +13,7 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ShardOutcomeTest implements Environment {
@@ -94,7 +95,8 @@ class ShardOutcomeTest implements Environment {
   private void recordResult(boolean isComplete, List<GapGroup> gaps) {
     nowNanos += Duration.ofSeconds(1).toNanos();
     outcome.recordResult(
-        new AuditResult("history", 0, 0, 0, 0, 0, 0, isComplete, false, true, 1, 1, gaps, 0, null),
+        new AuditResult(
+            "history", 0, 0, 0, 0, 0, 0, isComplete, false, Set.of(), true, 1, 1, gaps, 0, null),
         new ReadTime(nowNanos, OptionalLong.empty()),
         "source-0");
   }

@@ -22,6 +22,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -270,6 +271,7 @@ public final class AuditSession {
     mayDeferUntrackedKey =
         tracker.hasUntrackedRange()
             || (mayDeferUntrackedKey && (!isComplete || judge.hasDeferredKey()));
+    boolean omitsOnlyDeferredKeys = isComplete && judge.hasDeferredKey() && !mayDeferUntrackedKey;
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
     List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
@@ -287,7 +289,8 @@ public final class AuditSession {
             isLagKnown ? lag.entryCount() : -1,
             // A deferred key may belong to a finding of which this tracker was never told.
             isComplete && !judge.hasDeferredKey(),
-            isComplete && judge.hasDeferredKey() && !mayDeferUntrackedKey,
+            omitsOnlyDeferredKeys,
+            omitsOnlyDeferredKeys ? tracker.listJudgedInheritedGroupIds() : Set.of(),
             tracker.isSettled(),
             tracker.getId(),
             tracker.getRoundNumber(),

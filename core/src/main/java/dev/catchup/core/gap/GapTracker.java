@@ -37,6 +37,7 @@ public final class GapTracker {
   private Map<KeyId, Gap> gaps = new HashMap<>();
   private final Deque<InheritedGaps> inheritedGaps = new ArrayDeque<>();
   private @Nullable UntrackedRange untrackedRange;
+  private final Set<Long> judgedInheritedGroupIds = new HashSet<>();
   private long untrackedRangeRound;
   private long untrackedSinceNanos;
 
@@ -88,6 +89,7 @@ public final class GapTracker {
 
   /** Another tracker may have confirmed gaps since this one's last round. */
   public void beginSession() {
+    judgedInheritedGroupIds.clear();
     firstCoveringRound = Long.MAX_VALUE;
     isSettled = false;
   }
@@ -111,6 +113,11 @@ public final class GapTracker {
   /** Returns whether some gap is a finding, or appeared with a scan that omitted damaged rows. */
   public boolean hasDamage() {
     return gaps.values().stream().anyMatch(gap -> gap.isConfirmed || gap.isAfterDamagedScan);
+  }
+
+  /** Lists the inherited findings of which each key was seen repaired, or is tracked since. */
+  public Set<Long> listJudgedInheritedGroupIds() {
+    return Set.copyOf(judgedInheritedGroupIds);
   }
 
   public boolean isTracked(KeyId key) {
@@ -264,6 +271,10 @@ public final class GapTracker {
     boolean isComplete = isModelProven && untrackedRange == null && !hasUnjudgedFinding;
     if (isComplete) {
       verifiedWatermark = watermark;
+      inheritedGaps.stream()
+          .flatMap(InheritedGaps::streamConfirmedGroups)
+          .filter(group -> group.toPosition() <= watermark)
+          .forEach(group -> judgedInheritedGroupIds.add(group.id()));
     }
     if (isComplete && !hasUnjudgedInheritedGap) {
       inheritedGaps.clear();

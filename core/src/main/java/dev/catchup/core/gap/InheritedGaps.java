@@ -41,6 +41,11 @@ final class InheritedGaps {
     }
   }
 
+  Stream<GapGroup> streamConfirmedGroups() {
+    return Stream.concat(groupsByKey.values().stream(), rangeGroups.stream())
+        .filter(GapGroup::isConfirmed);
+  }
+
   /** Returns the group that consists of {@code key} alone. */
   @Nullable GapGroup findGroup(KeyId key) {
     return groupsByKey.get(key);

@@ -1,6 +1,7 @@
 package dev.catchup.core.report;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param omitsOnlyDeferredKeys whether an incomplete result omits only keys that cannot be judged
  *     until the copy advances, and that were in no group of this tracker; it then shows the repair
  *     of this tracker's groups
+ * @param inheritedGroupIds if {@code omitsOnlyDeferredKeys}, the groups of earlier trackers that
+ *     the same holds for
  * @param isSettled whether every gap that existed when the audit session began is in a confirmed
  *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed
  * @param trackerId identifies the source agent's table of gaps for this view-shard
@@ -37,6 +40,7 @@ public record AuditResult(
     long lagEntryCount,
     boolean isComplete,
     boolean omitsOnlyDeferredKeys,
+    Set<Long> inheritedGroupIds,
     boolean isSettled,
     long trackerId,
     long roundNumber,
@@ -54,6 +58,7 @@ public record AuditResult(
         lagEntryCount,
         isComplete,
         omitsOnlyDeferredKeys,
+        inheritedGroupIds,
         isSettled,
         trackerId,
         roundNumber,

@@ -40,7 +40,8 @@ final class RepairRule {
   /** Returns empty if {@code finding} stays open. The result must not be older than the finding. */
   Optional<Resolution> findResolution(Finding finding) {
     boolean isSameTracker = finding.round().trackerId() == result.trackerId();
-    if (!result.isComplete() && !(isSameTracker && result.omitsOnlyDeferredKeys())) {
+    boolean isKnown = isSameTracker || result.inheritedGroupIds().contains(finding.group().id());
+    if (!result.isComplete() && !(isKnown && result.omitsOnlyDeferredKeys())) {
       return Optional.empty();
     }
     GapGroup recorded = finding.group();

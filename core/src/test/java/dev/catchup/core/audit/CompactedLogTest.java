@@ -139,6 +139,38 @@ class CompactedLogTest {
   }
 
   @Test
+  void showsRepairDuringFailoverWhileAnotherKeyIsDeferred() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.deleteRecord(10);
+    AuditResult confirmed = fixture.runRounds(2);
+
+    fixture.putRecord(10, 10, 10);
+    fixture.replaceSession(confirmed);
+
+    assertThat(fixture.runRounds(3).inheritedGroupIds())
+        .containsExactly(confirmed.gaps().getFirst().id());
+  }
+
+  @Test
+  void keepsGapAcrossFailoverToAgentThatReadTheCompactedLog() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, 77);
+    AuditResult unconfirmed = fixture.runRounds(30);
+    fixture.source.markCompacted(fixture.head);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.replaceSession(unconfirmed);
+
+    assertThat(listConfirmed(fixture.runRounds(18)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.STALE, 100L));
+  }
+
+  @Test
   void keepsGapThatWasSeenBeforeCompactionCouldExplainIt() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.compactionAge = Duration.ofSeconds(10);

@@ -59,14 +59,16 @@ class FindingReconcilerTest {
   }
 
   @Test
-  void closesOnlyTheTrackersOwnFindingWhileKeysAreDeferred() {
+  void closesOnlyFindingsThatTheTrackerKnowsWhileKeysAreDeferred() {
     monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
     monitor.commitResult(buildResult(2, 1, createGap(2, 42)).withDeferredKeys());
     assertOpenFindings(1L, 2L);
 
     monitor.commitResult(buildResult(2, 2).withDeferredKeys());
-
     assertOpenFindings(1L);
+
+    monitor.commitResult(buildResult(2, 3).withDeferredKeys(1L));
+    assertOpenFindings();
   }
 
   @Test

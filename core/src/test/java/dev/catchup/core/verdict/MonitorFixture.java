@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -109,6 +110,7 @@ final class MonitorFixture {
     private long lagMillis;
     private boolean isComplete = true;
     private boolean omitsOnlyDeferredKeys;
+    private Set<Long> inheritedGroupIds = Set.of();
     private Problem problem;
     private boolean isSettled = true;
 
@@ -137,7 +139,8 @@ final class MonitorFixture {
       return this;
     }
 
-    ResultBuilder withDeferredKeys() {
+    ResultBuilder withDeferredKeys(Long... groupIds) {
+      inheritedGroupIds = Set.of(groupIds);
       omitsOnlyDeferredKeys = true;
       return withComplete(false);
     }
@@ -169,6 +172,7 @@ final class MonitorFixture {
           0,
           isComplete,
           omitsOnlyDeferredKeys,
+          inheritedGroupIds,
           isSettled,
           round.trackerId(),
           round.number(),
