@@ -161,14 +161,17 @@ final class DeviationJudge {
 
   /** Compaction cannot explain a write that an earlier round, when it could not, found missing. */
   private boolean wasMissedBeforeCompaction(Deviation deviation, GapTracker tracker) {
-    return tracker
-        .streamEarlierGaps(deviation.key)
-        .filter(gap -> gap.toPosition() <= watermark)
-        .anyMatch(
-            gap ->
-                deviation.validUntil == Positions.NONE
-                    ? hasSameRecord(gap, deviation)
-                    : gap.validUntil() == deviation.validUntil);
+    // An absence does not identify a version, so it may be that of a later delete.
+    boolean isMatched = deviation.validUntil != Positions.NONE;
+    return (isMatched || deviation.heldFingerprint != ABSENT)
+        && tracker
+            .streamEarlierGaps(deviation.key)
+            .filter(gap -> gap.toPosition() <= watermark)
+            .anyMatch(
+                gap ->
+                    isMatched
+                        ? gap.validUntil() == deviation.validUntil
+                        : hasSameRecord(gap, deviation));
   }
 
   private static boolean hasSameRecord(GapGroup gap, Deviation deviation) {
