@@ -59,9 +59,9 @@ class Availability:
     def count_clock_seconds(self, view, start, end):
         return len(self.get_clock_ticks(view, start, end)) * TICK_SECONDS
 
-    def has_double_failure(self, start, end):
-        """Tells whether the copy agent and a source agent failed within RECOVERY_SECONDS of each other."""
-        return bool(get_ticks(start, end) & self._copy_agent_ticks & self._source_read_ticks)
+    def get_double_failure_ticks(self, start, end):
+        """Returns the ticks at which the copy agent and a source agent were both down or recovering."""
+        return get_ticks(start, end) & self._copy_agent_ticks & self._source_read_ticks
 
     def has_agent_failure(self, start, end):
         ticks = get_ticks(start, end)
