@@ -25,13 +25,68 @@ figures are CPU time or profile shares, and single runs.
   applies/s. A real host has five stores. One store beyond that rate has to be split into several `copies` entries.
 - **An agent's memory looked like 150-370 bytes per record.** Its live heap was under 170 MB; the rest was a young
   generation that G1 had grown to 2.7 GB because it could. The heap needs a limit.
-- **Memoizing the CEL filter** was planned, until the profile put it at 3%.
+- **Memoizing the CEL filter** was planned, until the profile put it at 3%. It was built later, for hot shards.
 
-## What is left
+## The index against its roofline
 
-The index does a second lookup per changed key when a round starts, and hashes the old and the new version for the
-digest; the roofline does neither, and runs at half the load. JSON parsing is two thirds of a stored row's cost, and
-Lucene's tokenizer nearly half of a source entry's. Going further means replacing those libraries.
-That was built and measured: a JSON lexer (`6a5c814`) and a tokenizer for ASCII text (`52516ff`). Both were removed
+Once the roofline had huge pages too, the index reached 25-32% of it with 2M uniform keys. In shares of one `perf`
+profile, both hashed the documents for 5.6; the roofline's table took 4.2, and the index 21.6: the round's second
+lookup 7.0, the prefetch 6.7, the update 5.8 and filling the batch 2.1.
+
+Each row is the median share of the roofline in three runs, with uniform keys. The variants ran at the same time, at a
+load average of about 60; runs of one variant differ by up to 10 points.
+
+| Variant | 2M keys | 24M keys |
+|---|---|---|
+| Kept: huge pages, slot numbers in the undo log, aligned slots, and batches of 64 in primitive columns with a tight prefetch loop | 50% | 45% |
+| Without huge pages | 48% | 40% |
+| Without the slot numbers, so that a round probes again | 40% | 38% |
+| Prefetching two cache lines per key instead of three | 53% | 43% |
+| Comparing the first four slots without a branch; dropped, since it lost up to 4 points with Zipf keys | 55% | 49% |
+
+Alignment and the new batches were not measured apart; they are the rest of the gain. Before and after, in three runs
+side by side (uniform / Zipf): 25-32% / 36-44% became 53-60% / 62-64% at 2M keys, and 28-29% / 35-37% became 45-52% /
+51-56% at 66M.
+
+A wrong guess: that the TLB was the main cost. Huge pages alone left 2M uniform keys at 30%.
+
+Now hashing takes 6.4, the roofline's table 5.2, and the index 15: the update 5.6, the prefetch 4.6, the round 2.9 and
+the batch 1.9. The goal of 70% needs 10. A half-empty table would shorten the probes, but break the limit of 48 bytes per
+record. Keeping the new version in the undo log would save the second access, at most about 1.3, and need a second
+table per round; it was not built.
+
+## A source agent on hot shards
+
+`bench source` runs a whole testbed, whose source agents also audit the brokers' files. `bench ingest` isolates one agent.
+Its first run gave 145,000 entries per CPU second, with the index's cache misses at 10% and the JVM's own work at 18%.
+
+| Change | Its own effect |
+|---|---|
+| Runs of 64 entries that take the lock, read the clocks and prefetch once | Index and history fell from 10% of the profile to 5% |
+| Filter results cached by the hash of the referenced members | Three views in `projection`: 0.42-0.52M before and 0.49-0.68M after, within the noise of such runs |
+| 32 queued batches instead of 256, and 5,000 records per poll instead of 50,000 | Copying survivors fell from 3.4% to 1.1-1.4%, and most young pauses from 10-34 ms to 2-6 ms |
+| `-Xms512m` | No concurrent marking; 217,000 / 220,000 (uniform / Zipf) in one run. Not the default, because the launcher cannot tell a source agent from a copy agent, and it would conflict with a smaller `-Xmx` |
+| Prefetching each chunk of the history in a round | None: the rounds stayed at 0.46-0.48 of the projection threads' time. Dropped |
+| An own JSON lexer (`6a5c814`) | A stored row 0.87M to 1.84M per CPU second, and three views 0.43M to 1.27M, in one pair of runs. `ingest` gave 209,000 / 234,000, and 306,000 / 330,000 with `-Xms512m`. Rejected |
+| An own tokenizer for ASCII text (`52516ff`) | On top of the lexer, and with the filter cache: three views and text 0.43M to 0.79M. Rejected |
+
+The first three together gain little. In three pairs of runs side by side, uniform keys went from 170, 164 and 161
+thousand to 195, 168 and 164, and Zipf keys from 183, 191 and 178 to 194, 197 and 183. With text, uniform keys did not
+change (116, 114 and 106; then 112, 113 and 108), and Zipf keys went from 120, 126 and 112 to 134, 124 and 135.
+
+| Share of the process now | Jackson | Fields | Lucene | GC | Rounds | Kafka | Index | Checkpoints | JIT |
+|---|---|---|---|---|---|---|---|---|---|
+| Four views | 23% | 23% | | 19% | 13% | 10% | 5% | 5% | 2% |
+| With text | 16% | 22% | 20% | 15% | 11% | 7% | 4% | 4% | 2% |
+
+Only the lexer reached the goal of 300,000. It and the tokenizer were removed
 again, because the project stays on well-kept libraries and writes each piece of logic once. Every verdict rests on
 these two, and a second implementation could disagree with the one that the audited store uses.
+
+Each fetch response is a humongous object to G1, and in a heap of 200 MB these start a marking cycle about once a second.
+Fetches under 2 MB would avoid that, but multiply the requests to the brokers; that was not tried.
+
+## An idle round
+
+It had grown to 103 bytes. A result that is verified to the head now omits its watermark and verified position, which
+leaves 96. The history ID is 24 of them; omitting it too would make decoding depend on the session.
