@@ -12,6 +12,16 @@ Parsing and hashing a document took 1.6 µs there, against 1.0 µs in the `proje
 
 ## Memory
 
+10M records, 300,000 uniform applies/s for 10 s, no heap limit; three alternating runs. Each row includes those above it.
+The machine's load changed the CPU time more than any of these changes did.
+
+| | Bytes per record | CPU per apply (µs) |
+|---|---|---|
+| Before | 397, 416, 441 | 3.3, 3.0, 3.4 |
+| One buffer for WAL records above 32 KiB, whose copying was 13% of the first run at 67M | 389, 399, 341 | 2.6, 3.6, 3.1 |
+| G1's expansion limited | 101, 105, 98 | 2.5, 3.4, 3.1 |
+| A fixed mmap threshold (about 13 bytes) and smaller growth steps (4) | 84, 85, 84 | 2.4, 3.1, 3.1 |
+
 **The heap.** With 0.8 GB in use, G1 had committed 32 GB and touched 7 GB; page faults were 19% of the agent's CPU time.
 G1 expands the heap when pauses exceed a share of the time, and lowers that share to 1% while the heap is far below its
 maximum. With `MaxNewSize` the expansion shortens no pause, so it repeats, and each time the young generation moves to
