@@ -21,6 +21,22 @@ failed. `QueryLoad` uses Netty's HTTP/2 codec directly, and raises the rate in s
 | Each batch of 1,000 assignments compared the whole inventory: 43% of a starting monitor with 200,000 view-shards | The difference is updated per view-shard | Under 4% |
 | Copying the evidence in young collections was 34% of collection | Reports share their names and their empty list | 29% |
 
+## Before and after
+
+Commits `5dcad0e` and `e85b91f`, alternately, with the same benchmark and 20 s for each figure.
+
+| | Before | After |
+|---|---|---|
+| Load average at the start | 82, 40, 75 | 47, 75, 64 |
+| Queries: p50 (ms) | 66, 38, 15 | 3.9, 3.7, 5.4 |
+| p99 (ms) | 469, 200, 94 | 29, 29, 47 |
+| Cores | 1.09, 1.15, 1.28 | 1.09, 1.12, 1.12 |
+| `explain` for an absent key: p99 (ms) | 86, 228, 55 | 38, 50, 59 |
+| First start with 200,000 view-shards, until all are `CAUGHT_UP` (s) | 135, timeout at 180, 149 | 73, 43, 102 |
+| Collecting them (cores) | 1.06, none, 1.08 | 0.99, 0.88, 1.03 |
+
+The queried monitor's CPU time barely fell. A likely reason is that an overloaded monitor works in larger batches.
+
 ## What failed
 
 | Idea | Result, in single runs |
