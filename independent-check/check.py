@@ -61,9 +61,9 @@ def main():
             line = {"rule": rule, "seconds": seconds, "request": request, "detail": detail}
             print(json.dumps(line, default=vars), file=output_file)
     print(json.dumps(summarize_coverage(truth, replies) | {"limits": limit_counts, "violations": violation_counts}))
-    # These two limits are documented, but P4 does not allow them.
-    breaks_durability = any(rule.endswith(("(loss_of_most_disks)", "(late_closing)")) for rule in limit_counts)
-    sys.exit(1 if violation_counts else 2 if breaks_durability else 0)
+    # The other limits are documented too, but they fall short of P2 or P4.
+    breaks_promise = any(not rule.endswith("(history_or_compaction)") for rule in limit_counts)
+    sys.exit(1 if violation_counts else 2 if breaks_promise else 0)
 
 
 if __name__ == "__main__":

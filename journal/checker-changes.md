@@ -35,5 +35,6 @@ row compares the old check with the new one.
 | `48f99b9` | Two test classes are deleted | With the code that they tested |
 | `e85b91f` | A test also waits for exit code 0 | Stricter |
 | `42553fc` | The independent check judges `explain` against the source at the time of the reply | Right: a later committed version stands for an earlier one |
-| `42553fc`, `a759c98` | It counts four documented limits apart, and passed with them | **Weaker.** The design allows two, a copy behind the history and compaction. It does not allow a finding that is unlisted after the loss of all disks, or one that closes late. Those two now give exit code 2; the product still has both |
+| `42553fc`, `a759c98`, `13857bb` | It counts five documented limits apart, and passed with them | **Weaker.** The design allows two, a copy behind the history and compaction. It does not allow a finding that is unlisted after the loss of all disks, one that closes late, or a gap's age that restarts after two failures. Those three now give exit code 2, and remain limits of the product |
 | `eecb65a`, `1e1e299` | On two cores the runner uses C1 only, and the agents get CPU priority | **Weaker, and not restored.** The freshness check was not wrong: `data-faults.yaml` missed it on saturated cores. The conditions changed, not the product. Limits, workload and seeds are the same, and no check of a wrong verdict is affected. `docs/testbed.md` states the condition |
+| `f455d13` | A test of closing under deferred keys gains a case | The earlier assertions stand |
