@@ -56,6 +56,7 @@ Intervals are for on against off. Steal time on single machines moved between 0 
 | PostgreSQL | Aborted after one block, because the 2-core load machine had 5 to 23% steal time | 2 | 1 | 63 / 183 / 65 | |
 | PostgreSQL | 5,000 writes/s | 2 | 10 | 9,200 / 4,186 / 45.0 | 2.20 (0.01 to 311) |
 | PostgreSQL | 5,000 writes/s, small fetches | 2 | 10 | 6,279 / 5,304 / 2,111 | 1.18 (0.42 to 3.65) |
+| PostgreSQL | 2,000 writes/s, small fetches | 2 | 10 | 10.2 / 11.1 / 11.2 | 0.914 (0.798 to 1.070) |
 
 **Wrong guess.** We expected pooling to narrow the interval. It is wider than those of two of its three runs, because the
 slowest minutes of the noisiest run supply most of the pooled p99. The statistic was kept all the same. A further series needs
@@ -78,7 +79,9 @@ second spilled into an off window. Most other on windows were slower than their 
 | Steps of 32 MiB, fetches of 400 rows | 3.32 | 7.0 |
 
 1. **The scrub's fetches.** Small fetches removed the scrub's effect, probably because replies to writers no longer queue
-   behind megabytes. The source's scrub now fetches 128 KiB at a time, in transactions of 2 MiB, for at most 250 ms per read.
+   behind megabytes. The source's scrub now fetches 128 KiB at a time, in transactions of 2 MiB, and starts no new one after 250 ms of a read.
+   The price is a slower pass: 17 s for 240 MB at a round trip of 2 ms, where the old pace allowed 4 s. The gain rests on the table above
+   alone; no run of the product compares the two fetch sizes on a primary with headroom.
 2. **The snapshot at an agent's start.** Under 5,000 writes/s, an idle snapshot that stayed open for 12 s raised the mean
    latency from 4 ms to 84 ms, 6.8 s and 263 ms in three tries. The hottest row gets about 350 updates/s, and an open snapshot
    keeps PostgreSQL from pruning its versions. The experiment starts the agents before every on window, so it meets this ten times.
@@ -90,3 +93,4 @@ CPU on these machines even without auditing, which is less headroom than the sce
 
 **Amendment, after the first of the three.** That run overloaded the primary in all three arms, also in off windows that
 followed no on window, so 5,000 writes/s measure nothing on these machines. The run with one agent uses 2,000 writes/s too.
+The scenario now has that rate.

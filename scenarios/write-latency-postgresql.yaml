@@ -6,6 +6,6 @@ duration: 1570s
 topology: {shards: 1, source_nodes: 2, copy_hosts: 1, monitors: 1}
 workload:
   initial_records: 500000
-  writes_per_second: 5000
+  writes_per_second: 2000
   key_skew: 0.99
   mix: {insert: 0.005, update: 0.985, delete: 0.01}
