@@ -27,7 +27,7 @@ G1 expands the heap when pauses exceed a share of the time, and lowers that shar
 maximum. With `MaxNewSize` the expansion shortens no pause, so it repeats, and each time the young generation moves to
 fresh regions. The launcher now sets that share as high as G1 allows, and makes each expansion one region of 4 MiB. The
 heap still creeps up with its maximum: to 560 MB at the default of 32 GB, which gave 52 to 53 bytes per record at 67M.
-`-Xmx4g` gives 47 to 48, and raises the collector's share of the CPU time from 2.3% to 5.8%. It is not the default,
+`-Xmx4g` gives 46 to 48, and raises the collector's share of the CPU time from 2.3% to 5.8%. It is not the default,
 because a Lucene store needs heap in proportion to its documents.
 
 **Outgrown tables.** glibc raises its mmap threshold after each large `free`, so a growing table passed through the
