@@ -125,6 +125,11 @@ final class IngestBenchmark {
       long startPosition = topic.getEndPosition();
       long startByteCount = countBytes();
       long refusedCount = runIntactRounds((int) duration.toSeconds());
+      isWriting = false;
+      writer.get();
+      long loadNanos = System.nanoTime() - startNanos;
+      // An agent that fell behind has not yet spent the CPU time of every entry.
+      waitForResults(IngestBenchmark::isVerified);
       double entryCount = SHARD_COUNT * (double) (topic.getEndPosition() - startPosition);
       System.out.printf(
           Locale.ROOT,
@@ -133,14 +138,13 @@ final class IngestBenchmark {
           name,
           entryCount / (agent.getCpuSeconds() - startCpuSeconds),
           rooflineRate,
-          1e9 * entryCount / (System.nanoTime() - startNanos),
+          1e9 * entryCount / loadNanos,
           (double) agent.readAnonymousBytes() / SHARD_COUNT / workload.recordsPerShard,
           (countBytes() - startByteCount) / entryCount / copies.size(),
           refusedCount);
     } finally {
       isWriting = false;
     }
-    writer.get();
   }
 
   private void writeEntries() {
