@@ -16,6 +16,7 @@ import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.RunEvent;
 import dev.catchup.testbed.common.events.StoreJournal;
 import dev.catchup.testbed.common.events.StoreWrite;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,13 @@ final class GroundTruthTest {
     assertThat(deriveTruth(false, COMPLETE_ROWS).gaps())
         .extracting(Gap::cause)
         .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
+  }
+
+  @Test
+  void confirmsSupersededEntryAtOnceOnlyIfApplierDroppedIt() {
+    assertThat(createCompactedGap(Set.of(1)).findConfirmationTime(true)).isEqualTo(SECOND);
+    assertThat(createCompactedGap(Set.of(1)).findConfirmationTime(false)).isEqualTo(NEVER);
+    assertThat(createCompactedGap(Set.of()).findConfirmationTime(true)).isEqualTo(NEVER);
   }
 
   @Test
@@ -161,6 +170,13 @@ final class GroundTruthTest {
   private void writeEntries(StoreJournal journal, int second, long watermark, long... positions) {
     time = second * SECOND;
     journal.endWrite(journal.beginWrite(createWrite(watermark, positions)));
+  }
+
+  private static Gap createCompactedGap(Set<Integer> faultIds) {
+    Moment start = new Moment(SECOND, SECOND);
+    Moment end = new Moment(5 * SECOND, 5 * SECOND);
+    return new Gap(
+        "a", LongList.of(10), true, Gap.Cause.COMPACTED_ENTRY, SECOND, start, end, end, faultIds);
   }
 
   private static StoreWrite createWrite(long watermark, long... positions) {

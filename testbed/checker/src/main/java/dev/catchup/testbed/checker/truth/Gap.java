@@ -37,8 +37,13 @@ public record Gap(
 
   /** Returns the earliest time at which a finding may name this gap, or NEVER. */
   public long findConfirmationTime(boolean isContiguous) {
+    // An entry that a fault made the applier drop had been read, so compaction did not remove it.
     boolean canBeInFlight =
-        cause == Cause.COMPACTED_ENTRY || (cause == Cause.UNAPPLIED_ENTRY && !isContiguous);
+        switch (cause) {
+          case COMPACTED_ENTRY -> !isContiguous || faultIds.isEmpty();
+          case UNAPPLIED_ENTRY -> !isContiguous;
+          case ENGINE_DAMAGE, BIT_FLIP -> false;
+        };
     long time = Math.max(start.earliest(), ageStartTime + (canBeInFlight ? Limits.GAP_TIMEOUT : 0));
     return time <= end.latest() ? time : Limits.NEVER;
   }
