@@ -1,0 +1,19 @@
+# Random scenarios
+
+Runs of `catchup testbed generate`, on four cores of a busy machine, at commits from `b4ece83` to `9719ff6`. Seeds above
+100 were widened by a script that is not in the repository: lists of shards and `all`, repeated faults, counts of 400, a hot
+shard, and in some a broker's flipped bit or replaced disk.
+
+| Seeds | Outcome |
+|---|---|
+| 4, 7 to 9, 12 to 18, 20 | Passed |
+| 101 to 103, 105, 107, 109 to 111, 113 to 116, 118, 120 | Passed |
+| 10 | Failed `finding_not_closed` and Useful while a second run and a build shared the cores: full collections took 2.3 s, and a new leader sent nothing for 3.3 s. Nothing was changed; it passed with the cores to itself |
+| 11 | Missed the load's rate, because its only broker was down for the last 38 s. The generator now extends the load past broker outages; passed |
+| 104 | `healthy_with_gap`: after a copy agent's restart and a failover, only a monitor's older list of gaps was handed over. Fixed; passed |
+| 108 | `false_finding`: a wiped `max_applied` copy had been verified before, so entries in flight were confirmed after 5 s. A gap that appears with a fall of the watermark now waits for `gap_timeout`; passed |
+| 112 | `verified_too_high`: a duplicated record in a damaged RocksDB block read as absent, which is correct until its first write. Such a view-shard now has no verified position; passed |
+| 117 | `finding_forgotten`, **open**: a hot key was deleted three times, 6 s apart. The checker tied a finding to a gap that was 0.2 s old, which is too young for one. It may have been the earlier gap's finding, closed on evidence from before the new deletion; that is not confirmed |
+
+Four of the 18 widened scenarios failed, against no product fault found by the 14 plain ones, so the generator should draw
+those features itself.
