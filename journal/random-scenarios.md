@@ -13,7 +13,7 @@ shard, and in some a broker's flipped bit or replaced disk.
 | 104 | `healthy_with_gap`: after a copy agent's restart and a failover, only a monitor's older list of gaps was handed over. Fixed; passed |
 | 108 | `false_finding`: a wiped `max_applied` copy had been verified before, so entries in flight were confirmed after 5 s. A gap that appears with a fall of the watermark now waits for `gap_timeout`; passed |
 | 112 | `verified_too_high`: a duplicated record in a damaged RocksDB block read as absent, which is correct until its first write. Such a view-shard now has no verified position; passed |
-| 117 | `finding_forgotten`, **open**: a hot key was deleted three times, 6 s apart. The checker tied a finding to a gap that was 0.2 s old, which is too young for one. It may have been the earlier gap's finding, closed on evidence from before the new deletion; that is not confirmed |
+| 117 | `finding_forgotten`, **open**: a hot key was deleted, rewritten and at once deleted again. A round between the last two verified it and closed the first finding. A client had read that finding 0.2 s into the second gap, and the checker tied it to that gap. This looks like an error of the checker, which is unchanged |
 
 Four of the 18 widened scenarios failed, against no product fault found by the 14 plain ones, so the generator should draw
 those features itself.
