@@ -3,6 +3,10 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
 
+**The last check, at `bf063c9`, is not clean.** It found no wrong verified position, stale healthy verdict or false finding
+in 120,846 verdicts. But [three defects](#defects-found) (8 to 10) remain on a compacted topic whose applier stays stopped
+while agents restart, and six of the eleven runs met a documented limit that falls short of P2 or P4.
+
 ## Promises
 
 | Promise | Rule on the recorded replies |
@@ -40,7 +44,7 @@ equal the final tables. Five clients per monitor record status, findings, export
 - **Outages on nine machines**: one-way and two-way partitions of up to 75 s, and a power loss of each kind of node.
 
 P2's clock stops during the documented outages and for 8 s after each. A case that `docs/guarantees.md` lists as a limit is
-counted apart, if the record shows that limit's conditions. `plant.py` falsifies a record in 19 ways, and each fired its rule.
+counted apart, if the record shows that limit's conditions. `plant.py` falsifies a record in 19 ways; on seed 401 each fired its rule.
 
 ## Defects found
 
@@ -51,14 +55,41 @@ counted apart, if the record shows that limit's conditions. `plant.py` falsifies
 | 3 | P2: when a source agent read the source again, a repeated value moved a stopped sink's inferred watermark to the head. Hundreds of rows that were only behind became findings | 301, 306, 311, 312, 331, 332 | Fixed in `518e55a`, `7f89817` |
 | 4 | P2: compaction excused a gap that had been seen, once the applier stopped | 302, 304, 307, 312, 321, 331 | Fixed in `64bfece`, `7f89817`. One that no round saw is a limit |
 | 5 | P2: no finding was committed while only the leader was cut off from the copy agent (87 s) | 312 | Fixed in `e061629` |
-| 6 | A finding that was repaired during an agent's failover stays open until the copy catches up (220 s) | 342, 352 | A documented limit |
+| 6 | A finding that was repaired during an agent's failover stays open until the copy catches up (220 s) | 342, 352, 361, 362 | A documented limit |
 | 7 | P2: the age of a corrupt hot key restarted with the copy agent (70 s) | 343 | Fixed in `13866f1` |
-| 8 | P2: a hot key's gap of 44 s was dropped on failover to a source agent that had rebuilt from the compacted log (75 s) | 351 | Open |
+| 8 | P2: a gap that had been seen is dropped when the source agent in use has re-read the compacted log, and the key was rewritten above the stopped copy (123 s) | 351, 361, 409 | **Open** |
+| 9 | On a compacted topic, a clean restart of all nodes forgets an unconfirmed gap of that kind, and the status becomes `LAGGING` | 404 | **Open** |
+| 10 | On a compacted topic, repaired findings stay open without any failure at the time of the repair (139 s), apparently while another key is undecidable | 409 | **Open** |
 
-Defects 1 to 4, 6 and 8 need an applier that stays stopped while something else happens. Defect 3 was a documented limit
+All but 5 and 7 need an applier that stays stopped while something else happens. Defect 3 was a documented limit
 ("can be placed too far ahead"), but any column with few values triggered it.
 
-## Results before the last fix
+## Results at `bf063c9`
+
+Eleven runs with new seeds, 123,973 replies and 1,152 faults. Seeds 401, 402, 408 and 409 ran in pairs on four cores, 403
+to 407 together on eight, and 411 and 412 together on nine virtual machines with 12 cores in all. Each monitor in turn was
+cut off from the copy agent for 72 s there.
+
+| Seed | Source | Outages | Faults | Verdicts | Gaps / listed | Longest detection | Documented limits | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 401 | PostgreSQL | `mixed` | 125 | 7,128 | 1,010 / 651 | 80.8 s | History: 6 gaps. Late closing | None |
+| 402 | Compacted | `redundant` | 114 | 13,568 | 608 / 499 | 50.3 s | Late closing | None |
+| 403 | PostgreSQL | `redundant` | 16 | 8,764 | 20 / 18 | 49.5 s | None | None |
+| 404 | Compacted | `mixed` | 14 | 12,134 | 136 / 128 | 15.5 s | None | **Defect 9**: 212 verdicts |
+| 405 | Kafka | `mixed` | 117 | 11,729 | 618 / 588 | 42.3 s | None | None |
+| 406 | PostgreSQL | `disk-loss` | 124 | 6,739 | 805 / 727 | 102.0 s | History: 126 gaps. Findings unlisted after the loss of all disks | **P4**: 6 omissions, see below |
+| 407 | Compacted | `disk-loss` | 116 | 13,453 | 693 / 587 | 55.8 s | Compaction: 4 gaps | None |
+| 408 | PostgreSQL | `redundant` | 125 | 6,857 | 957 / 942 | 66.8 s | History: 120 gaps | None |
+| 409 | Compacted | `mixed` | 115 | 12,955 | 761 / 618 | 41.3 s | Compaction: 3 gaps. Late closing | **Defects 8 and 10** |
+| 411 | PostgreSQL | Nine machines | 142 | 9,660 | 639 / 612 | 53.5 s | None | None |
+| 412 | Compacted | Nine machines | 144 | 17,859 | 1,016 / 926 | 48.3 s | None | None |
+
+The longest detection is on P2's clock, among the gaps that were listed; by the wall clock it was up to 191 s. A gap that
+was not listed ended within its 60 s, or is in one of the last two columns. The six omissions of seed 406 are the end of
+that run's limit: they fall in the second after the copy caught up, under `UNKNOWN` (`unverified`), where the checker no
+longer excuses them.
+
+## Results at earlier commits
 
 | Commit | Seeds | Violations |
 |---|---|---|
@@ -67,13 +98,15 @@ Defects 1 to 4, 6 and 8 need an applier that stays stopped while something else 
 | `c53d43b` | 331 to 333 | Defects 3 and 4. In 333, one gap took 60.25 s after every node had lost its disk; in 331, a finding closed late while agents took 30 s to start |
 | `e061629` | 341 to 343 | Defects 6 and 7. Limits in 341 (P2, and P4 after the loss of all monitors' disks) and 342 (P2) |
 | `7dd273b` | 351, 352 | Defects 6 and 8. A limit of P2 in 352 |
+| `eecb65a` | 361, 362 | Defects 6 and 8. Limits of P2 in 361, one after two failures at once |
 
 Seeds 331 to 343 ran three at a time on four busy cores, where a node often needed more than the 8 s to recover.
 
 The checker was wrong four times, each corrected before the final runs. It took a null key in an incomplete export for a
 false finding, and ignored the age in a `never_committed` message. It expected `UNKNOWN` from a reply that arrived after
-the outage had ended, and rejected "correctly absent" for a row that a later delete matched. `plant.py` showed that the
-rule for `behind` missed most cases.
+the outage had ended, and rejected "correctly absent" for a row that a later delete matched. The rule for `behind` also
+ignored records that a repair rewrote later. The conditions of the limits were written after their first cases had been
+seen, and before the runs at `bf063c9`.
 
 ## Earlier checks
 
