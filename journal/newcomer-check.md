@@ -37,7 +37,32 @@ The run had `-Dmaven.test.failure.ignore`, so that one failure would not hide th
 modules before the scenarios passed at the first attempt, in 21 minutes with the installations and a peak of 6.0 GiB.
 The end-to-end tests (1 minute) and the three examples (3 minutes) passed separately on a later commit, on 2 other cores.
 
-### A scenario that failed
+### The scenarios
+
+**The suite does not pass on these 2 cores: `floods.yaml` and `compaction.yaml` fail.** Neither was skipped or
+loosened. Each cell is one run, on commits up to 80 minutes apart, with the share of fresh verdicts; a pass needs 99.9%.
+A run takes 3 to 6 minutes. The peak memory was 6.6 GiB, in `floods.yaml`.
+
+| Scenario | Equal priority | Agents first (kept) |
+|---|---|---|
+| `data-faults` | Failed (99.587%), passed, failed (99.889%) | Passed |
+| `floods` | Failed (77.4%; 336 findings closed late) | Failed (90.5%; 1,342 closed late) |
+| `compaction` | Failed (95.5%) | Failed (99.2%) |
+| `three-answers`, `bit-flips`, `source-failures` | Not run | Passed |
+| `auditor-disks`, `source-replicas`, `network-faults`, `single-nodes` | Passed | Not run |
+| `node-faults` | Passed, judging by its removed work directory | Not run |
+| The test of several machines | Not run | Not run |
+
+In `floods.yaml` the cores have no idle time for the whole load: the copy hosts fail their health checks, and faults
+fire 74 to 112 s late. It needs less CPU time in the nodes, or more cores. All of its faults were still detected or
+healed first. `compaction.yaml` is late only in its first 20 s, like `data-faults.yaml`.
+
+One run of `compaction.yaml` also had a `false_finding`, which was the checker's error. A fault really dropped the
+writes of that hot key, but the checker took any superseded entry for one that compaction might have removed, which
+allows a finding only after 45 s. It now allows one at once if the journal shows that the applier dropped an entry
+of the gap. The same recording then had no such violation. Nobody else has reviewed this change.
+
+### Why verdicts were late
 
 `data-faults.yaml` missed the limit of 99.9% fresh verdicts: 99.587%, with every verdict right. The cores were
 saturated for the first 30 s of the load, while 13 JVMs compiled the code for writes, faults and narrowing. In the
@@ -58,7 +83,9 @@ Alternating runs of the first 28 s of the load, with about 9,800 verdicts each:
 | Agents first | 4.0, 3.5, 4.2 | 208, 28, 117 | 0, 0, 0 |
 
 No limit, timing, workload or seed changed, but this is a change to the testbed and not to the product: an agent that
-shares saturated cores with its stores at equal priority can still exceed 5 s. The margin on 2 cores is about 1 s.
+shares saturated cores with its stores at equal priority can still exceed 5 s. The margin of this scenario is about 1 s.
+The cost is that brokers and copy hosts starve while an agent starts: in `compaction.yaml` the median write latency
+rose from 0.6 s to 2.9 s.
 
 ## A new PostgreSQL pair
 
