@@ -49,7 +49,7 @@ A run takes 3 to 6 minutes. The peak memory was 6.6 GiB, in `floods.yaml`.
 | `floods` | Failed (77.4%; 336 findings closed late) | Failed (90.5%; 1,342 closed late) |
 | `compaction` | Failed (95.5%) | Failed (99.2%) |
 | `three-answers`, `bit-flips`, `source-failures` | Not run | Passed |
-| `auditor-disks`, `source-replicas`, `network-faults`, `single-nodes` | Passed | Not run |
+| `auditor-disks`, `source-replicas`, `network-faults`, `single-nodes` | Passed | Passed |
 | `node-faults` | Passed, judging by its removed work directory | Not run |
 | The test of several machines | Not run | Not run |
 
