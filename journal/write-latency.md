@@ -57,6 +57,7 @@ Intervals are for on against off. Steal time on single machines moved between 0 
 | PostgreSQL | 5,000 writes/s | 2 | 10 | 9,200 / 4,186 / 45.0 | 2.20 (0.01 to 311) |
 | PostgreSQL | 5,000 writes/s, small fetches | 2 | 10 | 6,279 / 5,304 / 2,111 | 1.18 (0.42 to 3.65) |
 | PostgreSQL | 2,000 writes/s, small fetches | 2 | 10 | 10.2 / 11.1 / 11.2 | 0.914 (0.798 to 1.070) |
+| PostgreSQL | 2,000 writes/s, small fetches | 1 | 10 | 14.9 / 8.0 / 8.0 | 1.855 (1.025 to 2.463) |
 
 **Wrong guess.** We expected pooling to narrow the interval. It is wider than those of two of its three runs, because the
 slowest minutes of the noisiest run supply most of the pooled p99. The statistic was kept all the same. A further series needs
@@ -94,3 +95,6 @@ CPU on these machines even without auditing, which is less headroom than the sce
 **Amendment, after the first of the three.** That run overloaded the primary in all three arms, also in off windows that
 followed no on window, so 5,000 writes/s measure nothing on these machines. The run with one agent uses 2,000 writes/s too.
 The scenario now has that rate.
+
+**Open.** In the run with one agent, the median window p99 was 9.1 ms on against 7.7 ms off, and p50 rose by 10%. Logical decoding
+alone raised both by a similar amount in the table above, with two clients, so the WAL sender is the next suspect.
