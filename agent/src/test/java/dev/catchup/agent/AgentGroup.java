@@ -11,6 +11,7 @@ import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
+import dev.catchup.connector.contract.LoopbackPorts;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
@@ -24,8 +25,6 @@ import dev.catchup.spi.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -185,8 +184,8 @@ public class AgentGroup implements AutoCloseable {
   }
 
   public static int findFreePort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    try {
+      return LoopbackPorts.findFreePort();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
