@@ -13,6 +13,9 @@ trap 'rm -rf "$copy_directory"' EXIT
 tar --create --exclude=./.git --exclude=./.cache --exclude=target --exclude=node_modules . |
   tar --extract --directory "$copy_directory"
 cd "$copy_directory"
+# A patch without context cannot be reversed reliably, so the index keeps the originals.
+git init --quiet
+git add --all
 
 run_test() {
   ./mvnw --batch-mode --no-transfer-progress --projects simulation --also-make \
@@ -33,9 +36,10 @@ for patch_file in simulation/mutations/*.patch; do
   if ! run_test && violation=$(grep -m 1 -o -E "seed=[0-9]+ millis=[0-9]+ $invariant" test.log); then
     echo "detected $name: $violation"
   else
+    grep -E "Tests run:|ERROR" test.log | cut -c 1-200 | head -n 10 || true
     echo "FAILED $name: expected a violation of $invariant"
     exit_code=1
   fi
-  git apply --unidiff-zero --reverse "$patch_file"
+  git checkout --quiet -- .
 done
 exit "$exit_code"
