@@ -24,3 +24,26 @@ The changes were not timed one by one. Together they gave the [baseline](baselin
 **What remained at the baseline.** In its failed run, 118,986 samples were older than 5 s, most in the first 30 s, and
 53,715 were `no_quorum`, about 170 s into the load. A Lucene merge of a million documents also stalled that store's read
 for 1.5 to 4.5 s.
+
+**Wrong guess.** We took the `no_quorum` periods for Raft snapshots, and moved those to a background thread (`1be2d44`).
+They recurred after that, 40 to 50 s into a load, too early for a snapshot. The next suspect is the log's fsync on the disk
+that the brokers and copies saturate, because a read waits for an entry in flight.
+
+## Failures at peak load
+
+| Commit | Scenario, machines | Writes/s | Fresh | Violations |
+|---|---|---|---|---|
+| `ab0cfbb` | `ledgerfield-failures.yaml`, one | 94,289 | 86.0% | 7 late gaps, 608 [wrong lags](kafka-log-connector.md#a-lag-that-was-wrong) |
+| `b47b1d4` | The same, 15 | 93,743 | 99.982% | Only the load's rate |
+| `5f2aa79` | The same, with four replica fetchers | 96,778 | 98.04% | Freshness |
+| `48f99b9` | `peak-detection.yaml`, the same machines | 87,698 | 95.5% | Rate, freshness, [126 late flipped bits](rocksdb-change-feed.md#many-flipped-bits-in-one-store), and one finding that the checker misjudged |
+| `bf063c9` | Both, on new machines with two fetchers | 100,000 | See `docs/performance.md` | Freshness in `peak-detection.yaml` |
+
+On one machine the load used 30 of 32 cores, the median write took 5 s, and Kafka needed 40 s to move the dead broker's
+partitions. On 15 machines, one replica fetcher per leader could not keep up after that failure. Four took the processor
+time that the broker's agent needed, so the testbed uses two.
+
+Two changes to the product came before the passing run. The copy agent hashed a source agent's whole configuration for
+every round, which was over half of the thread that audits a broker's logs. And a slow read waited for the previous rounds,
+so that both times added up in a verdict's age. Neither was timed alone, and the sets of machines differed in speed, so
+the pass cannot be attributed to them.
