@@ -26,11 +26,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.catchup</groupId>
-      <artifactId>catchup-connector-contract</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

@@ -89,11 +89,6 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.catchup</groupId>
-      <artifactId>catchup-connector-contract</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

@@ -11,7 +11,6 @@ import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
-import dev.catchup.connector.contract.LoopbackPorts;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
@@ -25,16 +24,25 @@ import dev.catchup.spi.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
+  private static final int FIRST_PORT = 61_000;
+  private static final int PORT_COUNT = 4_000;
+  private static final AtomicInteger NEXT_PORT_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
+
   public static final int SHARD_COUNT = 4;
   public static final String COPY_AGENT = "copy";
   public static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
@@ -183,11 +191,17 @@ public class AgentGroup implements AutoCloseable {
     return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
   }
 
+  /** Avoids the ephemeral range, where a connection could take the port of a stopped agent. */
   public static int findFreePort() {
-    try {
-      return LoopbackPorts.findFreePort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (int attempt = 1; ; attempt++) {
+      int port = FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        if (attempt == PORT_COUNT) {
+          throw new UncheckedIOException(e);
+        }
+      }
     }
   }
 }
