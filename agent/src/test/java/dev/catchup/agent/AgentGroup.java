@@ -39,7 +39,7 @@ import java.util.function.Predicate;
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
   private static final int FIRST_PORT = 61_000;
-  private static final int PORT_COUNT = 4_000;
+  private static final int PORT_COUNT = 2_000;
   private static final AtomicInteger NEXT_PORT_INDEX =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
 
@@ -194,7 +194,8 @@ public class AgentGroup implements AutoCloseable {
   /** Avoids the ephemeral range, where a connection could take the port of a stopped agent. */
   public static int findFreePort() {
     for (int attempt = 1; ; attempt++) {
-      int port = FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
+      // `catchup init` gives a monitor the following port too.
+      int port = FIRST_PORT + 2 * (NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT);
       try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return socket.getLocalPort();
       } catch (IOException e) {
