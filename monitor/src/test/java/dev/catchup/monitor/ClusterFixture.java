@@ -32,6 +32,10 @@ abstract class ClusterFixture {
 
   void startCluster(int monitorCount) throws IOException {
     cluster = new TestCluster(directory, monitorCount, SHARD_COUNT);
+    startAllMonitors(monitorCount);
+  }
+
+  void startAllMonitors(int monitorCount) throws IOException {
     cluster.startMonitors(IntStream.range(0, monitorCount).toArray());
     IntStream.range(0, monitorCount).forEach(index -> waitForStatus(index, 0, "CAUGHT_UP"));
   }

@@ -54,6 +54,7 @@ final class TestCluster implements AutoCloseable {
   private final Set<Integer> fullDisks = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private List<MonitorConfig> configuredNodes = List.of();
+  private String clusterName = "test";
   private int shardCount;
 
   TestCluster(Path directory, int monitorCount, int shardCount) throws IOException {
@@ -75,6 +76,11 @@ final class TestCluster implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Determines the ID of the Raft group. Call before any start. */
+  void setClusterName(String newClusterName) {
+    clusterName = newClusterName;
   }
 
   /** Lists these monitors in the configuration, and applies it to the running ones. */
@@ -201,7 +207,7 @@ final class TestCluster implements AutoCloseable {
     Address address = new Address("127.0.0.1", agentPort);
     CopyConfig copy = new CopyConfig(FakeCopyAgent.VIEW, shards, "none", null, (Copy) null, "");
     return new ClusterConfig(
-        "test",
+        clusterName,
         1,
         AuditConfig.DEFAULT,
         configuredNodes,

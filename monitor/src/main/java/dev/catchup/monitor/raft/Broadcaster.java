@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -23,6 +24,9 @@ import java.util.function.Predicate;
 final class Broadcaster<Q, R> implements AutoCloseable {
   /** Bounds the calls that accumulate at a paused node. */
   private static final int MAX_PENDING_CALLS = 32;
+
+  /** Responses can become sufficient without another one, as when the log is applied further. */
+  private static final long RETEST_INTERVAL_MILLIS = 5;
 
   private record Target(Address address, ManagedChannel channel, Semaphore callPermits) {}
 
@@ -72,8 +76,13 @@ final class Broadcaster<Q, R> implements AutoCloseable {
     targets.forEach(
         (name, target) -> startCall(target, requestsByName.apply(name), timeout, results));
     List<R> responses = new ArrayList<>();
-    for (int count = 0; count < targets.size() && !isSufficient.test(responses); count++) {
-      results.take().ifPresent(responses::add);
+    int pendingCount = targets.size();
+    while (pendingCount > 0 && !isSufficient.test(responses)) {
+      Optional<R> result = results.poll(RETEST_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      if (result != null) {
+        pendingCount--;
+        result.ifPresent(responses::add);
+      }
     }
     return responses;
   }

@@ -7,6 +7,7 @@ import dev.catchup.core.recovery.ReplicaStatus;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,8 @@ final class RatisReplica implements AutoCloseable {
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final CommitTracker commitTracker;
+  private volatile @Nullable LogPosition unappliedPosition;
   private volatile boolean isOpen;
   private volatile boolean isRecovered;
   private volatile boolean isReadQuorumMember;
@@ -73,6 +77,7 @@ final class RatisReplica implements AutoCloseable {
             .build();
     division = server.getDivision(context.groupId);
     requests = new RatisRequests(division);
+    commitTracker = new CommitTracker(division);
   }
 
   /** Opens the log in the node's data directory, and listens on its Raft address. */
@@ -127,6 +132,10 @@ final class RatisReplica implements AutoCloseable {
               wasRecovered,
               getInfo().isLeader(),
               getMembership());
+      commitTracker
+          .findCommitBound(replica.lastPosition())
+          .map(RecoveryCodec::encodePosition)
+          .ifPresent(status::setCommitBound);
       return Optional.of(
           status
               .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
@@ -173,9 +182,23 @@ final class RatisReplica implements AutoCloseable {
                 peer -> peer.getId().toString(), peer -> Address.parse(peer.getAddress())));
   }
 
-  boolean awaitApplied(LogPosition position, long deadlineNanos) throws InterruptedException {
+  /** Records the position that the last read timed out waiting for, or null. */
+  void setUnappliedPosition(@Nullable LogPosition position) {
+    unappliedPosition = position;
+  }
+
+  Optional<LogPosition> findUnappliedPosition() {
+    return Optional.ofNullable(unappliedPosition);
+  }
+
+  boolean isApplied(LogPosition position) {
+    return !toPosition(stateMachine.getLastAppliedTermIndex()).isBefore(position);
+  }
+
+  boolean awaitApplied(LogPosition position, Duration timeout) throws InterruptedException {
     return stateMachine.awaitApplied(
-            TermIndex.valueOf(position.term(), position.index()), deadlineNanos)
+            TermIndex.valueOf(position.term(), position.index()),
+            System.nanoTime() + timeout.toNanos())
         && isOpen;
   }
 
@@ -194,7 +217,7 @@ final class RatisReplica implements AutoCloseable {
     return peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet());
   }
 
-  private static LogPosition toPosition(TermIndex termIndex) {
+  static LogPosition toPosition(TermIndex termIndex) {
     return new LogPosition(termIndex.getTerm(), termIndex.getIndex());
   }
 }

@@ -1,6 +1,7 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.DataDirectories;
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.ReadTime;
@@ -119,7 +120,16 @@ final class ReplicaSupervisor implements AutoCloseable {
     context.connectPeers(replica.listMemberAddresses());
     Optional<Problem> obstacle = current.recovery().advanceRecovery();
     current.leaderTasks().runIfDue();
-    return obstacle;
+    return obstacle.or(
+        () -> replica.findUnappliedPosition().map(ReplicaSupervisor::describeUnappliedPosition));
+  }
+
+  private static Problem describeUnappliedPosition(LogPosition position) {
+    return new Problem(
+        Reason.NO_QUORUM,
+        "a majority of the monitors responds, but this monitor has not applied the log up to "
+            + position
+            + "; a disk is stalled, or no leader reaches this monitor");
   }
 
   private Optional<Problem> findDiskProblem() throws IOException {

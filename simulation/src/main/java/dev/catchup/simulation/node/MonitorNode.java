@@ -1,5 +1,7 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.MonitorState;
@@ -15,25 +17,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link MonitorState} as a monitor's collector, proposer and status endpoint do. */
 public final class MonitorNode extends Node {
   /** A client's request, waiting for the read barrier. */
-  private static final class Request {
-    final long millis;
-    @Nullable RaftEntry quorumEntry;
-
-    Request(long millis) {
-      this.millis = millis;
-    }
-  }
+  private record Request(long millis, ReadQuorum quorum) {}
 
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
   private static final long BARRIER_TIMEOUT_MILLIS = 2_000;
@@ -66,20 +59,18 @@ public final class MonitorNode extends Node {
 
   /** Serves a client's request for the verdict. */
   public void requestVerdict() {
-    Request request = new Request(scheduler.getMillis());
+    long requestMillis = scheduler.getMillis();
     schedule(
         0,
         () -> {
+          Request request = new Request(requestMillis, raft.startQuorumRead());
           requests.add(request);
-          raft.readQuorumPosition(
-              entry ->
-                  request.quorumEntry = Objects.requireNonNullElse(request.quorumEntry, entry));
           schedule(
               BARRIER_TIMEOUT_MILLIS,
               () -> {
                 if (requests.remove(request)) {
                   cluster.observer.observeReply(
-                      getVerdict(OptionalLong.of(readNanos())), request.millis);
+                      getVerdict(OptionalLong.of(readNanos())), request.millis());
                 }
               });
         });
@@ -131,12 +122,16 @@ public final class MonitorNode extends Node {
     cluster.observer.observeLocalVerdict(verdict);
     requests.removeIf(
         request -> {
-          RaftEntry entry = request.quorumEntry;
+          LogPosition applied = raft.getAppliedEntry().getPosition();
           boolean isCurrent =
-              entry != null && entry.index >= 0 && !entry.isAfter(raft.getAppliedEntry());
+              request
+                  .quorum()
+                  .findReadPosition()
+                  .filter(position -> position.term() > 0 && !applied.isBefore(position))
+                  .isPresent();
           if (isCurrent) {
             scheduler.trace(() -> getName() + " replies " + verdict);
-            cluster.observer.observeReply(verdict, request.millis);
+            cluster.observer.observeReply(verdict, request.millis());
           }
           return isCurrent;
         });

@@ -1,6 +1,8 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
+import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.recovery.RecoveryFloor;
 import dev.catchup.core.recovery.RecoveryRule;
 import dev.catchup.core.recovery.ReplicaStatus;
@@ -82,21 +84,36 @@ final class RaftModel {
     replicateLog();
   }
 
-  /** Passes on the highest last entry of each majority that responds, as the read barrier does. */
-  void readQuorumPosition(Consumer<RaftEntry> onPosition) {
-    RaftEntry localEntry = disk.lastEntry();
-    if (!isCaughtUp()) {
-      return;
+  /** Asks all monitors, as the read barrier does. The result receives their responses. */
+  ReadQuorum startQuorumRead() {
+    ReadQuorum quorum = new ReadQuorum(createMembership());
+    if (isCaughtUp()) {
+      createReadResponse(quorum).run();
+      sendToPeers(
+          peer -> {
+            if (peer.isCaughtUp()) {
+              peer.sendTo(this, peer.createReadResponse(quorum));
+            }
+          });
     }
-    sendToPeers(
-        peer -> {
-          RaftEntry peerEntry = peer.disk.lastEntry();
-          if (peer.isCaughtUp()) {
-            peer.sendTo(
-                this,
-                () -> onPosition.accept(peerEntry.isAfter(localEntry) ? peerEntry : localEntry));
-          }
-        });
+    return quorum;
+  }
+
+  /** Returns an action that records this monitor's present positions in {@code quorum}. */
+  private Runnable createReadResponse(ReadQuorum quorum) {
+    RaftEntry lastEntry = disk.lastEntry();
+    LogPosition commitBound =
+        isLeader
+            ? lastEntry.listEntriesAbove(appliedEntry.index).stream()
+                .filter(entry -> entry.term < lastEntry.term)
+                .reduce(appliedEntry, (_, later) -> later)
+                .getPosition()
+            : null;
+    return () -> quorum.recordResponse(node.getName(), lastEntry.getPosition(), commitBound);
+  }
+
+  private Membership createMembership() {
+    return Membership.of(Set.copyOf(cluster.monitors.stream().map(Node::getName).toList()));
   }
 
   private boolean isCaughtUp() {
@@ -127,15 +144,13 @@ final class RaftModel {
   }
 
   private ReplicaStatus createStatus() {
-    Membership membership =
-        Membership.of(Set.copyOf(cluster.monitors.stream().map(Node::getName).toList()));
     return new ReplicaStatus(
         node.getName(),
         disk.term(),
         disk.lastEntry().getPosition(),
         isCaughtUp(),
         isLeader,
-        membership);
+        createMembership());
   }
 
   private void scheduleElection() {
