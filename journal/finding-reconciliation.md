@@ -22,8 +22,13 @@ below come from reasoning about those cases; no alternative was built or measure
   keys that cannot be judged, so its results are incomplete. The independent check found that a repaired finding then
   stayed open until the applier resumed. Only another tracker's findings, and flood ranges, can hide such a key,
   so a result also names the inherited findings that its tracker has judged in full.
-- **A gap does not stand once the history hides its key's later versions.** That was tried for compacted logs, and
-  `AuditRoundPropertyTest` refuted it: a hidden delete can make an absent record correct.
+  That is decided per finding; at first one finding that could not be judged kept all others open.
+- **A gap stands behind the history only if no version went unsearched.** Letting every earlier gap stand was refuted by
+  `AuditRoundPropertyTest`: a hidden delete can make an absent record correct. Dropping them all lost a gap at an ordinary
+  failover to an agent that had re-read the compacted log. So a gap carries the position through which its key's versions
+  were searched, and the next agent continues it if its own history starts no later.
+- **Copy agents save their gaps.** Compaction can explain a superseded version later, so a gap is not recomputable. With
+  gaps in memory only, a clean restart of all nodes turned one into `LAGGING`.
 - **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch
   per flooded view-shard.
 - **A monitor waits a minute before it reverts an inventory that used to match its own file.** Otherwise an

@@ -146,17 +146,21 @@ public final class ReportCodec {
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {
-    return GapGroupProto.newBuilder()
-        .setId(group.id())
-        .setKind(group.kind().name())
-        .setFromPosition(group.fromPosition())
-        .setToPosition(group.toPosition())
-        .setRecordCount(group.recordCount())
-        .setValidUntil(group.validUntil())
-        .setAgeMillis(group.ageMillis())
-        .setIsConfirmed(group.isConfirmed())
-        .setFirstKey(encodeGapKey(group.firstKey()))
-        .build();
+    GapGroupProto.Builder proto =
+        GapGroupProto.newBuilder()
+            .setId(group.id())
+            .setKind(group.kind().name())
+            .setFromPosition(group.fromPosition())
+            .setToPosition(group.toPosition())
+            .setRecordCount(group.recordCount())
+            .setValidUntil(group.validUntil())
+            .setAgeMillis(group.ageMillis())
+            .setIsConfirmed(group.isConfirmed())
+            .setFirstKey(encodeGapKey(group.firstKey()));
+    if (group.searchedPosition() != Positions.NONE) {
+      proto.setSearchedPosition(group.searchedPosition());
+    }
+    return proto.build();
   }
 
   public static GapGroup decodeGapGroup(GapGroupProto proto) {
@@ -169,7 +173,8 @@ public final class ReportCodec {
         proto.getValidUntil(),
         proto.getAgeMillis(),
         proto.getIsConfirmed(),
-        decodeGapKey(proto.getFirstKey()));
+        decodeGapKey(proto.getFirstKey()),
+        proto.hasSearchedPosition() ? proto.getSearchedPosition() : Positions.NONE);
   }
 
   public static GapKeyProto encodeGapKey(GapKey key) {

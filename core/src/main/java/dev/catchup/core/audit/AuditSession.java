@@ -268,10 +268,11 @@ public final class AuditSession {
             ? Positions.NONE
             : assessment.findVerifiedPosition(context.head());
     inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
-    mayDeferUntrackedKey =
-        tracker.hasUntrackedRange()
-            || (mayDeferUntrackedKey && (!isComplete || judge.hasDeferredKey()));
-    boolean omitsOnlyDeferredKeys = isComplete && judge.hasDeferredKey() && !mayDeferUntrackedKey;
+    // A deferred key may belong to a finding of which this tracker was never told.
+    boolean coversEveryKey = isComplete && !judge.hasDeferredKey();
+    mayDeferUntrackedKey = tracker.hasUntrackedRange() || (mayDeferUntrackedKey && !coversEveryKey);
+    boolean omitsOnlyDeferredKeys =
+        !coversEveryKey && tracker.coversOwnGroups() && !mayDeferUntrackedKey;
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
     List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
@@ -287,8 +288,7 @@ public final class AuditSession {
             verified,
             isLagKnown ? lag.millis() : -1,
             isLagKnown ? lag.entryCount() : -1,
-            // A deferred key may belong to a finding of which this tracker was never told.
-            isComplete && !judge.hasDeferredKey(),
+            coversEveryKey,
             omitsOnlyDeferredKeys,
             omitsOnlyDeferredKeys ? tracker.listJudgedInheritedGroupIds() : Set.of(),
             tracker.isSettled(),

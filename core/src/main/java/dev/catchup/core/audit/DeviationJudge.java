@@ -72,9 +72,12 @@ final class DeviationJudge {
     SourceVersion expected =
         source.findVersionAsOf(
             position > watermark ? latest : deviation.cursorVersion, projection, position);
-    GapGroup earlier = isMatched ? null : findGapBeforeSnapshot(deviation, tracker);
-    if (earlier == null
-        && (expected.position() > position || (!isMatched && isBeyondHistory(deviation)))) {
+    boolean isUndecidable =
+        expected.position() > position || (!isMatched && isBeyondHistory(deviation));
+    GapGroup continued = isUndecidable ? findContinuedGap(deviation, tracker) : null;
+    GapGroup earlier =
+        continued != null || isMatched ? continued : findGapBeforeSnapshot(deviation, tracker);
+    if (earlier == null && isUndecidable) {
       hasDeferredKey |= source.getHistoryFloor() > watermark;
       markUndecided(
           Reason.HISTORY_UNAVAILABLE,
@@ -92,26 +95,17 @@ final class DeviationJudge {
                   .formatted(expected.position()));
       return null;
     }
-    boolean hasLaterWrite = latest.position() > watermark;
     if (earlier != null) {
-      return new GapEvidence(
-          deviation.key,
-          earlier.kind(),
-          earlier.fromPosition(),
-          getFoundPosition(deviation),
-          deviation.heldFingerprint,
-          earlier.validUntil(),
-          deviation.isStated,
-          earlier.kind() == GapKind.STALE,
-          hasLaterWrite,
-          findLastWriteNanos(latest));
+      return restateGap(earlier, deviation, latest, continued == null ? Positions.NONE : head);
     }
+    boolean hasLaterWrite = latest.position() > watermark;
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
     boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
     if (isReadingCompactedLog
         && hasLaterWrite
         && isMissedWrite
-        && !wasMissedBeforeCompaction(deviation, tracker)) {
+        && !wasMissedBeforeCompaction(deviation, tracker)
+        && findContinuedGap(deviation, tracker) == null) {
       hasDeferredKey = true;
       return null;
     }
@@ -124,6 +118,10 @@ final class DeviationJudge {
         getFoundPosition(deviation),
         deviation.heldFingerprint,
         deviation.validUntil,
+        // The search for an untracked key may have stopped early at a match.
+        expected.isWritten() && (!isMatched || tracker.isTracked(deviation.key))
+            ? head
+            : Positions.NONE,
         deviation.isStated,
         isOlderVersion,
         hasLaterWrite,
@@ -141,6 +139,39 @@ final class DeviationJudge {
         && source.getHistoryFloor() <= watermark
         && (deviation.validUntil != Positions.NONE
             || deviation.oldestVersion.position() > source.getSnapshotPosition());
+  }
+
+  private GapEvidence restateGap(
+      GapGroup earlier, Deviation deviation, SourceVersion latest, long searchedPosition) {
+    return new GapEvidence(
+        deviation.key,
+        earlier.kind(),
+        earlier.fromPosition(),
+        getFoundPosition(deviation),
+        deviation.heldFingerprint,
+        earlier.validUntil(),
+        searchedPosition,
+        deviation.isStated,
+        earlier.kind() == GapKind.STALE,
+        latest.position() > watermark,
+        findLastWriteNanos(latest));
+  }
+
+  /**
+   * Returns an earlier gap whose search reached the start of the history. Together, the two
+   * searches cover every version that could make the same record correct.
+   */
+  private @Nullable GapGroup findContinuedGap(Deviation deviation, GapTracker tracker) {
+    if (expiry.isTimeDependent(deviation.heldFingerprint)) {
+      return null;
+    }
+    return tracker
+        .streamEarlierGaps(deviation.key)
+        .filter(gap -> gap.searchedPosition() >= source.getHistoryFloor())
+        .filter(gap -> deviation.validUntil < gap.toPosition() && gap.toPosition() <= watermark)
+        .filter(gap -> hasSameRecord(gap, deviation))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -1,11 +1,14 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.spi.Positions;
+
 /** One key that a tracker follows from round to round. Opaque outside this package. */
 public final class Gap {
   /** The latest evidence; frozen once the gap is confirmed, so that its position is stable. */
   GapEvidence evidence;
 
   long validUntil;
+  long searchedPosition;
   long firstSeenNanos;
   long lastSeenRound;
   final long firstSeenRound;
@@ -35,6 +38,7 @@ public final class Gap {
     this.firstSeenNanos = firstSeenNanos;
     this.wasVerified = wasVerified;
     validUntil = evidence.validUntil();
+    searchedPosition = evidence.searchedPosition();
     firstWatermark = watermark;
     firstSeenRound = round;
     lastSeenRound = round;
@@ -46,6 +50,22 @@ public final class Gap {
 
   TrackedKey toTrackedKey() {
     return new TrackedKey(evidence, isConfirmed, groupId);
+  }
+
+  /** Takes over the evidence of a later round in which the key has not moved forward. */
+  void updateEvidence(GapEvidence later) {
+    if (isConfirmed) {
+      validUntil = later.validUntil();
+    } else {
+      evidence = later;
+    }
+    // A search without a match says nothing about the versions below its position.
+    boolean coversPosition =
+        later.position() <= getPosition()
+            || (later.validUntil() != Positions.NONE && later.validUntil() < getPosition());
+    if (coversPosition && later.foundFingerprint() == evidence.foundFingerprint()) {
+      searchedPosition = later.searchedPosition();
+    }
   }
 
   void confirm(long newGroupId) {

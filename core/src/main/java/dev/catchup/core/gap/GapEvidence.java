@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundPosition the position that the stored record claims, or {@code Positions.NONE}
  * @param validUntil the highest position through which the key is correct, or {@code
  *     Positions.NONE}
+ * @param searchedPosition see {@link dev.catchup.core.report.GapGroup#searchedPosition}
  * @param isStated the copy itself named what it holds, so the gap is real even if the roots differ
  * @param isOlderVersion the copy holds what an earlier entry wrote
  * @param hasLaterWrite the source has written the key above the watermark
@@ -23,6 +24,7 @@ public record GapEvidence(
     long foundPosition,
     long foundFingerprint,
     long validUntil,
+    long searchedPosition,
     boolean isStated,
     boolean isOlderVersion,
     boolean hasLaterWrite,

@@ -178,7 +178,8 @@ final class GapGrouping {
               evidence.kind(),
               evidence.position(),
               evidence.foundPosition(),
-              evidence.foundFingerprint()));
+              evidence.foundFingerprint()),
+          first.searchedPosition);
     }
   }
 }

@@ -38,6 +38,10 @@ public final class GapTracker {
   private final Deque<InheritedGaps> inheritedGaps = new ArrayDeque<>();
   private @Nullable UntrackedRange untrackedRange;
   private final Set<Long> judgedInheritedGroupIds = new HashSet<>();
+
+  /** The inherited findings that may contain a key which the present round excused. */
+  private final Set<Long> unjudgedGroupIds = new HashSet<>();
+
   private long untrackedRangeRound;
   private long untrackedSinceNanos;
 
@@ -50,7 +54,7 @@ public final class GapTracker {
   private long watermark;
   private boolean isModelProven;
   private boolean isAfterDamagedScan;
-  private boolean hasUnjudgedFinding;
+  private boolean hasUnjudgedSparseRange;
   private boolean hasUnjudgedInheritedGap;
   private long verifiedWatermark = Positions.NONE;
   private long inheritedAppliedPosition = Positions.NONE;
@@ -169,7 +173,8 @@ public final class GapTracker {
     roundNanos = arrivalNanos;
     watermark = roundWatermark;
     isModelProven = isProven;
-    hasUnjudgedFinding = false;
+    unjudgedGroupIds.clear();
+    hasUnjudgedSparseRange = false;
     hasUnjudgedInheritedGap = false;
   }
 
@@ -195,11 +200,7 @@ public final class GapTracker {
       return newGap;
     }
     gap.lastSeenRound = roundNumber;
-    if (gap.isConfirmed) {
-      gap.validUntil = evidence.validUntil();
-    } else {
-      gap.evidence = evidence;
-    }
+    gap.updateEvidence(evidence);
     return gap;
   }
 
@@ -222,11 +223,12 @@ public final class GapTracker {
   /** Records a key that is not correct through the watermark, yet is not known to be a gap. */
   public void observeExcusedKey(KeyId key, long validUntil) {
     // A finding of an earlier tracker must not close merely because this one does not list it.
-    hasUnjudgedFinding |=
-        inheritedGaps.stream().anyMatch(inherited -> inherited.mayBeConfirmed(key, validUntil));
+    inheritedGaps.stream()
+        .flatMap(inherited -> inherited.streamPossibleFindings(key, validUntil))
+        .forEach(this::markUnjudged);
     hasUnjudgedInheritedGap |=
         validUntil == Positions.NONE
-            && inheritedGaps.stream().anyMatch(inherited -> inherited.findGroup(key) != null);
+            && inheritedGaps.stream().anyMatch(inherited -> !inherited.listGroups(key).isEmpty());
   }
 
   /** Records damage for which there is no capacity, before or during a round. */
@@ -268,12 +270,15 @@ public final class GapTracker {
       untrackedRange = null;
     }
     dateUntrackedRange();
-    boolean isComplete = isModelProven && untrackedRange == null && !hasUnjudgedFinding;
+    boolean isComplete = coversOwnGroups() && unjudgedGroupIds.isEmpty();
     if (isComplete) {
       verifiedWatermark = watermark;
+    }
+    if (coversOwnGroups()) {
       inheritedGaps.stream()
           .flatMap(InheritedGaps::streamConfirmedGroups)
-          .filter(group -> group.toPosition() <= watermark)
+          .filter(
+              group -> group.toPosition() <= watermark && !unjudgedGroupIds.contains(group.id()))
           .forEach(group -> judgedInheritedGroupIds.add(group.id()));
     }
     if (isComplete && !hasUnjudgedInheritedGap) {
@@ -285,6 +290,11 @@ public final class GapTracker {
       isSettled = areEarlierGapsDecided();
     }
     return isComplete;
+  }
+
+  /** Returns whether the last round judged every key of the groups that this tracker has listed. */
+  public boolean coversOwnGroups() {
+    return isModelProven && untrackedRange == null && !hasUnjudgedSparseRange;
   }
 
   /** Lists the groups by position, with ages as of {@code nowNanos}. */
@@ -315,14 +325,22 @@ public final class GapTracker {
   /** Lists what earlier trackers and rounds found for {@code key}, each as a group of one. */
   public Stream<GapGroup> streamEarlierGaps(KeyId key) {
     return Stream.concat(
-        inheritedGaps.reversed().stream()
-            .flatMap(inherited -> Stream.ofNullable(inherited.findGroup(key))),
+        inheritedGaps.reversed().stream().flatMap(inherited -> inherited.listGroups(key).stream()),
         Stream.ofNullable(gaps.get(key)).map(gap -> GapGrouping.describeGap(gap, roundNanos)));
   }
 
   /** Lists every tracked key, in no particular order. */
   public Stream<TrackedKey> streamKeys() {
     return gaps.values().stream().map(Gap::toTrackedKey);
+  }
+
+  /**
+   * A finding becomes this tracker's once it lists as many records. In a range with unaffected
+   * positions, new gaps can reach that count without the excused key.
+   */
+  private void markUnjudged(GapGroup group) {
+    unjudgedGroupIds.add(group.id());
+    hasUnjudgedSparseRange |= group.recordCount() != group.toPosition() - group.fromPosition() + 1;
   }
 
   private boolean isUntrackedRangeListed() {
@@ -361,8 +379,7 @@ public final class GapTracker {
   /** Decides on a gap that this round did not observe. */
   private boolean isRepaired(Gap gap, ToLongFunction<KeyId> validUntilFunction) {
     // At the key limit the roots cannot match until repaired gaps free capacity. The untracked
-    // range
-    // then keeps the view-shard's findings open.
+    // range then keeps the view-shard's findings open.
     if (!isModelProven && untrackedRange == null) {
       return false;
     }

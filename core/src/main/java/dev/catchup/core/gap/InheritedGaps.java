@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The gaps that an earlier tracker found, so that a failover resets no age and no finding. */
 final class InheritedGaps {
-  private final Map<KeyId, GapGroup> groupsByKey = new HashMap<>();
+  /** A list may join several accounts of one key, of which the last is the newest. */
+  private final Map<KeyId, List<GapGroup>> groupsByKey = new HashMap<>();
+
   private final List<GapGroup> rangeGroups = new ArrayList<>();
   private final long receivedNanos;
 
@@ -21,7 +22,7 @@ final class InheritedGaps {
     this.receivedNanos = receivedNanos;
     for (GapGroup group : groups) {
       if (group.recordCount() == 1) {
-        groupsByKey.merge(group.firstKey().id(), group, (a, b) -> a.isConfirmed() ? a : b);
+        groupsByKey.computeIfAbsent(group.firstKey().id(), _ -> new ArrayList<>(1)).addFirst(group);
       } else {
         rangeGroups.add(group);
       }
@@ -30,9 +31,10 @@ final class InheritedGaps {
 
   /** Gives an unconfirmed gap the age, and the confirmation, of the group that it continues. */
   void applyTo(Gap gap, boolean canConfirm) {
-    GapGroup single = groupsByKey.get(gap.evidence.key());
-    if (single != null && !hasMovedForward(gap, single)) {
-      inheritGroup(gap, single, canConfirm);
+    for (GapGroup single : listGroups(gap.evidence.key())) {
+      if (!hasMovedForward(gap, single)) {
+        inheritGroup(gap, single, canConfirm);
+      }
     }
     for (GapGroup range : rangeGroups) {
       if (isInRange(gap, range)) {
@@ -42,19 +44,19 @@ final class InheritedGaps {
   }
 
   Stream<GapGroup> streamConfirmedGroups() {
-    return Stream.concat(groupsByKey.values().stream(), rangeGroups.stream())
+    return Stream.concat(groupsByKey.values().stream().flatMap(List::stream), rangeGroups.stream())
         .filter(GapGroup::isConfirmed);
   }
 
-  /** Returns the group that consists of {@code key} alone. */
-  @Nullable GapGroup findGroup(KeyId key) {
-    return groupsByKey.get(key);
+  /** Lists the groups that consist of {@code key} alone, newest first. */
+  List<GapGroup> listGroups(KeyId key) {
+    return groupsByKey.getOrDefault(key, List.of());
   }
 
-  /** Returns whether a key that is correct through {@code validUntil} may belong to a finding. */
-  boolean mayBeConfirmed(KeyId key, long validUntil) {
-    return Stream.concat(Stream.ofNullable(groupsByKey.get(key)), rangeGroups.stream())
-        .anyMatch(group -> group.isConfirmed() && validUntil < group.toPosition());
+  /** Lists the findings to which a key that is correct through {@code validUntil} may belong. */
+  Stream<GapGroup> streamPossibleFindings(KeyId key, long validUntil) {
+    return Stream.concat(listGroups(key).stream(), rangeGroups.stream())
+        .filter(group -> group.isConfirmed() && validUntil < group.toPosition());
   }
 
   /** A key that has moved forward since {@code single} is a new gap. */

@@ -1,5 +1,9 @@
 package dev.catchup.core.report;
 
+import dev.catchup.spi.Positions;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gaps of one kind in one view-shard: a single key, or a range of positions with a count.
  *
@@ -14,6 +18,8 @@ package dev.catchup.core.report;
  * @param ageMillis when the evidence was read, the age of the oldest gap if {@code isConfirmed},
  *     and otherwise of the youngest
  * @param firstKey the key at {@code fromPosition}; the only one if {@code recordCount} is 1
+ * @param searchedPosition no version of {@code firstKey} from its expected position through this
+ *     one matches the found record; {@code Positions.NONE} if that is not known
  */
 public record GapGroup(
     long id,
@@ -24,8 +30,45 @@ public record GapGroup(
     long validUntil,
     long ageMillis,
     boolean isConfirmed,
-    GapKey firstKey) {
+    GapKey firstKey,
+    long searchedPosition) {
+  /** Creates a group without a {@code searchedPosition}. */
+  public GapGroup(
+      long id,
+      GapKind kind,
+      long fromPosition,
+      long toPosition,
+      long recordCount,
+      long validUntil,
+      long ageMillis,
+      boolean isConfirmed,
+      GapKey firstKey) {
+    this(
+        id,
+        kind,
+        fromPosition,
+        toPosition,
+        recordCount,
+        validUntil,
+        ageMillis,
+        isConfirmed,
+        firstKey,
+        Positions.NONE);
+  }
+
   public GapGroup withAge(long newAgeMillis) {
+    return copyWith(newAgeMillis, firstKey);
+  }
+
+  public GapGroup advanceAge(long elapsedNanos) {
+    return withAge(ageMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+  }
+
+  public GapGroup withKeyName(@Nullable String name) {
+    return copyWith(ageMillis, firstKey.withName(name));
+  }
+
+  private GapGroup copyWith(long newAgeMillis, GapKey newFirstKey) {
     return new GapGroup(
         id,
         kind,
@@ -35,12 +78,7 @@ public record GapGroup(
         validUntil,
         newAgeMillis,
         isConfirmed,
-        firstKey);
-  }
-
-  public GapGroup withKeyName(String name) {
-    GapKey key = firstKey.withName(name);
-    return new GapGroup(
-        id, kind, fromPosition, toPosition, recordCount, validUntil, ageMillis, isConfirmed, key);
+        newFirstKey,
+        searchedPosition);
   }
 }

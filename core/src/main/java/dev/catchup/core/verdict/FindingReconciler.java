@@ -203,6 +203,6 @@ final class FindingReconciler {
       boolean splitsPair = Character.isLowSurrogate(name.charAt(MAX_KEY_NAME_LENGTH));
       name = name.substring(0, splitsPair ? MAX_KEY_NAME_LENGTH - 1 : MAX_KEY_NAME_LENGTH);
     }
-    return GapGroups.copyWith(group, group.ageMillis(), key.withName(name));
+    return group.withKeyName(name);
   }
 }

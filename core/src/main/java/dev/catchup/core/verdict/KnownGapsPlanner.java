@@ -52,8 +52,7 @@ final class KnownGapsPlanner {
     for (Finding finding : findings) {
       if (change != null && finding.historyId().equals(historyId)) {
         groupsById.put(
-            finding.group().id(),
-            GapGroups.advanceAge(finding.group(), nowNanos - change.appliedNanos()));
+            finding.group().id(), finding.group().advanceAge(nowNanos - change.appliedNanos()));
       }
     }
 
@@ -64,7 +63,7 @@ final class KnownGapsPlanner {
       for (GapGroup group : evidence.result().gaps()) {
         // An unconfirmed group has no ID.
         if (!group.isConfirmed() || (isCurrent && !groupsById.containsKey(group.id()))) {
-          groups.add(GapGroups.advanceAge(group, nowNanos - evidence.latestNanos()));
+          groups.add(group.advanceAge(nowNanos - evidence.latestNanos()));
         }
       }
     }

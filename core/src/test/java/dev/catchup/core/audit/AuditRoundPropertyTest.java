@@ -68,6 +68,11 @@ class AuditRoundPropertyTest {
 
   @Property(tries = 500, seed = "3", shrinking = ShrinkingMode.OFF)
   void staysSoundWithShortHistory(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    checkShortHistory(seed, false);
+    checkShortHistory(seed, true);
+  }
+
+  private static void checkShortHistory(long seed, boolean hasFailovers) {
     RandomPipeline pipeline = new RandomPipeline(seed);
     pipeline.skipProbability = 0.004;
     AuditFixture fixture = pipeline.fixture;
@@ -89,6 +94,10 @@ class AuditRoundPropertyTest {
       assertGapsAreIncorrect(pipeline, validUntil, watermark);
       if (result.problem() == null) {
         assertThat(listGapKeys(fixture)).containsAll(findKeysBelow(validUntil, watermark));
+      }
+      if (hasFailovers && pipeline.random.nextInt(6) == 0) {
+        fixture.source.markCompacted(fixture.head);
+        fixture.replaceSession(result);
       }
     }
   }

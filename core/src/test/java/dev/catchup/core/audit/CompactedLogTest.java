@@ -10,7 +10,10 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Reason;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactedLogTest {
   @Test
@@ -168,6 +171,61 @@ class CompactedLogTest {
     assertThat(listConfirmed(fixture.runRounds(18)))
         .extracting(GapGroup::kind, GapGroup::fromPosition)
         .containsExactly(tuple(GapKind.STALE, 100L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, STALE", "500, ABSENT"})
+  void keepsGapWhoseLaterVersionsOnlyThePreviousAgentSearched(int key, GapKind kind) {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(key, 77);
+    fixture.commitEntry(fixture.head + 1, key, 78);
+    for (int failover = 0; failover < 2; failover++) {
+      AuditResult unconfirmed = fixture.runRounds(15);
+      fixture.source.markCompacted(fixture.head);
+      fixture.replaceSession(unconfirmed);
+      fixture.commitEntry(fixture.head + 1, key, 79 + failover);
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(20)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(kind, 100L));
+  }
+
+  @Test
+  void dropsGapThatAnUnsearchedDeleteMayHaveEnded() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 77);
+    AuditResult unconfirmed = fixture.runRounds(30);
+    fixture.commitEntry(fixture.head + 1, 500, null);
+    fixture.commitEntry(fixture.head + 1, 500, 78);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(unconfirmed);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void showsRepairWhileAnotherFindingCannotBeJudged() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    List.of(10, 20, 30, 31).forEach(fixture::deleteRecord);
+    AuditResult confirmed = fixture.runRounds(2);
+    assertThat(listConfirmed(confirmed)).hasSize(3);
+    fixture.commitEntry(fixture.head + 1, 20, 78);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(confirmed);
+    fixture.runRounds(2);
+
+    fixture.putRecord(10, 10, 10);
+    AuditResult result = fixture.runRound();
+
+    assertThat(result.isComplete()).isFalse();
+    assertThat(result.omitsOnlyDeferredKeys()).isTrue();
+    assertThat(result.inheritedGroupIds()).containsExactly(confirmed.gaps().getFirst().id());
+    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(30L);
   }
 
   @Test
