@@ -169,6 +169,21 @@ class CheckpointTest {
   }
 
   @Test
+  void keepsFindingAcrossRestartOfAllAgentsWithoutMonitors() throws IOException {
+    runAndStopAgents();
+    cluster.copy.putRecord(1, "key-3", "{\"value\": -1}", 3);
+    cluster.startAgents();
+    GapGroup expected = cluster.waitForFinding(1).result().gaps().getFirst();
+    stopAgents();
+
+    cluster.startAgents();
+
+    GapGroup gap = cluster.waitForFinding(1).result().gaps().getFirst();
+    assertThat(gap.id()).isEqualTo(expected.id());
+    assertThat(gap.ageMillis()).isGreaterThanOrEqualTo(expected.ageMillis());
+  }
+
+  @Test
   void reportsFullDiskUntilCheckpointIsWritten() throws IOException {
     for (List<String> agents : List.of(List.of(COPY_AGENT), SOURCE_AGENTS)) {
       // A regular file at the directory's path makes every write fail, also for root.

@@ -9,6 +9,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,12 @@ public final class ShardOutcome {
   /** From a monitor, until a source agent has judged a snapshot that carried them. */
   private @Nullable DatedGaps monitorGaps;
 
+  /** From the checkpoint of an earlier process, until a result is complete. */
+  private @Nullable DatedGaps restoredGaps;
+
+  /** Of the last result that accounted for the known gaps, without the entries in flight. */
+  private @Nullable KnownGaps lastingGaps;
+
   private long firstResultNanos;
   private long lastResultNanos;
   private @Nullable Failure failure;
@@ -69,6 +76,12 @@ public final class ShardOutcome {
                   : knownGaps.gaps().createSuccessor(result),
               lastResultNanos);
     }
+    if (result.isComplete() || result.omitsOnlyDeferredKeys()) {
+      List<GapGroup> gaps =
+          result.gaps().stream().filter(gap -> gap.isConfirmed() || gap.ageMillis() > 0).toList();
+      lastingGaps = gaps.isEmpty() ? null : new KnownGaps(result.historyId(), gaps, Positions.NONE);
+      restoredGaps = result.isComplete() ? null : restoredGaps;
+    }
     if (!keyNames.isEmpty()) {
       keyNames.keySet().retainAll(listUnnamedKeys(result));
     }
@@ -86,14 +99,31 @@ public final class ShardOutcome {
     }
   }
 
+  /** Returns the gaps that a checkpoint keeps: compaction can make them undetectable later. */
+  synchronized Optional<KnownGaps> findLastingGaps() {
+    return Optional.ofNullable(lastingGaps);
+  }
+
+  /** Takes the gaps of a checkpoint, unless a result is newer. The downtime adds no age. */
+  synchronized void restoreGaps(KnownGaps gaps) {
+    if (judged == null) {
+      lastingGaps = gaps;
+      restoredGaps = new DatedGaps(gaps, environment.readNanos());
+    }
+  }
+
   /** Returns the gaps that the next snapshot carries, with their present ages. */
   synchronized @Nullable KnownGaps getKnownGaps(boolean isSessionStarting) {
     DatedGaps dated = monitorGaps == null && isSessionStarting ? knownGaps : monitorGaps;
+    DatedGaps restored = isSessionStarting ? restoredGaps : null;
     if (dated == null) {
-      return null;
+      return restored == null ? null : restored.gaps().withGaps(advanceAges(restored).toList());
     }
     String historyId = dated.gaps().historyId();
-    Stream<GapGroup> gaps = advanceAges(dated.gaps().gaps(), dated.nanos());
+    Stream<GapGroup> gaps = advanceAges(dated);
+    if (restored != null && restored.gaps().historyId().equals(historyId)) {
+      gaps = Stream.concat(advanceAges(restored), gaps);
+    }
     if (isSessionStarting
         && judged != null
         && (monitorGaps != null || !judged.result().isComplete())
@@ -163,9 +193,13 @@ public final class ShardOutcome {
         firstResultNanos);
   }
 
+  private Stream<GapGroup> advanceAges(DatedGaps dated) {
+    return advanceAges(dated.gaps().gaps(), dated.nanos());
+  }
+
   private Stream<GapGroup> advanceAges(List<GapGroup> gaps, long sinceNanos) {
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - sinceNanos);
-    return gaps.stream().map(gap -> gap.withAge(gap.ageMillis() + elapsedMillis));
+    long elapsedNanos = environment.readNanos() - sinceNanos;
+    return gaps.stream().map(gap -> gap.advanceAge(elapsedNanos));
   }
 
   private GapGroup addKeyName(GapGroup gap) {

@@ -21,7 +21,7 @@ final class StoreCheckpoints {
 
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
-  private final WatermarkCheckpoint watermarks;
+  private final ObservationCheckpoint observations;
   private boolean hasLoaded;
 
   StoreCheckpoints(
@@ -32,8 +32,8 @@ final class StoreCheckpoints {
     this.directory = directory;
     String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
     indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
-    watermarks =
-        new WatermarkCheckpoint(directory.openFileByBinding("watermarks", binding), shards);
+    observations =
+        new ObservationCheckpoint(directory.openFileByBinding("observations", binding), shards);
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */
@@ -41,7 +41,7 @@ final class StoreCheckpoints {
     CopyReader reader = null;
     if (!hasLoaded) {
       hasLoaded = true;
-      watermarks.restoreWatermarks();
+      observations.restoreObservations();
       reader = indexes.resumeReader(config, hasher);
     }
     return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
@@ -58,7 +58,7 @@ final class StoreCheckpoints {
   }
 
   void continueWriting(CopyReader reader) {
-    watermarks.writeIfDue(directory.getShortInterval());
+    observations.writeIfDue(directory.getShortInterval());
     indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
   }
 
@@ -71,7 +71,7 @@ final class StoreCheckpoints {
   }
 
   void close() {
-    watermarks.close();
+    observations.close();
     indexes.close();
   }
 }

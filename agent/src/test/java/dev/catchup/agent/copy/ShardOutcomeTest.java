@@ -67,6 +67,17 @@ class ShardOutcomeTest implements Environment {
         .containsExactly(createGap(1).withAge(2_000), createGap(3));
   }
 
+  @Test
+  void handsOverRestoredGapsUntilAResultIsComplete() {
+    outcome.restoreGaps(new KnownGaps("history", List.of(createGap(1)), Positions.NONE));
+    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0));
+
+    assertThat(outcome.getKnownGaps(true).gaps()).containsExactly(createGap(1), createGap(2));
+    recordResult();
+    assertThat(outcome.getKnownGaps(true).gaps()).isEmpty();
+    assertThat(outcome.findLastingGaps()).isEmpty();
+  }
+
   @Override
   public long readNanos() {
     return nowNanos;
