@@ -13,7 +13,25 @@ shard, and in some a broker's flipped bit or replaced disk.
 | 104 | `healthy_with_gap`: after a copy agent's restart and a failover, only a monitor's older list of gaps was handed over. Fixed; passed |
 | 108 | `false_finding`: a wiped `max_applied` copy had been verified before, so entries in flight were confirmed after 5 s. A gap that appears with a fall of the watermark now waits for `gap_timeout`; passed |
 | 112 | `verified_too_high`: a duplicated record in a damaged RocksDB block read as absent, which is correct until its first write. Such a view-shard now has no verified position; passed |
-| 117 | `finding_forgotten`, **open**: a hot key was deleted, rewritten and at once deleted again. A round between the last two verified it and closed the first finding. A client had read that finding 0.2 s into the second gap, and the checker tied it to that gap. This looks like an error of the checker, which is unchanged |
+| 117 | `finding_forgotten`: a hot key was deleted, rewritten and at once deleted again. A round between the last two verified it and closed the first finding. A client had read that finding 0.2 s into the second gap, and the checker tied it to that gap. An error of the checker; see below |
 
 Four of the 18 widened scenarios failed, against no product fault found by the 14 plain ones, so the generator should draw
 those features itself.
+
+## A key that is damaged again
+
+Neither seed 117's recording nor its script was kept, so a scenario rebuilt the sequence. In each of eight shards it
+repaired a deleted cold key and deleted it again 0.5 s later (`pick: same`), nine times, 6.1 s apart. Its first run had
+the same violation:
+
+| Time (s) | Event |
+|---|---|
+| 55.27 | A round reads the repaired key |
+| 55.33 | The key is deleted again |
+| 55.51 | A client still reads finding `f-33` |
+| 55.90 | `f-33` is closed. The verdict is `CAUGHT_UP` with the age of that round, and P1's rule accepts it |
+| 57.90 | The second gap is finding `f-37` |
+
+The product is right, because P4 holds a finding only until its records are correct. The checker had no finding IDs in this
+rule, and both gaps have the same key and position. With the [new rule](checker-changes.md) the same recording passes.
+Its first version also ignored a finding that stayed listed for all of the later gap, which overstated a detection time by 12 s.

@@ -105,7 +105,9 @@ final class FindingRules {
   private void checkFinding(Finding finding, Lifetime lifetime) {
     BitSet matches = matcher.matchGaps(finding);
     long firstReadTime = lifetime.first().replyTime();
-    matches.stream().forEach(index -> recordDetection(index, finding, lifetime));
+    matches.stream()
+        .filter(index -> !isClosingAfterEarlierRepair(gaps.get(index), matches, lifetime))
+        .forEach(index -> recordDetection(index, finding, lifetime));
     // No journal tells which other records a flipped bit made unreadable, or when they were
     // repaired.
     boolean namesOnlyBitFlip =
@@ -148,6 +150,22 @@ final class FindingRules {
                       finding,
                       describeCandidate(finding, matches)));
     }
+  }
+
+  /**
+   * Whether the finding predates {@code gap}, and closed during it, in time after the repair of an
+   * earlier gap of that key. It then does not report {@code gap}, which needs a finding of its own.
+   */
+  private boolean isClosingAfterEarlierRepair(Gap gap, BitSet matches, Lifetime lifetime) {
+    return lifetime.first().replyTime() < gap.start().earliest()
+        && lifetime.last().replyTime() < gap.repair().earliest()
+        && matcher.listGapsOfKey(gap.key()).stream()
+            .filter(matches::get)
+            .map(gaps::get)
+            .anyMatch(
+                earlier ->
+                    earlier.repair().latest() < gap.start().latest()
+                        && !isOverdueToClose(earlier, lifetime.last()));
   }
 
   /** A finding that is older than the gap names it from the first reply after the gap's start. */

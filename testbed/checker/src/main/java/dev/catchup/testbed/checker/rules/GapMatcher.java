@@ -46,9 +46,11 @@ final class GapMatcher {
   }
 
   List<Integer> listGapsOfFirstKey(Finding finding) {
-    return finding.firstKey() == null
-        ? List.of()
-        : gapsByKey.getOrDefault(finding.firstKey(), List.of());
+    return finding.firstKey() == null ? List.of() : listGapsOfKey(finding.firstKey());
+  }
+
+  List<Integer> listGapsOfKey(String key) {
+    return gapsByKey.getOrDefault(key, List.of());
   }
 
   /** Whether both ends of the finding are positions of its gaps, and a single record has one. */
