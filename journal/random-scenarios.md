@@ -15,8 +15,8 @@ shard, and in some a broker's flipped bit or replaced disk.
 | 112 | `verified_too_high`: a duplicated record in a damaged RocksDB block read as absent, which is correct until its first write. Such a view-shard now has no verified position; passed |
 | 117 | `finding_forgotten`: a hot key was deleted, rewritten and at once deleted again. A round between the last two verified it and closed the first finding. A client had read that finding 0.2 s into the second gap, and the checker tied it to that gap. An error of the checker; see below |
 
-Four of the 18 widened scenarios failed, against no product fault found by the 14 plain ones, so the generator should draw
-those features itself.
+Four of the 18 widened scenarios failed, against no product fault found by the 14 plain ones, so the generator now draws
+those features itself for seeds above 100. Its scenarios differ from the script's for the same seeds.
 
 ## A key that is damaged again
 
