@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL predicate. Only the members that it references are converted for it. */
 final class DocumentFilter {
@@ -47,24 +48,27 @@ final class DocumentFilter {
           .build();
 
   private final CelRuntime.Program program;
-  private final Predicate<String> isReferenced;
+  private final @Nullable Set<String> referencedNames;
 
   DocumentFilter(String expression) {
     try {
       CelAbstractSyntaxTree tree = CEL.compile(expression, "filter").getAst();
       program = CEL.createProgram(tree);
-      isReferenced = findReferencedMembers(tree);
+      referencedNames = findReferencedMembers(tree);
     } catch (CelException e) {
       throw new InvalidOptionException(
           "filter", "filter is not a valid CEL predicate: " + e.getMessage());
     }
   }
 
-  boolean referencesMember(String name) {
-    return isReferenced.test(name);
+  /** Returns null if the result may depend on any member. */
+  @Nullable Set<String> getReferencedNames() {
+    return referencedNames;
   }
 
   boolean matchesDocument(Node document) {
+    Predicate<String> isReferenced =
+        referencedNames == null ? _ -> true : referencedNames::contains;
     try {
       Object result = program.eval(Map.of(VARIABLE_NAME, convertMembers(document, isReferenced)));
       if (result instanceof Boolean isMatch) {
@@ -77,8 +81,8 @@ final class DocumentFilter {
     }
   }
 
-  /** Selects every member if the expression uses the document other than as {@code doc.name}. */
-  private static Predicate<String> findReferencedMembers(CelAbstractSyntaxTree tree) {
+  /** Returns null if the expression uses the document other than as {@code doc.name}. */
+  private static @Nullable Set<String> findReferencedMembers(CelAbstractSyntaxTree tree) {
     List<CelNavigableExpr> references =
         CelNavigableAst.fromAst(tree)
             .getRoot()
@@ -93,11 +97,11 @@ final class DocumentFilter {
               .map(CelNavigableExpr::expr)
               .filter(parent -> parent.getKind() == ExprKind.Kind.SELECT);
       if (selection.isEmpty()) {
-        return _ -> true;
+        return null;
       }
       names.add(selection.get().select().field());
     }
-    return names::contains;
+    return names;
   }
 
   private static Map<String, Object> convertMembers(Node object, Predicate<String> isSelected) {
@@ -122,7 +126,7 @@ final class DocumentFilter {
     return switch (node.kind) {
       case OBJECT -> convertMembers(node, _ -> true);
       case ARRAY -> convertElements(node);
-      case STRING -> node.getText().toString();
+      case STRING -> node.getText();
       case LONG -> node.longValue;
       case DECIMAL -> convertNumber(node.getDecimal());
       case TRUE -> true;

@@ -8,13 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * A parsed JSON value whose nodes and text buffer are reused by the next parse, so that a document
@@ -37,25 +32,28 @@ final class JsonDocument {
   final class Node {
     Kind kind = Kind.NULL;
     String name = "";
-    long nameHash;
+    long nameHash = hashName(name);
     long longValue;
     @Nullable Node firstChild;
     @Nullable Node nextSibling;
     private int textOffset;
     private int textLength;
 
-    CharSequence getText() {
-      return CharBuffer.wrap(text, textOffset, textLength);
+    /** Shared by the projections; zero until one needs it. */
+    private long stringHash;
+
+    String getText() {
+      return text.slice(textOffset, textLength).toString();
     }
 
     /** Equals {@link ValueHasher#hashString} of the text, which reads one character at a time. */
     long hashString() {
-      if (textBytes.length < textLength * Character.BYTES) {
-        textBytes = new byte[2 * textLength * Character.BYTES];
-        textView = createCharView(textBytes);
+      if (stringHash == 0) {
+        stringHash =
+            hasher.hashUtf16String(
+                textBytes, textOffset * Character.BYTES, textLength * Character.BYTES);
       }
-      textView.put(0, text, textOffset, textLength);
-      return hasher.hashUtf16String(textBytes, textLength * Character.BYTES);
+      return stringHash;
     }
 
     BigDecimal getDecimal() {
@@ -76,17 +74,13 @@ final class JsonDocument {
 
   private static final int NAME_CACHE_SIZE = 256;
 
-  /** Threads that share a factory contend for its buffer pool and its table of names. */
-  private final JsonFactory factory =
-      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
-
+  private final JsonParsers parsers = new JsonParsers();
   private final ValueHasher hasher;
   private Node[] nodes = new Node[64];
   private int nodeCount;
-  private char[] text = new char[1024];
   private int textSize;
   private byte[] textBytes = new byte[1024];
-  private CharBuffer textView = createCharView(textBytes);
+  private CharBuffer text = createCharView(textBytes);
   private final @Nullable String[] cachedNames = new String[NAME_CACHE_SIZE];
   private final long[] cachedNameHashes = new long[NAME_CACHE_SIZE];
   private long[] nameHashes = new long[16];
@@ -106,28 +100,20 @@ final class JsonDocument {
   Node parseValue(byte[] json, int offset, int length) {
     nodeCount = 0;
     textSize = 0;
-    try (JsonParser parser =
-        factory.createParser(ObjectReadContext.empty(), json, offset, length)) {
-      JsonToken token = parser.nextToken();
-      if (token == null) {
-        throw new InvalidValueException("document is empty");
-      }
-      Node root = readValue(parser, token);
-      if (parser.nextToken() != null) {
-        throw new InvalidValueException("document has more than one JSON value");
-      }
-      return root;
-    } catch (StreamConstraintsException e) {
-      throw new InvalidValueException("document exceeds a limit of JSON nesting or value length");
-    } catch (JacksonException e) {
-      // Jackson's message quotes the input.
-      throw new InvalidValueException("document is not valid JSON");
+    return parsers.readDocument(json, offset, length, this::readRoot);
+  }
+
+  private Node readRoot(JsonParser parser) {
+    JsonToken token = parser.nextToken();
+    if (token == null) {
+      throw new InvalidValueException("document is empty");
     }
+    return readValue(parser, token);
   }
 
   private Node readValue(JsonParser parser, JsonToken token) {
     Node node = allocateNode();
-    node.kind =
+    Kind kind =
         switch (token) {
           case START_OBJECT -> readMembers(parser, node);
           case START_ARRAY -> readElements(parser, node);
@@ -137,8 +123,13 @@ final class JsonDocument {
           case VALUE_TRUE -> Kind.TRUE;
           case VALUE_FALSE -> Kind.FALSE;
           case VALUE_NULL -> Kind.NULL;
+          case NOT_AVAILABLE -> throw JsonParsers.createSyntaxException();
           default -> throw new IllegalStateException("expected a value, but token=" + token);
         };
+    // Successive documents mostly have one structure, and G1's write barrier has a memory fence.
+    if (node.kind != kind) {
+      node.kind = kind;
+    }
     return node;
   }
 
@@ -147,10 +138,14 @@ final class JsonDocument {
     long seenLowBits = 0;
     long seenHighBits = 0;
     boolean mayRepeatName = false;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+    JsonToken token;
+    while ((token = parser.nextToken()) == JsonToken.PROPERTY_NAME) {
+      String name = parser.currentName();
       Node member = readValue(parser, parser.nextToken());
-      member.name = name;
-      member.nameHash = hashName(name);
+      if (!name.equals(member.name)) {
+        member.name = name;
+        member.nameHash = hashName(name);
+      }
       prependMember(object, member);
       memberCount++;
       // A two-bit Bloom filter spares almost every object the sort in hasRepeatedName.
@@ -159,6 +154,9 @@ final class JsonDocument {
       mayRepeatName |= (seenLowBits & lowBit) != 0 && (seenHighBits & highBit) != 0;
       seenLowBits |= lowBit;
       seenHighBits |= highBit;
+    }
+    if (token != JsonToken.END_OBJECT) {
+      throw JsonParsers.createSyntaxException(); // A non-blocking parser ran out of input.
     }
     if (mayRepeatName && hasRepeatedName(object, memberCount)) {
       removeOverriddenMembers(object);
@@ -206,12 +204,15 @@ final class JsonDocument {
   private Kind readText(JsonParser parser, Node node, Kind kind) {
     char[] characters = parser.getStringCharacters();
     int length = parser.getStringLength();
-    if (text.length - textSize < length) {
-      text = Arrays.copyOf(text, Math.max(text.length * 2, textSize + length));
+    if (text.capacity() - textSize < length) {
+      textBytes =
+          Arrays.copyOf(textBytes, Math.multiplyExact(textSize + length, 2 * Character.BYTES));
+      text = createCharView(textBytes);
     }
-    System.arraycopy(characters, parser.getStringOffset(), text, textSize, length);
+    text.put(textSize, characters, parser.getStringOffset(), length);
     node.textOffset = textSize;
     node.textLength = length;
+    node.stringHash = 0;
     textSize += length;
     return kind;
   }

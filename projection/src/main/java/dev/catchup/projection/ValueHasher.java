@@ -85,8 +85,8 @@ final class ValueHasher {
   }
 
   /** Equals {@link #hashString} of the same characters, given in little-endian order. */
-  long hashUtf16String(byte[] characters, int byteCount) {
-    return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, 0, byteCount));
+  long hashUtf16String(byte[] characters, int offset, int byteCount) {
+    return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, offset, byteCount));
   }
 
   long hashTimestamp(Instant value, TimestampUnit precision) {
