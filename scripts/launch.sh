@@ -59,6 +59,9 @@ exec_product() {
       # generation gains nothing from that, and the memory stays resident.
       java_options+=(-XX:GCTimeRatio=1 -XX:G1HeapRegionSize=4m -XX:+UnlockExperimentalVMOptions
         -XX:G1ExpandByPercentOfAvailable=0)
+      # G1 would shrink the heap until each Kafka fetch starts a marking cycle. Unlike -Xms, this
+      # lower bound is compatible with any -Xmx.
+      java_options+=(-XX:NewSize=128m)
       # glibc would raise this to 32 MiB, and keep up to 64 MiB of freed index tables per thread.
       export MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-1048576}
       ;;

@@ -54,6 +54,7 @@ class LauncherTest {
     assertThat(result.errorOutput()).contains("building");
     assertThat(result.output().lines())
         .startsWith("@" + project.resolve("cli/jvm.options"))
+        .contains("-XX:NewSize=128m")
         .endsWith(
             "-Xmx1g",
             "-Dpattern=*",
