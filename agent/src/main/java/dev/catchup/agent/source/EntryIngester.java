@@ -49,8 +49,9 @@ final class EntryIngester implements SourceSink, AutoCloseable {
     this.shards = shards;
     this.pool = pool;
     projectionCount = projections.size();
+    // With analyzed text, projecting is nearly 90% of the work. One core is left for the rest.
     int workerCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+        Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_WORKER_COUNT);
     pipeline =
         new OrderedPipeline<>(
             "projection", workerCount, () -> new EntryProjector(projections, seed));
