@@ -1,5 +1,7 @@
 package dev.catchup.testbed.checker.recording;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.testbed.checker.RunSpec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,19 +37,31 @@ final class ReplyParser {
       @Nullable Long verifiedPosition,
       @Nullable Double lagSeconds,
       @Nullable String storageCheckedAt,
-      List<Finding> findings) {}
+      List<FindingJson> findings) {}
 
   record FindingsJson(List<FindingJson> findings) {}
 
-  record FindingJson(
-      String view,
-      int shard,
-      String id,
-      String kind,
-      long fromPosition,
-      long toPosition,
-      long recordCount,
-      @Nullable String firstKey) {}
+  /** Not a record: Jackson adapts a method handle for each call of a record's constructor. */
+  static final class FindingJson {
+    public @Nullable String view;
+    public @Nullable Integer shard;
+    public @Nullable String id;
+    public @Nullable String kind;
+    public @Nullable Long fromPosition;
+    public @Nullable Long toPosition;
+    public @Nullable Long recordCount;
+    public @Nullable String firstKey;
+
+    Finding toFinding() {
+      return new Finding(
+          requireNonNull(id, "id"),
+          requireNonNull(kind, "kind"),
+          requireNonNull(fromPosition, "from_position"),
+          requireNonNull(toPosition, "to_position"),
+          requireNonNull(recordCount, "record_count"),
+          firstKey);
+    }
+  }
 
   ReplyParser(RunSpec spec, WallClockOrigin origin) {
     this.spec = spec;
@@ -72,16 +86,9 @@ final class ReplyParser {
   Map<Integer, List<Finding>> parseFindings(byte[] body) {
     Map<Integer, List<Finding>> findings = new HashMap<>();
     for (FindingJson json : MAPPER.readValue(body, FindingsJson.class).findings()) {
-      findings
-          .computeIfAbsent(findViewShard(json.view(), json.shard()), _ -> new ArrayList<>())
-          .add(
-              new Finding(
-                  json.id(),
-                  json.kind(),
-                  json.fromPosition(),
-                  json.toPosition(),
-                  json.recordCount(),
-                  json.firstKey()));
+      int viewShard =
+          findViewShard(requireNonNull(json.view, "view"), requireNonNull(json.shard, "shard"));
+      findings.computeIfAbsent(viewShard, _ -> new ArrayList<>()).add(json.toFinding());
     }
     return findings;
   }
@@ -99,7 +106,10 @@ final class ReplyParser {
     SourceJson source = json.source() == null ? new SourceJson(null, null) : json.source();
     return new Verdict(
         new Verdict.Outcome(
-            json.status(), json.reason(), json.host(), List.copyOf(json.findings())),
+            json.status(),
+            json.reason(),
+            json.host(),
+            json.findings().stream().map(FindingJson::toFinding).toList()),
         convertSeconds(json.ageSeconds()),
         convertPosition(source.position()),
         convertInstant(source.time()),

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the source log and the stores, and writes one {@link ShardLog} file per shard. */
 public final class GroundTruthCollector implements AutoCloseable {
+  /** Spares the brokers a fetch request for each produced batch. */
+  private static final long LOG_POLL_INTERVAL = Limits.SECOND / 4;
+
   private static final int MAX_READER_COUNT = 12;
   private static final int SHARDS_PER_READ = 8;
 
@@ -106,6 +109,7 @@ public final class GroundTruthCollector implements AutoCloseable {
       reader.assignShards(followedShards);
       while (isFollowing) {
         reader.pollEntries();
+        LockSupport.parkNanos(LOG_POLL_INTERVAL);
       }
     }
   }

@@ -138,9 +138,10 @@ final class ScenarioRun {
     while (getElapsedTime().plus(SAMPLE_INTERVAL).compareTo(endTime) < 0) {
       Thread.sleep(SAMPLE_INTERVAL);
       testbed.requireNoFailure();
-      sampleUsage();
+      usageSampler.sampleProcesses();
       if (getElapsedTime().toSeconds() >= progressSeconds + PROGRESS_INTERVAL_SECONDS) {
         progressSeconds += PROGRESS_INTERVAL_SECONDS;
+        usageSampler.sampleUsage();
         LOGGER.info(
             "  {} s: {} writes, monitor-0 reports {}",
             getElapsedTime().toSeconds(),

@@ -37,11 +37,14 @@ public final class UsageSampler {
     this.nodesByPid = nodesByPid;
   }
 
+  /** Samples CPU time and memory, but no sockets: ss reads every descriptor of the machine. */
+  public void sampleProcesses() {
+    getRolesByPid().forEach(this::sampleProcess);
+  }
+
   /** Takes a sample, and returns the usage of each role since its processes started. */
   public Map<String, RoleUsage> sampleUsage() throws InterruptedException {
-    Map<Long, String> rolesByPid = new HashMap<>();
-    nodesByPid.get().forEach((pid, node) -> rolesByPid.put(pid, Names.formatConstant(node.role())));
-    rolesByPid.put(ProcessHandle.current().pid(), RUNNER_ROLE);
+    Map<Long, String> rolesByPid = getRolesByPid();
     rolesByPid.forEach(this::sampleProcess);
     if (canReadSockets) {
       sampleSockets(rolesByPid);
@@ -58,6 +61,13 @@ public final class UsageSampler {
     difference.replaceAll(
         (role, usage) -> usage.subtractUsage(earlier.getOrDefault(role, RoleUsage.ZERO)));
     return difference;
+  }
+
+  private Map<Long, String> getRolesByPid() {
+    Map<Long, String> rolesByPid = new HashMap<>();
+    nodesByPid.get().forEach((pid, node) -> rolesByPid.put(pid, Names.formatConstant(node.role())));
+    rolesByPid.put(ProcessHandle.current().pid(), RUNNER_ROLE);
+    return rolesByPid;
   }
 
   private void sampleProcess(long pid, String role) {
