@@ -14,7 +14,7 @@ import java.util.Properties;
 import java.util.stream.Collectors;
 
 /** Writes the configuration of KRaft brokers, of which the first three are also controllers. */
-record BrokerConfigWriter(ClusterLayout layout) {
+record BrokerConfigWriter(ClusterLayout layout, JvmSizing sizing) {
   private static final int MAX_CONTROLLER_COUNT = 3;
 
   Path writeConfig(Node broker) throws IOException {
@@ -39,6 +39,8 @@ record BrokerConfigWriter(ClusterLayout layout) {
     properties.setProperty("controller.quorum.voters", formatVoters());
     properties.setProperty("log.dirs", layout.getDataDirectory(broker).toString());
     properties.setProperty("num.replica.fetchers", Integer.toString(layout.getFetcherCount()));
+    properties.setProperty(
+        "log.cleaner.dedupe.buffer.size", Long.toString(sizing.estimateCleanerBufferBytes()));
     Path file = layout.getConfigFile(broker, "properties");
     try (OutputStream stream = Files.newOutputStream(file)) {
       properties.store(stream, null);

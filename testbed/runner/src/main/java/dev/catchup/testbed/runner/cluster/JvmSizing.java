@@ -17,6 +17,7 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
   private static final long MIB = 1 << 20;
   private static final long COPY_HOST_BYTES_PER_RECORD = 600;
   private static final long AGENT_HEAP_BYTES_PER_RECORD = 100;
+  private static final long CLEANER_BYTES_PER_RECORD = 64;
   private static final long MAX_YOUNG_BYTES = 1024 * MIB;
   private static final long MAX_SIZED_DURATION_SECONDS = 3_600;
 
@@ -27,7 +28,7 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
             estimateHeapBytes(role),
             Math.max(512 * MIB, machine.memoryBytes() / (isDedicated ? 3 : 8)));
     // A heap that starts small is collected, and marked concurrently, many times as often.
-    options.add("-Xms" + (machine.isSmall() ? 128 : heapBytes / MIB / 3) + "m");
+    options.add("-Xms" + (machine.isSmall() ? 384 : heapBytes / MIB / 3) + "m");
     options.add("-Xmx" + heapBytes / MIB + "m");
     // The default limit is the heap size, which says nothing of an agent's off-heap index.
     options.add("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 / MIB + "m");
@@ -36,6 +37,10 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
       options.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
       // Below this size, loading classes triggers full collections.
       options.add("-XX:MetaspaceSize=256m");
+      // Code that runs once per round or request would otherwise stay interpreted for minutes.
+      options.add("-XX:CompileThresholdScaling=0.1");
+      // The default without C2 is 48 MiB, at which compiled code is collected and compiled again.
+      options.add("-XX:ReservedCodeCacheSize=240m");
     } else {
       if (role == Role.COPY_HOST) {
         options.addAll(List.of("-XX:-UseG1GC", "-XX:+UseParallelGC"));
@@ -52,15 +57,15 @@ record JvmSizing(Scenario scenario, Machine machine, boolean isDedicated) {
 
   /**
    * Appliers may lag, but a starved broker fails the load, so copy hosts yield on a saturated
-   * machine. On a small one they would then barely run. Two shared cores are saturated while the
-   * JVMs warm up, and the few threads of an agent would get less than the many of each store, so
-   * there all other nodes yield equally. See journal/newcomer-check.md.
+   * machine. On a small one they would then barely run.
    */
   int chooseNiceness(Role role) {
-    if (!isDedicated && machine.coreCount() <= 2) {
-      return role == Role.SOURCE_AGENT || role == Role.COPY_AGENT ? 0 : 6;
-    }
     return role == Role.COPY_HOST && !machine.isSmall() ? 5 : 0;
+  }
+
+  /** Kafka's cleaner zeroes its whole key table for each partition, so it must not be oversized. */
+  long estimateCleanerBufferBytes() {
+    return Math.clamp(estimateRecordCount() * CLEANER_BYTES_PER_RECORD, 2 * MIB, 32 * MIB);
   }
 
   private long estimateHeapBytes(Role role) {

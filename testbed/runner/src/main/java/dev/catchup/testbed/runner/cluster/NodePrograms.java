@@ -109,7 +109,7 @@ public final class NodePrograms implements NodeStarter {
   }
 
   private NodeProcess startBroker(Node node) throws IOException, InterruptedException {
-    String configFile = new BrokerConfigWriter(layout).writeConfig(node).toString();
+    String configFile = new BrokerConfigWriter(layout, sizing).writeConfig(node).toString();
     if (!Files.exists(layout.getDataDirectory(node).resolve("meta.properties"))) {
       LocalProcess format =
           launchJvm(
