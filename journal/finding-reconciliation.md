@@ -27,6 +27,12 @@ below come from reasoning about those cases; no alternative was built or measure
   `AuditRoundPropertyTest`: a hidden delete can make an absent record correct. Dropping them all lost a gap at an ordinary
   failover to an agent that had re-read the compacted log. So a gap carries the position through which its key's versions
   were searched, and the next agent continues it if its own history starts no later.
+- **Across a PostgreSQL snapshot, an unsearched gap is confirmed only if its watermark has not passed the search.** Before,
+  an insert in flight became a finding if the copy applied it and its delete while the agent was away, and then lagged.
+  Never confirming such a gap was tried, and fails P2 for a gap of 40 s (`PositionlessCopyTest`).
+- **A rebuild waits 10 s for a copy that is behind the history.** It used to end with the first round, in which an
+  inferred watermark is still unknown and no key can be judged. Waiting without a limit would show `no_quorum` instead of
+  `MISSING` for every stopped copy of a new cluster.
 - **Copy agents save their gaps.** Compaction can explain a superseded version later, so a gap is not recomputable. With
   gaps in memory only, a clean restart of all nodes turned one into `LAGGING`.
 - **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch

@@ -20,6 +20,7 @@ import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,12 @@ public final class AuditSession {
   private record Round(
       Snapshot snapshot, RoundContext context, CopyModel model, Narrowing narrowing) {}
 
+  /**
+   * A running copy passes the start of a new history within this time. Until it has, the round
+   * cannot rediscover the gaps of keys that the history lacks.
+   */
+  private static final Duration HISTORY_CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
   private final SourceShard source;
   private final ViewPolicy policy;
   private final GapLimits limits;
@@ -48,6 +55,7 @@ public final class AuditSession {
   private @Nullable CopyModel model;
   private @Nullable Round round;
   private long sequence;
+  private long startNanos;
   private long lastWatermark = Positions.BEFORE_FIRST;
   private long undecidedCount;
   private @Nullable AuditResult lastResult;
@@ -225,6 +233,7 @@ public final class AuditSession {
     }
     tracker.beginSession();
     start = newStart;
+    startNanos = nowNanos;
     round = null;
     undecidedCount = 0;
     if (newStart.isWatermarkInferred() && isThisHistory(newStart.historyId())) {
@@ -254,10 +263,14 @@ public final class AuditSession {
 
     SessionStart newStart = current.snapshot().start();
     boolean hasUnreadableRows = newStart != null && newStart.hasUnreadableRows();
-    tracker.beginRound(context.arrivalNanos(), watermark, isModelProven, hasUnreadableRows);
+    tracker.beginRound(
+        context.arrivalNanos(), watermark, context.head(), isModelProven, hasUnreadableRows);
     assessment.assessDeviations(this::yieldLock);
     boolean isComplete =
         tracker.finishRound(key -> judged.findValidUntil(judged.getState(key), true), nowNanos);
+    if (!isAwaitingCatchUp(judge, watermark, nowNanos)) {
+      tracker.updateSettlement(isComplete);
+    }
     undecidedCount = judge.getUndecidedCount();
     lastWatermark = watermark;
 
@@ -300,6 +313,12 @@ public final class AuditSession {
     lastResult = result;
     isModelJudged = true;
     return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
+  }
+
+  private boolean isAwaitingCatchUp(DeviationJudge judge, long watermark, long nowNanos) {
+    return judge.hasDeferredKey()
+        && watermark < source.getHistoryFloor()
+        && nowNanos - startNanos < HISTORY_CATCH_UP_TIMEOUT.toNanos();
   }
 
   /** A model that began far behind a positionless copy restarts where narrowing found the copy. */

@@ -96,7 +96,12 @@ final class DeviationJudge {
       return null;
     }
     if (earlier != null) {
-      return restateGap(earlier, deviation, latest, continued == null ? Positions.NONE : head);
+      return restateGap(
+          earlier,
+          deviation,
+          latest,
+          continued == null ? earlier.searchedPosition() : head,
+          isUndecidable);
     }
     boolean hasLaterWrite = latest.position() > watermark;
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
@@ -118,10 +123,11 @@ final class DeviationJudge {
         getFoundPosition(deviation),
         deviation.heldFingerprint,
         deviation.validUntil,
-        // The search for an untracked key may have stopped early at a match.
-        expected.isWritten() && (!isMatched || tracker.isTracked(deviation.key))
+        // The search for an untracked key may have skipped later versions.
+        expected.isWritten() && (!isMatched || !hasLaterWrite || tracker.isTracked(deviation.key))
             ? head
             : Positions.NONE,
+        /* isPresumed= */ false,
         deviation.isStated,
         isOlderVersion,
         hasLaterWrite,
@@ -142,7 +148,13 @@ final class DeviationJudge {
   }
 
   private GapEvidence restateGap(
-      GapGroup earlier, Deviation deviation, SourceVersion latest, long searchedPosition) {
+      GapGroup earlier,
+      Deviation deviation,
+      SourceVersion latest,
+      long searchedPosition,
+      boolean isUndecidable) {
+    // Past the searched versions, the copy may have applied the entry and then one that undid it.
+    boolean isPresumed = isUndecidable && !earlier.isConfirmed() && watermark > searchedPosition;
     return new GapEvidence(
         deviation.key,
         earlier.kind(),
@@ -151,6 +163,7 @@ final class DeviationJudge {
         deviation.heldFingerprint,
         earlier.validUntil(),
         searchedPosition,
+        isPresumed,
         deviation.isStated,
         earlier.kind() == GapKind.STALE,
         latest.position() > watermark,
@@ -176,7 +189,7 @@ final class DeviationJudge {
 
   /**
    * A snapshot of the source hides when a key was written, and which versions it had. A gap that
-   * was found before it therefore stands, while the copy holds the same record.
+   * was found before it therefore stays listed, while the copy holds the same record.
    */
   private @Nullable GapGroup findGapBeforeSnapshot(Deviation deviation, GapTracker tracker) {
     if (deviation.oldestVersion.position() > source.getSnapshotPosition()) {

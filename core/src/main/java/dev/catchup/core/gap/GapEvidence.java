@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param validUntil the highest position through which the key is correct, or {@code
  *     Positions.NONE}
  * @param searchedPosition see {@link dev.catchup.core.report.GapGroup#searchedPosition}
+ * @param isPresumed an earlier round saw the gap, but a version that no agent has seen may have
+ *     ended it
  * @param isStated the copy itself named what it holds, so the gap is real even if the roots differ
  * @param isOlderVersion the copy holds what an earlier entry wrote
  * @param hasLaterWrite the source has written the key above the watermark
@@ -25,6 +27,7 @@ public record GapEvidence(
     long foundFingerprint,
     long validUntil,
     long searchedPosition,
+    boolean isPresumed,
     boolean isStated,
     boolean isOlderVersion,
     boolean hasLaterWrite,

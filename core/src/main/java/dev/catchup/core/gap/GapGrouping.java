@@ -179,7 +179,8 @@ final class GapGrouping {
               evidence.position(),
               evidence.foundPosition(),
               evidence.foundFingerprint()),
-          first.searchedPosition);
+          // A gap of a single round is usually an entry in flight.
+          nowNanos == firstSeenNanos ? Positions.NONE : first.searchedPosition);
     }
   }
 }

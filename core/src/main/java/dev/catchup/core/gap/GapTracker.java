@@ -52,6 +52,8 @@ public final class GapTracker {
   private long roundNanos;
   private long previousReplyNanos;
   private long watermark;
+  private long head;
+  private long previousHead;
   private boolean isModelProven;
   private boolean isAfterDamagedScan;
   private boolean hasUnjudgedSparseRange;
@@ -167,11 +169,17 @@ public final class GapTracker {
    * @param hasUnreadableRows whether the snapshot follows a scan that omitted damaged rows
    */
   public void beginRound(
-      long arrivalNanos, long roundWatermark, boolean isProven, boolean hasUnreadableRows) {
+      long arrivalNanos,
+      long roundWatermark,
+      long roundHead,
+      boolean isProven,
+      boolean hasUnreadableRows) {
     isAfterDamagedScan = hasUnreadableRows;
     roundNumber++;
     roundNanos = arrivalNanos;
     watermark = roundWatermark;
+    previousHead = head;
+    head = roundHead;
     isModelProven = isProven;
     unjudgedGroupIds.clear();
     hasUnjudgedSparseRange = false;
@@ -216,6 +224,8 @@ public final class GapTracker {
                 : gap.evidence.isStated() == isStated);
     if (isUnchanged) {
       gap.lastSeenRound = roundNumber;
+      // The key has no new version to search.
+      gap.searchedPosition = gap.searchedPosition == previousHead ? head : gap.searchedPosition;
     }
     return isUnchanged;
   }
@@ -285,11 +295,15 @@ public final class GapTracker {
       inheritedGaps.clear();
       inheritedAppliedPosition = Positions.NONE;
     }
+    return isComplete;
+  }
+
+  /** Updates {@link #isSettled} after {@link #finishRound}, which returned {@code isComplete}. */
+  public void updateSettlement(boolean isComplete) {
     if (!isSettled && (isComplete || isUntrackedRangeListed())) {
       firstCoveringRound = Math.min(firstCoveringRound, roundNumber);
       isSettled = areEarlierGapsDecided();
     }
-    return isComplete;
   }
 
   /** Returns whether the last round judged every key of the groups that this tracker has listed. */
@@ -355,7 +369,7 @@ public final class GapTracker {
   }
 
   private boolean isCertain(Gap gap) {
-    return isModelProven || gap.evidence.isStated();
+    return (isModelProven || gap.evidence.isStated()) && !gap.evidence.isPresumed();
   }
 
   private void dateUntrackedRange() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedGroupIds if {@code omitsOnlyDeferredKeys}, the groups of earlier trackers that
  *     the same holds for
  * @param isSettled whether every gap that existed when the audit session began is in a confirmed
- *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed
+ *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed. For a
+ *     copy that stays behind the history, only the gaps that can be judged count
  * @param trackerId identifies the source agent's table of gaps for this view-shard
  * @param roundNumber increases with each snapshot that one tracker judges
  * @param gaps the confirmed and the unconfirmed groups

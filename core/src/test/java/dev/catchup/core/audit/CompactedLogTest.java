@@ -209,6 +209,38 @@ class CompactedLogTest {
   }
 
   @Test
+  void confirmsNoGapThatADeleteBeforeASnapshotMayHaveEnded() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 77);
+    AuditResult unconfirmed = fixture.runRound();
+    fixture.skipWrite(500, null);
+    fixture.commitEntry(fixture.head + 1, 500, 78);
+    fixture.source.beginSnapshot(fixture.head, null);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(unconfirmed);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
+    fixture.copy.setWatermark(fixture.head);
+    assertThat(listConfirmed(fixture.runRounds(50))).hasSize(1);
+  }
+
+  @Test
+  void settlesOnlyAfterCopyHadTimeToReachTheHistory() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.commitEntry(100, 5, 77);
+    fixture.source.markCompacted(100);
+    fixture.replaceSession(null);
+    assertThat(fixture.runRounds(12).isSettled()).isTrue();
+    fixture.replaceSession(null);
+    assertThat(fixture.runRounds(3).isSettled()).isFalse();
+
+    fixture.copy.setWatermark(100);
+
+    assertThat(fixture.runRounds(40).isSettled()).isFalse();
+    assertThat(fixture.runRounds(10).isSettled()).isTrue();
+  }
+
+  @Test
   void showsRepairWhileAnotherFindingCannotBeJudged() {
     AuditFixture fixture = createVerifiedCopy(true);
     List.of(10, 20, 30, 31).forEach(fixture::deleteRecord);
