@@ -16,7 +16,8 @@ public interface SourceSink {
 
   /**
    * Begins a history with a snapshot: an entry at {@code position} for each live record, and then
-   * {@link #markCompacted}.
+   * {@link #markCompacted}. If writes overlap the snapshot, their entries precede that call, and
+   * only the state at its position must be exact.
    *
    * @param memberNames the only top-level members that a document has, until the next snapshot
    */

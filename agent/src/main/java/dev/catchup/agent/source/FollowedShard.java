@@ -164,7 +164,12 @@ public final class FollowedShard {
   }
 
   public synchronized void markCompacted(long position) {
-    getState().markCompacted(position);
+    SourceShard target = getState();
+    if (synchronization == null && target.getSnapshotPosition() != Positions.NONE) {
+      // A snapshot that overlapped writes hides the versions through its end.
+      target.beginSnapshot(position, null);
+    }
+    target.markCompacted(position);
   }
 
   public synchronized void markSynchronized(long head, long requestedNanos, String token) {

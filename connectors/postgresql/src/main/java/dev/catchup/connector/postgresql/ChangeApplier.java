@@ -27,12 +27,25 @@ final class ChangeApplier {
   private final RowIndex index;
   private final JsonEncoder encoder;
   private final LargeValueHashes largeValues = new LargeValueHashes();
+  private boolean acceptsLaterValues;
+  private boolean hasAcceptedLaterValue;
 
   ChangeApplier(Connection connection, TableSchema schema, RowIndex index) {
     this.connection = connection;
     this.schema = schema;
     this.index = index;
     encoder = new JsonEncoder(schema.columns());
+  }
+
+  /**
+   * Sets whether an omitted value is taken from the table even if a later commit may have set it.
+   */
+  void setAcceptsLaterValues(boolean acceptsLaterValues) {
+    this.acceptsLaterValues = acceptsLaterValues;
+  }
+
+  boolean hasAcceptedLaterValue() {
+    return hasAcceptedLaterValue;
   }
 
   /** Applies changes of transactions that are visible to queries. */
@@ -83,9 +96,13 @@ final class ChangeApplier {
     for (int column = 0; currentRow != null && column < row.getColumnCount(); column++) {
       byte[] value = currentRow.row().getValue(column);
       boolean isSameCommit = currentRow.transactionId() == put.commit().transactionId;
-      if (row.isOmitted(column)
-          && (isSameCommit || largeValues.isUnchanged(keyHash, column, value))) {
+      if (!row.isOmitted(column)) {
+        continue;
+      }
+      boolean isProven = isSameCommit || largeValues.isUnchanged(keyHash, column, value);
+      if (isProven || acceptsLaterValues) {
         row.setValue(column, value);
+        hasAcceptedLaterValue |= !isProven;
       }
     }
     if (row.isComplete()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ final class ChangeFeed {
   private final Connection connection;
   private final PgOutputDecoder decoder;
   private final ChangeApplier applier;
+
+  /** The position of the snapshot's rows. Earlier commits take it, so positions never decrease. */
+  private final long minCommitPosition;
+
   private final List<Change> changes = new ArrayList<>();
   private int bufferedByteCount;
   private int transactionByteCount;
@@ -53,11 +58,13 @@ final class ChangeFeed {
       Connection connection,
       TableSchema schema,
       ChangeApplier applier,
-      long position) {
+      long position,
+      long minCommitPosition) {
     this.slot = slot;
     this.connection = connection;
     this.applier = applier;
     this.position = position;
+    this.minCommitPosition = minCommitPosition;
     decoder = new PgOutputDecoder(schema);
   }
 
@@ -78,10 +85,24 @@ final class ChangeFeed {
   /** Delivers the transactions through the head of {@code status}; returns false on timeout. */
   boolean readToHead(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
+    return readUntil(() -> isAtHead(status.head()), status, timeout, listener);
+  }
+
+  /** Like {@link #readToHead}, for an {@code endPosition} that may not be flushed yet. */
+  boolean readToPosition(
+      long endPosition, ServerStatus status, Duration timeout, RowListener listener)
+      throws SQLException, IOException {
+    return readUntil(
+        () -> transaction == null && position >= endPosition, status, timeout, listener);
+  }
+
+  private boolean readUntil(
+      BooleanSupplier isAtEnd, ServerStatus status, Duration timeout, RowListener listener)
+      throws SQLException, IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     ServerStatus latestStatus = status;
     repeatedKeepaliveCount = 0;
-    while (!isAtHead(status.head()) && System.nanoTime() - deadlineNanos < 0) {
+    while (!isAtEnd.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       Transaction open = transaction;
       if (open != null && !latestStatus.isVisible(open.id())) {
         if (isWaitingForVisibility) {
@@ -96,7 +117,7 @@ final class ChangeFeed {
     }
     deliverChanges(listener);
     slot.acknowledgePosition(position, false);
-    return isAtHead(status.head());
+    return isAtEnd.getAsBoolean();
   }
 
   private boolean isAtHead(long head) {
@@ -143,7 +164,9 @@ final class ChangeFeed {
       case 'C' -> {
         position = message.getLong(message.position() + Byte.BYTES + Long.BYTES);
         Change.Commit commit = requireNonNull(transaction).commit();
-        commit.position = commit.position == Positions.NONE ? position : commit.position;
+        if (commit.position == Positions.NONE) {
+          commit.position = Math.max(position, minCommitPosition);
+        }
         transaction = null;
       }
       default -> decodeChange(type, message, requireNonNull(transaction));
@@ -160,7 +183,7 @@ final class ChangeFeed {
     // The end of the commit record arrives last. A position inside that record compares with every
     // other transaction and watermark as its end does.
     if (transactionByteCount > MAX_BUFFERED_BYTE_COUNT) {
-      open.commit().position = open.commitStart() + 1;
+      open.commit().position = Math.max(open.commitStart() + 1, minCommitPosition);
     }
   }
 

@@ -107,6 +107,9 @@ final class PostgresCopyReader implements CopyReader {
       current = TableFollower.openFollower(database, listener);
       follower = current;
     }
+    if (!current.finishSnapshot(READ_TIMEOUT, listener)) {
+      throw new IOException("the change feed did not pass the snapshot within " + READ_TIMEOUT);
+    }
     if (watermarkSource == WatermarkSource.SUBSCRIPTION) {
       subscription.readWorkerStatus(current.getConnection(), current.getSchema());
     }

@@ -93,18 +93,28 @@ final class PostgresSourceReader implements SourceReader {
       passStartNanos = System.nanoTime();
       isInPass = false;
     }
-    long requestedNanos = System.nanoTime();
-    ServerStatus status = current.readStatus();
-    if (current.readChanges(status, timeout, listener)) {
-      // The feed stops at the head, at the end of the transaction that spans it, or before the
-      // unflushed record that spans it. Its position is a record boundary in each case.
-      long head = current.getFeed().getPosition();
-      sink.markSynchronized(SHARD, head, requestedNanos, horizon.advanceHorizon(head, status));
+    if (current.finishSnapshot(timeout, listener) && readToHead(current, sink, timeout, listener)) {
       scrubTable(current);
     } else if (current.getFeed().isWaitingForVisibility()) {
       sink.markUnavailable(
           SHARD, "a commit is not visible yet; it may wait for a synchronous standby");
     }
+  }
+
+  /** Returns false on timeout. */
+  private boolean readToHead(
+      TableFollower current, SourceSink sink, Duration timeout, RowListener listener)
+      throws SQLException, IOException {
+    long requestedNanos = System.nanoTime();
+    ServerStatus status = current.readStatus();
+    if (!current.readChanges(status, timeout, listener)) {
+      return false;
+    }
+    // The feed stops at the head, at the end of the transaction that spans it, or before the
+    // unflushed record that spans it. Its position is a record boundary in each case.
+    long head = current.getFeed().getPosition();
+    sink.markSynchronized(SHARD, head, requestedNanos, horizon.advanceHorizon(head, status));
+    return true;
   }
 
   private void scrubTable(TableFollower current) {

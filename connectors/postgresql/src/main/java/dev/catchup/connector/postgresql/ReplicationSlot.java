@@ -29,9 +29,6 @@ final class ReplicationSlot {
 
   private static final int STATUS_UPDATE_BYTE_COUNT = 34;
 
-  /** The snapshot that holds exactly the transactions at or below {@code position}. */
-  record ExportedSnapshot(String name, long position) {}
-
   private final Connection connection;
   private final String name = "catchup_" + UUID.randomUUID().toString().replace("-", "");
   private @Nullable CopyDual stream;
@@ -44,10 +41,13 @@ final class ReplicationSlot {
     return name;
   }
 
-  /** Creates the slot. The snapshot can be imported until the next command on this connection. */
-  ExportedSnapshot createSlot() throws SQLException, IOException {
+  /**
+   * Creates the slot, and returns the position above which it has every commit. It exports no
+   * snapshot, which would hold back pruning for as long as the creation waits.
+   */
+  long createSlot() throws SQLException, IOException {
     // The server may take long to answer, and only a virtual thread's socket read is interruptible.
-    FutureTask<ExportedSnapshot> task = new FutureTask<>(this::executeCreateCommand);
+    FutureTask<Long> task = new FutureTask<>(this::executeCreateCommand);
     Thread thread = Thread.startVirtualThread(task);
     try {
       return task.get();
@@ -110,17 +110,15 @@ final class ReplicationSlot {
     Database.abortConnection(connection);
   }
 
-  private ExportedSnapshot executeCreateCommand() throws SQLException {
+  private long executeCreateCommand() throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultSet result =
           statement.executeQuery(
               "CREATE_REPLICATION_SLOT "
                   + name
-                  + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
+                  + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'nothing')");
       result.next();
-      return new ExportedSnapshot(
-          result.getString("snapshot_name"),
-          LogSequenceNumber.valueOf(result.getString("consistent_point")).asLong());
+      return LogSequenceNumber.valueOf(result.getString("consistent_point")).asLong();
     }
   }
 }

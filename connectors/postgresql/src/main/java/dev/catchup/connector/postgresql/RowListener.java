@@ -4,14 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of a table. A {@code document} is a UTF-8 JSON object. */
 interface RowListener {
-  /** Discards every row; all rows of the table follow. */
+  /** Discards every row. The scanned rows follow, and then the changes that overlapped the scan. */
   void beginSnapshot(TableSnapshot snapshot);
 
   /**
-   * Follows each {@link #putRow} of a snapshot, with the ID of the transaction that wrote the row.
+   * Follows each {@link #putRow} of the scan, with the ID of the transaction that wrote the row.
    */
   default void dateRow(byte[] key, int xmin) {}
 
+  /** States that the rows equal the table at {@code position}, which no earlier state need do. */
   void finishSnapshot(long position);
 
   /** Replaces a row, or deletes it if {@code document} is null. */

@@ -3,30 +3,21 @@ package dev.catchup.connector.postgresql;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Delivers a snapshot of a table and then its changes. After any exception it must be closed.
  * Confined to one thread, except for {@link #scrubTable}.
  */
 final class TableFollower implements AutoCloseable {
-  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Compares the files that the snapshot sees with the current ones. */
-  private static final String REWRITTEN_FILE_QUERY =
-      "SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid) AND "
-          + TableSchema.LEAF_CONDITION;
-
   private final Database database;
   private final Connection connection;
   private final ReplicationSlot slot;
   private final TableSchema schema;
   private final TableScrubber scrubber;
   private final ChangeFeed feed;
-  private long lastHeartbeatNanos = System.nanoTime();
+  private final SnapshotMerger merger;
   private volatile long deliveredPosition;
 
   private TableFollower(
@@ -43,12 +34,15 @@ final class TableFollower implements AutoCloseable {
     RowIndex index = new RowIndex();
     ChangeApplier applier = new ChangeApplier(connection, schema, index);
     scrubber = new TableScrubber(database, schema, index);
-    deliveredPosition = readSnapshot(applier, listener);
-    feed = new ChangeFeed(slot, connection, schema, applier, deliveredPosition);
+    deliveredPosition = slot.createSlot();
+    VisibilityBarrier.awaitOpenTransactions(connection);
+    long scanPosition = scanTable(applier, listener);
+    feed = new ChangeFeed(slot, connection, schema, applier, deliveredPosition, scanPosition);
+    merger = new SnapshotMerger(feed, applier);
     slot.startStream(schema.publication());
   }
 
-  /** Connects, and delivers every row to {@code listener}. */
+  /** Connects, and scans the table. The rows are inconsistent until {@link #finishSnapshot}. */
   static TableFollower openFollower(Database database, RowListener listener)
       throws SQLException, IOException {
     database.getSnapshotBackoff().checkDelay();
@@ -102,6 +96,15 @@ final class TableFollower implements AutoCloseable {
     return status;
   }
 
+  /** Delivers the changes that overlapped the scan, if any remain; returns false on timeout. */
+  boolean finishSnapshot(Duration timeout, RowListener listener) throws SQLException, IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!merger.isComplete() && System.nanoTime() - deadlineNanos < 0) {
+      merger.mergeChanges(readStatus(), timeout, listener);
+    }
+    return merger.isComplete();
+  }
+
   /** Delivers the changes through the head of {@code status}; returns false on timeout. */
   boolean readChanges(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
@@ -122,59 +125,14 @@ final class TableFollower implements AutoCloseable {
     Database.abortConnection(connection);
   }
 
-  /** Returns the position of the snapshot. */
-  private long readSnapshot(ChangeApplier applier, RowListener listener)
+  private long scanTable(ChangeApplier applier, RowListener listener)
       throws SQLException, IOException {
-    ReplicationSlot.ExportedSnapshot snapshot = slot.createSlot();
-    connection.setAutoCommit(false);
-    Database.executeStatement(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    Database.executeStatement(connection, "SET TRANSACTION SNAPSHOT '" + snapshot.name() + "'");
-    checkTableFiles();
-    listener.beginSnapshot(
-        new TableSnapshot(
-            slot.identifySystem() + "-" + schema.oid(),
-            snapshot.position(),
-            schema,
-            ServerStatus.readStatus(connection, "")));
-    Change.Commit commit =
-        new Change.Commit(Change.Commit.NO_TRANSACTION_ID, System.currentTimeMillis());
-    commit.position = snapshot.position();
     long startNanos = System.nanoTime();
     try {
-      TableScanner.scanRows(
-          connection,
-          schema,
-          schema.formatSelectWithXmin(),
-          TableScanner.BULK_FETCH_BYTE_COUNT,
-          (row, result) -> {
-            applier.putRow(commit, row, listener);
-            listener.dateRow(row.encodeKey(schema.keyIndexes()), schema.readXmin(result));
-            sendHeartbeat();
-          });
+      return new SnapshotScanner(connection, slot, schema).scanTable(applier, listener);
     } catch (SQLException e) {
       database.getSnapshotBackoff().recordFailure(startNanos, e);
       throw e;
-    }
-    listener.finishSnapshot(snapshot.position());
-    return snapshot.position();
-  }
-
-  /** A table that was truncated or rewritten after the snapshot would look empty in it. */
-  private void checkTableFiles() throws SQLException, SnapshotRequiredException {
-    Database.executeStatement(connection, schema.formatSelect() + " LIMIT 0"); // Locks the table.
-    try (PreparedStatement statement = connection.prepareStatement(REWRITTEN_FILE_QUERY)) {
-      statement.setLong(1, schema.oid());
-      statement.setLong(2, schema.oid());
-      if (statement.executeQuery().next()) {
-        throw new SnapshotRequiredException("it was rewritten while its snapshot began");
-      }
-    }
-  }
-
-  private void sendHeartbeat() throws SQLException {
-    if (System.nanoTime() - lastHeartbeatNanos > HEARTBEAT_INTERVAL_NANOS) {
-      slot.identifySystem();
-      lastHeartbeatNanos = System.nanoTime();
     }
   }
 }

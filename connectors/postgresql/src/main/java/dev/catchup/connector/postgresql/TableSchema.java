@@ -40,7 +40,11 @@ record TableSchema(
 
   /** Selects every column of the table, followed by the system column {@code xmin}. */
   String formatSelectWithXmin() {
-    return "SELECT " + formatColumns() + ", xmin FROM " + formatFromClause();
+    return formatSelectWithXmin(formatFromClause());
+  }
+
+  String formatSelectWithXmin(String fromClause) {
+    return "SELECT " + formatColumns() + ", xmin FROM " + fromClause;
   }
 
   private String formatFromClause() {

@@ -1,14 +1,11 @@
 package dev.catchup.connector.postgresql;
 
+import dev.catchup.connector.postgresql.BlockRangeQueue.BlockRange;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,21 +17,10 @@ final class TableScrubber {
   private static final int HASH_BATCH_LENGTH = 1024;
   private static final String DATA_CORRUPTION_CLASS = "XX";
 
-  private static final String RELATION_QUERY =
-      """
-      SELECT oid::regclass::text, pg_relation_size(oid) / current_setting('block_size')::int,
-        pg_table_size(oid)
-      FROM pg_class WHERE
-      """
-          + TableSchema.LEAF_CONDITION;
-
-  /** The unread blocks of a table or partition; {@code blockByteCount} includes TOAST data. */
-  private record BlockRange(String relation, long start, long end, long blockByteCount) {}
-
   private final Database database;
   private final TableSchema schema;
   private final RowIndex index;
-  private final Deque<BlockRange> unreadRanges = new ArrayDeque<>();
+  private final BlockRangeQueue unreadRanges = new BlockRangeQueue();
   private final long[] hashes = new long[HASH_BATCH_LENGTH];
   private int hashCount;
   private boolean isInPass;
@@ -87,46 +73,19 @@ final class TableScrubber {
   private void beginPass() throws SQLException {
     // A row that moves beyond the blocks counted below has been written since this call.
     index.beginPass();
-    unreadRanges.clear();
-    passByteCount = 0;
     passEndPosition = Positions.NONE;
-    try (PreparedStatement statement = getConnection().prepareStatement(RELATION_QUERY)) {
-      statement.setLong(1, schema.oid());
-      statement.setLong(2, schema.oid());
-      for (ResultSet result = statement.executeQuery(); result.next(); ) {
-        long blockCount = result.getLong(2);
-        long byteCount = result.getLong(3);
-        if (blockCount > 0) {
-          long blockByteCount = Math.max(1, byteCount / blockCount);
-          unreadRanges.add(new BlockRange(result.getString(1), 0, blockCount, blockByteCount));
-          passByteCount += byteCount;
-        }
-      }
-    }
+    passByteCount = unreadRanges.listBlocks(getConnection(), schema);
     isInPass = true;
   }
 
   private long readNextRange(long maxByteCount, int fetchByteCount)
       throws SQLException, IOException {
-    BlockRange range = unreadRanges.getFirst();
-    long end =
-        range.start()
-            + Math.clamp(maxByteCount / range.blockByteCount(), 1, range.end() - range.start());
-    String query =
-        schema.formatSelect("ONLY " + range.relation())
-            + " WHERE ctid >= '("
-            + range.start()
-            + ",0)' AND ctid < '("
-            + end
-            + ",0)'";
+    BlockRange range = unreadRanges.peekRange(maxByteCount);
+    String query = schema.formatSelect(range.formatFromClause());
     TableScanner.scanRows(getConnection(), schema, query, fetchByteCount, (row, _) -> addRow(row));
     verifyRows();
-    unreadRanges.removeFirst();
-    if (end < range.end()) {
-      unreadRanges.addFirst(
-          new BlockRange(range.relation(), end, range.end(), range.blockByteCount()));
-    }
-    return (end - range.start()) * range.blockByteCount();
+    unreadRanges.removeRange(range);
+    return range.countBytes();
   }
 
   /** Batches the lookups, so that their cache misses overlap. */

@@ -21,16 +21,25 @@ class SourceSnapshotTest extends PipelineTestBase {
   @Test
   void keepsAgesAndPositionsOfUnconfirmedGaps() throws Exception {
     startDamagedCluster("gap_timeout: 1h");
-    JsonNode gaps =
-        cluster
-            .waitForVerdict(VIEW, verdict -> verdict.path("unconfirmed_gaps").size() == 4)
-            .path("unconfirmed_gaps");
+    JsonNode gaps = waitForUnconfirmedGaps();
 
     replaceSourceAgents();
     assertGapsContinue(gaps);
 
     resumeSink();
     assertGapsContinue(gaps);
+  }
+
+  @Test
+  void keepsGapOfKeyThatIsWrittenDuringSnapshot() throws Exception {
+    startDamagedCluster("gap_timeout: 1h");
+    JsonNode gaps = waitForUnconfirmedGaps();
+
+    try (var _ =
+        new ConcurrentWriters(primary, 1, 0, _ -> "UPDATE t SET a = a WHERE id IN (1, 3)")) {
+      replaceSourceAgents();
+      assertGapsContinue(gaps);
+    }
   }
 
   @Test
@@ -92,6 +101,12 @@ class SourceSnapshotTest extends PipelineTestBase {
         "INSERT INTO t VALUES (11)");
     copy.executeSql("UPDATE t SET a = 'x' WHERE id = 3");
     replicateCommand("INSERT INTO t VALUES (100)");
+  }
+
+  private JsonNode waitForUnconfirmedGaps() {
+    return cluster
+        .waitForVerdict(VIEW, verdict -> verdict.path("unconfirmed_gaps").size() == 4)
+        .path("unconfirmed_gaps");
   }
 
   /** Makes each source agent judge the sink from a snapshot that the sink has not reached. */

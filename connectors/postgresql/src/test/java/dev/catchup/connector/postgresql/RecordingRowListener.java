@@ -1,0 +1,75 @@
+package dev.catchup.connector.postgresql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.MapOptions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.assertj.core.api.ThrowingConsumer;
+
+/** Holds the rows that a follower delivers from the table {@code t}, whose key is an integer. */
+final class RecordingRowListener implements RowListener {
+  record Version(long position, String document) {}
+
+  static final String UNREADABLE_DOCUMENT = "unreadable";
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  final Map<Integer, Version> rows = new HashMap<>();
+  long startPosition;
+  long endPosition;
+
+  /** Receives the key of each scanned row, while the transaction of its range is open. */
+  ThrowingConsumer<Integer> scanHook = _ -> {};
+
+  TableFollower scanTable(TestServer server) throws Exception {
+    MapOptions options = new MapOptions(Map.of("url", server.getUrl(), "table", "t"));
+    return TableFollower.openFollower(new Database(options, "any"), this);
+  }
+
+  void readSnapshot(TestServer server) throws Exception {
+    try (TableFollower follower = scanTable(server)) {
+      assertThat(follower.finishSnapshot(TIMEOUT, this)).isTrue();
+    }
+  }
+
+  @Override
+  public void beginSnapshot(TableSnapshot snapshot) {
+    rows.clear();
+    startPosition = snapshot.position();
+  }
+
+  @Override
+  public void dateRow(byte[] key, int xmin) {
+    scanHook.accept(parseKey(key));
+  }
+
+  @Override
+  public void finishSnapshot(long position) {
+    endPosition = position;
+  }
+
+  @Override
+  public void putRow(Change.Commit commit, byte[] key, byte[] document) {
+    if (document == null) {
+      rows.remove(parseKey(key));
+    } else {
+      rows.put(parseKey(key), new Version(commit.position, new String(document, UTF_8)));
+    }
+  }
+
+  @Override
+  public void putUnreadableRow(Change.Commit commit, byte[] key, byte[] laterDocument) {
+    putRow(commit, key, UNREADABLE_DOCUMENT.getBytes(UTF_8));
+  }
+
+  @Override
+  public void deleteAllRows(Change.Commit commit) {
+    rows.clear();
+  }
+
+  private static int parseKey(byte[] key) {
+    return Integer.parseInt(new String(key, UTF_8));
+  }
+}
