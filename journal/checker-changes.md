@@ -36,7 +36,7 @@ row compares the old check with the new one.
 | `e85b91f` | A test also waits for exit code 0 | Stricter |
 | `42553fc` | The independent check judges `explain` against the source at the time of the reply | Right: a later committed version stands for an earlier one |
 | `42553fc`, `a759c98`, `13857bb` | It counts five documented limits apart, and passed with them | **Weaker.** The design allows two, a copy behind the history and compaction. It does not allow a finding that is unlisted after the loss of all disks, one that closes late, or a gap's age that restarts after two failures. Those three now give exit code 2, and remain limits of the product |
-| `eecb65a`, `1e1e299` | On two cores the runner uses C1 only, and the agents get CPU priority | **Weaker, and not restored.** The freshness check was not wrong: `data-faults.yaml` missed it on saturated cores. The conditions changed, not the product. Limits, workload and seeds are the same, and no check of a wrong verdict is affected. `docs/testbed.md` states the condition |
+| `eecb65a`, `1e1e299` | On two cores the runner uses C1 only, and the agents get CPU priority | **Weaker; the priority has since been [removed](two-cores.md).** The freshness check was not wrong: `data-faults.yaml` missed it on saturated cores. The conditions changed, not the product. Limits, workload and seeds are the same, and no check of a wrong verdict is affected |
 | `f455d13` | A test of closing under deferred keys gains a case | The earlier assertions stand |
 | `6b2ac2a` | Under a contiguous watermark, a finding may name a superseded entry of a compacted log at once, if a fault dropped it | The old check was wrong: an entry that the applier read and dropped is a gap, not lag. Such a finding must now also stay listed. **Slightly weaker than needed, and not restored:** a drop at any time during a gap waives the 45 s from the gap's start, even if compaction began it. As before, these gaps are exempt from the 60 s detection limit, which the same reasoning would apply to them |
 | "Do not tie a closing finding to the next gap of its key" | A finding no longer reports a later gap of its key if it was first read before that gap and closed in time after the key's repair | **Not yet reviewed.** The old check was wrong: P4 ends when the record is correct ([evidence](random-scenarios.md#a-key-that-is-damaged-again)). The later gap now needs its own finding within 60 s. A finding that outlasts the closing limit, or whose gap ended without a repair, is judged as before. Of the eight cases of `FindingRulesTest`, five expect a violation |

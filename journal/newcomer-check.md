@@ -39,7 +39,8 @@ The end-to-end tests (1 minute) and the three examples (3 minutes) passed separa
 
 ### The scenarios
 
-**The suite does not pass on these 2 cores: `floods.yaml` and `compaction.yaml` fail.** Neither was skipped or
+**The suite did not pass on these 2 cores: `floods.yaml` and `compaction.yaml` failed.** [A later change](two-cores.md)
+addressed both and removed the agents' priority. Neither was skipped or
 loosened. Each cell is one run, on commits up to 80 minutes apart, with the share of fresh verdicts; a pass needs 99.9%.
 A run takes 3 to 6 minutes. The peak memory was 6.6 GiB, in `floods.yaml`.
 
