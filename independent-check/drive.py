@@ -56,7 +56,10 @@ def main():
 
     sleep_until(start_time)
     stop_load = threading.Event()
-    load_thread = start_thread(load.write_until, stop_load)
+    load_threads = [
+        start_thread(load.write_until, stop_load),
+        start_thread(load.update_keys_until, stop_load, random.Random(f"{plan['seed']} key updates")),
+    ]
     recorder = Recorder(plan, run_directory, source, load)
     recorder.start_clients()
     fault_writer = RecordWriter(run_directory, "faults")
@@ -70,7 +73,8 @@ def main():
     wait_until(lambda: recorder.is_caught_up_since(repair_time + 8), repair_time + CONVERGENCE_TIMEOUT_SECONDS)
     converged = recorder.is_caught_up_since(repair_time + 8)
     stop_load.set()
-    load_thread.join()
+    for thread in load_threads:
+        thread.join()
     time.sleep(5)
     client = PostgresqlClient(plan["addresses"][COPY])
     tables = [get_table_name(plan, view, shard) for view, shard in list_view_shards(plan)]

@@ -7,7 +7,7 @@ from clients.monitor import MonitorClient
 from concurrency import start_thread
 from deployment.topology import MONITORS, list_view_shards
 from record import RecordWriter
-from workload.load import CHURN_KEYS, COLD_KEYS, HOT_KEYS, TOGGLE_KEYS
+from workload.load import CHURN_KEYS, COLD_KEYS, HOT_KEYS, KEY_PAIRS, TOGGLE_KEYS
 
 
 class Recorder:
@@ -52,7 +52,7 @@ class Recorder:
     def _draw_explain(self):
         inserted_keys = self._load.inserted_keys
         key_lists = [self.faulty_keys[-20:]] * 3 + [inserted_keys[-1:], inserted_keys[-20:], inserted_keys[-100:]]
-        key_lists += [COLD_KEYS, HOT_KEYS, CHURN_KEYS, TOGGLE_KEYS]
+        key_lists += [COLD_KEYS, HOT_KEYS, CHURN_KEYS, TOGGLE_KEYS, self._random.choice(KEY_PAIRS)]
         key = self._random.choice(self._random.choice(key_lists) or ["never-written"])
         return "explain", {"key": key}
 

@@ -8,7 +8,7 @@ from clients.kafka import KafkaClient
 from clients.postgresql import PostgresqlClient
 from concurrency import retry_call
 from deployment.topology import DOCUMENTS, SOURCE
-from workload.tables import ChangeFeed, format_create_table, format_write
+from workload.tables import ChangeFeed, format_create_table, format_key_update, format_write
 
 FIELD_NAMES = ["version", "state", "body"]
 
@@ -17,13 +17,17 @@ def get_shard(plan, key):
     return zlib.crc32(key.encode()) % plan["shard_count"]
 
 
+def list_key_update_rows(updates):
+    return [pair for old_key, _, key, row in updates for pair in [(old_key, None), (key, row)]]
+
+
 def create_source(plan):
     return PostgresqlSource(plan) if plan["source"] == "postgresql" else KafkaSource(plan)
 
 
 class PostgresqlSource:
     def __init__(self, plan):
-        self._client = PostgresqlClient(plan["addresses"][SOURCE])
+        self._client, self._key_update_client = (PostgresqlClient(plan["addresses"][SOURCE]) for _ in range(2))
         retry_call(self._client.execute_sql, format_create_table(DOCUMENTS, has_position=False))
         self._feed = ChangeFeed(PostgresqlClient(plan["addresses"][SOURCE]))
         self.logs = [[]]
@@ -31,6 +35,11 @@ class PostgresqlSource:
     def write_rows(self, rows):
         """Commits (key, row) pairs in one transaction."""
         self._client.execute_sql("".join(format_write(DOCUMENTS, key, row) for key, row in rows))
+
+    def update_keys(self, updates, commit_delay_seconds):
+        """Commits (old key, old row, key, row) tuples in one transaction, which stays open for commit_delay_seconds."""
+        statements = "".join(format_key_update(DOCUMENTS, *update) for update in updates)
+        self._key_update_client.execute_sql(f"{statements} SELECT pg_sleep({commit_delay_seconds})")
 
     def poll_log(self):
         """Returns {shard: entries} with every new entry that was committed before the call, and adds them to logs."""
@@ -57,6 +66,10 @@ class KafkaSource:
             batches.setdefault(get_shard(self._plan, key), []).append((key.encode(), value))
         for shard, records in batches.items():
             self._producer.produce_records(shard, records)
+
+    def update_keys(self, updates, commit_delay_seconds):
+        """Writes a tombstone and a record for each update. Without a transaction, commit_delay_seconds is unused."""
+        self.write_rows(list_key_update_rows(updates))
 
     def poll_log(self):
         new_entries = {shard: self._read_to_end(shard, len(log)) for shard, log in enumerate(self.logs)}

@@ -26,6 +26,14 @@ def format_write(table, key, row, position=None):
     )
 
 
+def format_key_update(table, old_key, old_row, key, row):
+    """The condition on the version makes a retry idempotent."""
+    values = ", ".join(f"'{value}'" for value in [key, *row])
+    return (
+        f"UPDATE {table} SET (id, version, state, body) = ({values}) WHERE id = '{old_key}' AND version = {old_row[0]};"
+    )
+
+
 def read_table(client, table):
     rows = retry_call(client.execute_sql, f"SELECT id, version, state, body FROM {table}")
     return {key: [int(version), state, body] for key, version, state, body in rows}
@@ -53,6 +61,9 @@ class ChangeFeed:
         for position, text in lines:
             if match := _CHANGE_PATTERN.match(text):
                 key, *values = [quoted or number for quoted, number in _COLUMN_PATTERN.findall(match[3])]
+                if match[3].startswith("old-key:"):
+                    changes_by_table.setdefault(match[1], {})[key] = None
+                    key, *values = values
                 row = None if match[2] == "DELETE" else [int(values[0]), *values[1:3]]
                 changes_by_table.setdefault(match[1], {})[key] = row
             elif text.startswith("COMMIT"):
