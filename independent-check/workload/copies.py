@@ -9,10 +9,18 @@ from deployment.topology import COPY, DOCUMENTS, SOURCE, get_table_name, project
 from workload.sources import get_shard
 from workload.tables import format_create_table, format_write
 
+# A slow applier has under half of the source's rate.
+SLOW_BATCH_ENTRY_COUNT = 3
+
 # A trigger drops the writes of listed keys, so that one mechanism makes any applier skip entries.
+# It also delays each row of a subscription while slow_tables lists its table.
 _SKIP_FUNCTION = """
 CREATE TABLE skipped_keys (id text PRIMARY KEY, version bigint, table_name text);
+CREATE TABLE slow_tables (id text PRIMARY KEY, version bigint);
 CREATE FUNCTION skip_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF current_setting('session_replication_role') = 'replica' THEN
+    PERFORM pg_sleep(0.015) FROM public.slow_tables WHERE id = TG_TABLE_NAME;
+  END IF;
   IF EXISTS (SELECT FROM public.skipped_keys WHERE id = coalesce(NEW.id, OLD.id) AND table_name = TG_TABLE_NAME) THEN
     RETURN NULL;
   END IF;
@@ -32,7 +40,7 @@ def create_copies(plan, source):
 
 
 class Copy:
-    """One view. Whoever pauses or rewinds its applier holds applier_lock."""
+    """One view. Whoever pauses, slows or rewinds its applier holds applier_lock."""
 
     def __init__(self, plan, view, source):
         self.view, self.applier_lock = view, threading.Lock()
@@ -80,6 +88,10 @@ class SubscriberCopy(Copy):
     def set_paused(self, is_paused):
         self._execute_sql(f"ALTER SUBSCRIPTION {self.view} {'DISABLE' if is_paused else 'ENABLE'}")
 
+    def set_slow(self, is_slow):
+        insert_sql = f"INSERT INTO slow_tables VALUES ('{DOCUMENTS}', 0) ON CONFLICT DO NOTHING"
+        self._execute_sql(insert_sql if is_slow else "DELETE FROM slow_tables")
+
     def rewind_applier(self, entry_count):
         """Does nothing: a subscription cannot replay."""
 
@@ -88,12 +100,15 @@ class ScriptCopy(Copy):
     """Applied in order, in batches, by a thread of this process."""
 
     def start_applier(self):
-        self._is_paused, self._rewind_entry_count = False, 0
+        self._is_paused, self._is_slow, self._rewind_entry_count = False, False, 0
         self._next_positions = [0] * self._plan["shard_count"]
         start_thread(self._apply_entries)
 
     def set_paused(self, is_paused):
         self._is_paused = is_paused
+
+    def set_slow(self, is_slow):
+        self._is_slow = is_slow
 
     def rewind_applier(self, entry_count):
         self._rewind_entry_count = entry_count
@@ -107,6 +122,7 @@ class ScriptCopy(Copy):
                     applied_entries = [entry for entry in self._source.logs[shard] if entry["position"] < position]
                     self._set_position(shard, applied_entries[-entry_count:][0]["position"])
                 elif not self._is_paused and (entries := retry_call(self._source.consume_entries, shard, position)):
+                    entries = entries[:SLOW_BATCH_ENTRY_COUNT] if self._is_slow else entries
                     self.write_rows(
                         (key, project_row(self._plan, self.view, row), entry["position"])
                         for entry in entries

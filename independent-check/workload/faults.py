@@ -34,6 +34,7 @@ class FaultInjector:
                 self._stall_applier,
                 self._replay_entries,
             ),
+            *(self._slow_applier, self._slow_applier, self._skip_alternating_key, self._end_gap_during_stall),
         ]
         self._random.shuffle(faults)
         threads = []
@@ -144,6 +145,40 @@ class FaultInjector:
                 self._load.write_rows([(keys[0], self._load.create_row())])
                 yield keys
                 self._copy.set_paused(False)
+
+    def _skip_alternating_key(self):
+        """The copy never has a key that alternates between present and absent, so each delete ends a gap."""
+        key = f"alternating-{self._cold_keys.pop()}"
+        self._copy.start_skipping(key)
+        self._fault_writer.append(view=self._copy.view, kind="skip_alternating_key", keys=[key], start=time.time())
+        for _ in range(6 if self._plan["faults"] == "dense" else 2):
+            for row in (self._load.create_row(), None):
+                self._load.write_rows([(key, row)])
+                self._sleep(self._random.choice([0.3, 2, 6, 20]))
+        return []
+
+    def _end_gap_during_stall(self):
+        """The applier skips an insert and stops. A delete ends the gap, and an insert then hides that delete."""
+        with self._lock_applier() as is_locked:
+            for keys in self._skip_insert() if is_locked else []:
+                self._fault_writer.append(view=self._copy.view, kind="end_gap_during_stall", keys=keys, start=time.time())
+                self._recorder.faulty_keys.append(keys[0])
+                self._sleep(self._random.uniform(0.4, 3))
+                self._copy.set_paused(True)
+                self._sleep(self._random.uniform(0.2, 25))
+                for row in (None, self._load.create_row()):
+                    self._load.write_rows([(keys[0], row)])
+                self._sleep(55)
+                self._copy.set_paused(False)
+        return []
+
+    def _slow_applier(self):
+        with self._lock_applier() as is_locked:
+            if is_locked:
+                self._copy.set_slow(True)
+                self._sleep(self._random.choice([30, 70, 110]))
+                self._copy.set_slow(False)
+        return []
 
     def _stall_applier(self):
         with self._lock_applier() as is_locked:
