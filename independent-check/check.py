@@ -16,10 +16,10 @@ from checker.verdict_rules import list_verdicts
 from record import read_records
 
 
-def summarize_coverage(truth, replies):
+def summarize_coverage(truth, replies, listings):
     """Shows that a run without violations tested something: a product that always says UNKNOWN breaks few rules."""
     verdicts = [(reply, verdict) for reply in replies for verdict in list_verdicts(reply)]
-    detections = list(measure_detection(truth, extract_listings(truth, replies)))
+    detections = list(measure_detection(truth, listings))
     listed = [(gap, view, first.reply["received"], seconds) for gap, view, first, seconds in detections if first]
     explanations = [reply["body"] for reply in replies if reply["code"] == 200 and reply["request"][0] == "explain"]
     return {
@@ -50,17 +50,19 @@ def main():
     parser.add_argument("run_directory", type=Path)
     run_directory = parser.parse_args().run_directory
     truth, replies = Truth(run_directory), read_records(run_directory, "replies")
+    listings = extract_listings(truth, replies)
     violation_counts, limit_counts = Counter(), Counter()
     with open(run_directory / "violations.jsonl", "w") as output_file:
         for rule, reply, detail in find_violations(truth, replies):
-            if limit := find_limit(truth, rule, reply, detail):
+            if limit := find_limit(truth, listings, rule, reply, detail):
                 rule = f"{rule} ({limit})"
             (limit_counts if limit else violation_counts)[rule] += 1
             request = reply and {name: reply[name] for name in ("monitor", "request", "sent", "received")}
             seconds = reply and round(reply["sent"] - truth.end["start"], 2)
             line = {"rule": rule, "seconds": seconds, "request": request, "detail": detail}
             print(json.dumps(line, default=vars), file=output_file)
-    print(json.dumps(summarize_coverage(truth, replies) | {"limits": limit_counts, "violations": violation_counts}))
+    summary = summarize_coverage(truth, replies, listings)
+    print(json.dumps(summary | {"limits": limit_counts, "violations": violation_counts}))
     # The other limits are documented too, but they fall short of P2 or P4.
     breaks_promise = any(not rule.endswith("(history_or_compaction)") for rule in limit_counts)
     sys.exit(1 if violation_counts else 2 if breaks_promise else 0)

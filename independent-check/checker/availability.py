@@ -6,13 +6,15 @@ A set of instants is a set of tick numbers, so that set operations combine outag
 import itertools
 import math
 
-from deployment.topology import COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
+from deployment.topology import COMPACTION_LAG_SECONDS, COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
 
 TICK_SECONDS = 0.25
 # P2's clock resumes this long after a process accepts connections again.
 RECOVERY_SECONDS = 8
 # A host that records no probe for this long has lost power.
 MAX_PROBE_INTERVAL_SECONDS = 4
+# PostgreSQL drops the slot of an agent that has not responded for this long.
+SLOT_TIMEOUT_SECONDS = 60
 
 
 def get_ticks(start, end):
@@ -40,6 +42,7 @@ class Availability:
         self._copy_agent_ticks = self._get_link(self._possible, COPY_AGENT, COPY)
         self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
         self._source_read_ticks = set.union(*(self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS))
+        self._history_restart_ticks = {agent: self._compute_history_restart_ticks(agent) for agent in SOURCE_AGENTS}
         self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
         self._no_quorum_ticks = {
             monitor: set.intersection(
@@ -59,9 +62,24 @@ class Availability:
     def count_clock_seconds(self, view, start, end):
         return len(self.get_clock_ticks(view, start, end)) * TICK_SECONDS
 
-    def get_double_failure_ticks(self, start, end):
-        """Returns the ticks at which the copy agent and a source agent were both down or recovering."""
-        return get_ticks(start, end) & self._copy_agent_ticks & self._source_read_ticks
+    def has_history_restart(self, agent, start, end):
+        """Tells whether the source agent may have taken a snapshot, or read a compacted log, in the interval."""
+        return not get_ticks(start, end).isdisjoint(self._history_restart_ticks[agent])
+
+    def list_restarts(self, processes, start, end):
+        """Returns the outages, other than pauses, that overlap the interval before their recovery ends."""
+        outages = (outage for outage in self.outages if outage["process"] in processes and outage["action"] != "pause")
+        return [outage for outage in outages if outage["start"] < end and self._get_recovery_time(outage) > start]
+
+    def list_disk_losses(self, processes, start, end):
+        """Returns the times in the interval at which all the processes lost their disks together."""
+        losses = [outage for outage in self.outages if outage["action"].endswith("_disk")]
+        times = [loss["start"] for loss in losses if loss["process"] == processes[0] and start < loss["start"] < end]
+        return [
+            time
+            for time in times
+            if {loss["process"] for loss in losses if abs(loss["start"] - time) < 1} >= set(processes)
+        ]
 
     def has_agent_failure(self, start, end):
         ticks = get_ticks(start, end)
@@ -86,6 +104,23 @@ class Availability:
         """A link is also down while its caller is, which the driver's host observes."""
         caller_host = self._plan["addresses"][caller][0]
         return ticks_by_link[caller_host, callee] | ticks_by_link[self._plan["driver_host"], caller]
+
+    def _get_recovery_time(self, outage):
+        ticks = self._possible[self._plan["driver_host"], outage["process"]]
+        later_ticks = itertools.count(math.ceil(outage["end"] / TICK_SECONDS))
+        return next(tick for tick in later_ticks if tick not in ticks) * TICK_SECONDS
+
+    def _compute_history_restart_ticks(self, agent):
+        """A paused agent keeps its PostgreSQL slot, but can miss entries of a compacted log."""
+        if self._plan["source"] == "kafka":
+            return set()
+        max_pause_seconds = SLOT_TIMEOUT_SECONDS if self._plan["source"] == "postgresql" else COMPACTION_LAG_SECONDS
+        ticks = self._get_link(self._possible, agent, SOURCE)
+        for outage in self.outages:
+            is_pause = (outage["process"], outage["action"]) == (agent, "pause")
+            if is_pause and outage["end"] - outage["start"] < max_pause_seconds:
+                ticks -= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
+        return ticks
 
     def _get_source_path(self, ticks_by_link):
         return set.intersection(

@@ -3,19 +3,18 @@
 import itertools
 
 from checker.availability import TICK_SECONDS
+from checker.decidability import OBSERVATION_SECONDS, Decidability
 from checker.finding_rules import CLOSE_TIMEOUT_SECONDS, DETECTION_TIMEOUT_SECONDS
-from deployment.topology import COPY_AGENT, MONITORS
+from checker.listings import list_named_keys
+from deployment.topology import COPY_AGENT, MONITORS, PRODUCT_NODES, SOURCE_AGENTS
 from workload.sources import get_shard
 
-# An audit round has certainly seen a gap, or an entry, of this age.
-OBSERVATION_SECONDS = 3
 
-
-def find_limit(truth, rule, reply, detail):
+def find_limit(truth, listings, rule, reply, detail):
     """Returns the name of the first limit that covers the violation, or None."""
     if rule not in _LIMITS or not detail["gap"]:
         return None
-    case = _Case(truth, detail["view"], detail["gap"])
+    case = _Case(truth, listings, detail["view"], detail["gap"])
     time = reply["sent"] if reply else case.gap.end
     return next((name for name, is_covered in _LIMITS[rule].items() if is_covered(case, time)), None)
 
@@ -23,58 +22,80 @@ def find_limit(truth, rule, reply, detail):
 class _Case:
     """One gap, with the condition of each limit."""
 
-    def __init__(self, truth, view, gap):
+    def __init__(self, truth, listings, view, gap):
         self._view, self.gap, self._availability = view, gap, truth.availability
-        self._source = truth.plan["source"]
-        self._history = truth.histories[view, get_shard(truth.plan, gap.key)]
+        view_shard = view, get_shard(truth.plan, gap.key)
+        self._truth, self._listings = truth, listings[view_shard]
+        self._decidability = Decidability(truth, truth.histories[view_shard], gap.key)
 
-    def is_detection_excused(self, end):
-        ticks = self._availability.get_clock_ticks(self._view, self.gap.start, end)
-        remaining_tick_count = sum(not self._is_undecidable(tick * TICK_SECONDS) for tick in ticks)
-        return remaining_tick_count * TICK_SECONDS <= DETECTION_TIMEOUT_SECONDS
+    def is_unseen_gap_excused(self, end):
+        """Behind the history, and Compaction: new damage waits, but a gap that was seen stands."""
+        return self._count_decidable_seconds(self.gap.start, end) <= DETECTION_TIMEOUT_SECONDS
 
     def is_age_restart_excused(self, end):
-        failure_ticks = sorted(self._availability.get_double_failure_ticks(self.gap.start, end))
-        times = [self.gap.start, *(tick * TICK_SECONDS for tick in failure_ticks), end]
-        durations = (self._availability.count_clock_seconds(self._view, *pair) for pair in itertools.pairwise(times))
-        return max(durations) <= DETECTION_TIMEOUT_SECONDS
+        """Two failures at once: all nodes crashed, and the copy agent also lost its disk."""
+        losses = self._availability.list_disk_losses([COPY_AGENT], self.gap.start, end)
+        return self._is_timely_between([time for time in losses if self._is_total_crash(time)], end)
 
     def is_loss_excused(self, time):
-        outages = [outage for outage in self._availability.outages if self.gap.start < outage["start"] < time]
-        lost_disks = {outage["process"] for outage in outages if outage["action"].endswith("_disk")}
-        restarts = {outage["process"] for outage in outages if outage["action"] != "pause"}
-        return lost_disks >= set(MONITORS) and COPY_AGENT in restarts and self._is_undecidable(time)
+        """Loss of most disks: the copy agent lost its disk too, and no reply has named the key since the rebuild."""
+        monitor_losses = self._availability.list_disk_losses(MONITORS, self.gap.start, time)
+        if not monitor_losses or not self._availability.list_disk_losses([COPY_AGENT], self.gap.start, time):
+            return False
+        listings = self._select_listings(monitor_losses[-1] + 1, time)
+        return self._is_undecidable(time) and not any(self.gap.key in list_named_keys(item) for item in listings)
 
     def is_late_closing_excused(self, time):
-        is_behind = any(self._is_behind_history(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
+        """Late closing: the finding's own key cannot be judged, or it is a range and an agent has restarted."""
         clock_ticks = sorted(self._availability.get_clock_ticks(self._view, self.gap.end, time))
         observation_time = clock_ticks[int(OBSERVATION_SECONDS / TICK_SECONDS)] * TICK_SECONDS
-        return is_behind and self._availability.has_agent_failure(self.gap.end - 1, observation_time)
-
-    def _is_behind_history(self, time):
-        """PostgreSQL: the copy lacks an entry from before the last time that a source agent lost the source."""
-        commit_time = self._history.source_log.get_entry_above(self._history.get_progress(time)).latest
-        if commit_time > time - OBSERVATION_SECONDS or self._source == "kafka":
+        if not self._availability.has_agent_failure(self.gap.end - 1, observation_time):
             return False
-        return self._source == "kafka-compacted" or self._availability.is_source_read_interrupted(commit_time, time)
+        return any(self._may_contain_undecidable_key(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
+
+    def _may_contain_undecidable_key(self, time):
+        if self._decidability.is_history_unavailable(time):
+            return True
+        is_behind = self._decidability.is_on_compacted_log(time) or self._decidability.list_agents_without_history(time)
+        restarts = self._availability.list_restarts([COPY_AGENT, *SOURCE_AGENTS], self.gap.start, time)
+        return bool(is_behind and restarts) and self._is_listed_in_range(time)
+
+    def _is_listed_in_range(self, end):
+        listings = self._select_listings(self.gap.start, end)
+        ranges = [finding for item in listings for finding in item.findings if finding["record_count"] > 1]
+        range_ids = {finding["id"] for finding in ranges}
+        exports = (item.reply["body"][:-1] for item in listings if item.reply["request"][0] == "findings/export")
+        return any(finding["first_key"] == self.gap.key for finding in ranges) or any(
+            line["key"] == self.gap.key and line["finding_id"] in range_ids for lines in exports for line in lines
+        )
+
+    def _select_listings(self, start, end):
+        return [item for item in self._listings if start < item.reply["sent"] and item.reply["received"] < end]
+
+    def _is_total_crash(self, time):
+        outages = self._availability.list_restarts(PRODUCT_NODES, time, time + 1)
+        return {outage["process"] for outage in outages if outage["end"] > time - 1} == set(PRODUCT_NODES)
+
+    def _is_timely_between(self, age_restart_times, end):
+        pairs = itertools.pairwise([self.gap.start, *age_restart_times, end])
+        return all(self._count_decidable_seconds(*pair) <= DETECTION_TIMEOUT_SECONDS for pair in pairs)
+
+    def _count_decidable_seconds(self, start, end):
+        """Returns the seconds on P2's clock that no limit covers."""
+        seconds = 0
+        for tick in sorted(self._availability.get_clock_ticks(self._view, start, end)):
+            time, is_seen = tick * TICK_SECONDS, seconds > OBSERVATION_SECONDS
+            if is_seen or not self._is_undecidable(time):
+                seconds += TICK_SECONDS
+        return seconds
 
     def _is_undecidable(self, time):
-        """Compaction explains a gap whose key was written again, but one that was seen must survive one failure."""
-        if self._source != "kafka-compacted":
-            return self._is_behind_history(time)
-        versions, progress = self._history.source_log.get_versions(self.gap.key), self._history.get_progress(time)
-        later_version = next((entry for entry in versions if entry.position > progress), None)
-        if later_version is None or later_version.latest > time - OBSERVATION_SECONDS:
-            return False
-        visible_seconds = self._availability.count_clock_seconds(self._view, self.gap.start, later_version.earliest)
-        return visible_seconds <= OBSERVATION_SECONDS or bool(
-            self._availability.get_double_failure_ticks(self.gap.start, time)
-        )
+        return self._decidability.is_lag_by_compaction(self.gap.row, time) or self._decidability.is_history_unavailable(time)
 
 
 _LIMITS = {
     "P2 gap_not_reported": {
-        "history_or_compaction": _Case.is_detection_excused,
+        "history_or_compaction": _Case.is_unseen_gap_excused,
         "two_failures": _Case.is_age_restart_excused,
     },
     "P4 finding_forgotten": {"loss_of_most_disks": _Case.is_loss_excused},

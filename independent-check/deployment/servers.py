@@ -6,7 +6,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from deployment.topology import MONITORS, PRODUCT_NODES, SOURCE, format_address
+from deployment.topology import COMPACTION_LAG_SECONDS, MONITORS, PRODUCT_NODES, SOURCE, format_address
 
 # Small JVMs, so that several runs fit on one machine.
 JAVA_OPTIONS = ["-Xmx512m", "-XX:TieredStopAtLevel=1"]
@@ -91,7 +91,7 @@ def _prepare_kafka(plan, data_directory):
         settings |= {
             "log.cleanup.policy": "compact",
             "log.roll.ms": 5000,
-            "log.cleaner.min.compaction.lag.ms": 5000,
+            "log.cleaner.min.compaction.lag.ms": COMPACTION_LAG_SECONDS * 1000,
             "log.cleaner.min.cleanable.ratio": 0.01,
             "log.cleaner.backoff.ms": 2000,
         }

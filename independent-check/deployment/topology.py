@@ -9,6 +9,8 @@ PROCESSES = PRODUCT_NODES + [SOURCE, COPY]
 
 # The name of the source's table or topic.
 DOCUMENTS = "documents"
+# The broker compacts no younger entry.
+COMPACTION_LAG_SECONDS = 5
 
 # A filtered view omits archived documents. Views with an inferred watermark are not contiguous.
 POSTGRESQL_VIEWS = {
