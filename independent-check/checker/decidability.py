@@ -40,6 +40,15 @@ class Decidability:
         is_wrong_content = row is not None and row[0] < 0
         return not is_wrong_content and self.is_on_compacted_log(time) and self._is_superseded(time)
 
+    def may_hidden_entry_end_gap(self, gap_start, time):
+        """Every source agent missed entries. In PostgreSQL, the watermark must also have passed those that one saw."""
+        if self.list_agents_without_history(time) != SOURCE_AGENTS or not self.is_history_unavailable(time):
+            return False
+        last_read_time = self.get_watermark_time(time) + OBSERVATION_SECONDS
+        return self._truth.plan["source"] != "postgresql" or all(
+            self._truth.availability.has_history_restart(agent, gap_start, last_read_time) for agent in SOURCE_AGENTS
+        )
+
     def _is_lagging(self, time):
         return self.get_watermark_time(time) <= time - OBSERVATION_SECONDS
 

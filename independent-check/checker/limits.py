@@ -32,6 +32,10 @@ class _Case:
         """Behind the history, and Compaction: new damage waits, but a gap that was seen stands."""
         return self._count_decidable_seconds(self.gap.start, end) <= DETECTION_TIMEOUT_SECONDS
 
+    def is_seen_gap_excused(self, end):
+        """Behind the history: a gap that was seen waits too if every source agent missed entries."""
+        return self._count_decidable_seconds(self.gap.start, end, can_seen_gap_wait=True) <= DETECTION_TIMEOUT_SECONDS
+
     def is_age_restart_excused(self, end):
         """Two failures at once: all nodes crashed, and the copy agent also lost its disk."""
         losses = self._availability.list_disk_losses([COPY_AGENT], self.gap.start, end)
@@ -80,11 +84,13 @@ class _Case:
         pairs = itertools.pairwise([self.gap.start, *age_restart_times, end])
         return all(self._count_decidable_seconds(*pair) <= DETECTION_TIMEOUT_SECONDS for pair in pairs)
 
-    def _count_decidable_seconds(self, start, end):
+    def _count_decidable_seconds(self, start, end, can_seen_gap_wait=False):
         """Returns the seconds on P2's clock that no limit covers."""
         seconds = 0
         for tick in sorted(self._availability.get_clock_ticks(self._view, start, end)):
             time, is_seen = tick * TICK_SECONDS, seconds > OBSERVATION_SECONDS
+            if can_seen_gap_wait and self._decidability.may_hidden_entry_end_gap(self.gap.start, time):
+                continue
             if is_seen or not self._is_undecidable(time):
                 seconds += TICK_SECONDS
         return seconds
@@ -96,6 +102,7 @@ class _Case:
 _LIMITS = {
     "P2 gap_not_reported": {
         "history_or_compaction": _Case.is_unseen_gap_excused,
+        "missed_entries": _Case.is_seen_gap_excused,
         "two_failures": _Case.is_age_restart_excused,
     },
     "P4 finding_forgotten": {"loss_of_most_disks": _Case.is_loss_excused},
