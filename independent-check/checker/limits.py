@@ -96,7 +96,8 @@ class _Case:
         return seconds
 
     def _is_undecidable(self, time):
-        return self._decidability.is_lag_by_compaction(self.gap.row, time) or self._decidability.is_history_unavailable(time)
+        is_lag = self._decidability.is_lag_by_compaction(self.gap.row, time)
+        return is_lag or self._decidability.is_history_unavailable(time)
 
 
 _LIMITS = {

@@ -51,11 +51,14 @@ class FaultInjector:
     def _run_fault(self, fault):
         start = time.time()
         for keys in fault():
-            self._fault_writer.append(view=self._copy.view, kind=fault.__name__[1:], keys=keys, start=start)
-            self._recorder.faulty_keys.append(keys[0])
+            self._record_fault(fault.__name__[1:], keys, start)
             deadline = min(time.time() + MAX_FAULT_SECONDS, self._end_time)
             wait_until(lambda: self._recorder.listed_keys.intersection(keys), deadline)
             self._sleep(self._random.uniform(*((5, 90) if self._plan["faults"] == "dense" else (5, 25))))
+
+    def _record_fault(self, kind, keys, start):
+        self._fault_writer.append(view=self._copy.view, kind=kind, keys=keys, start=start)
+        self._recorder.faulty_keys.append(keys[0])
 
     def _sleep(self, seconds):
         time.sleep(max(0, min(seconds, self._end_time - time.time())))
@@ -123,14 +126,14 @@ class FaultInjector:
     def _skip_once(self):
         """A skip that the source overwrites within seconds. A finding is permitted, and must then close."""
         for keys in self._skip_update():
-            self._fault_writer.append(view=self._copy.view, kind="skip_once", keys=keys, start=time.time())
+            self._record_fault("skip_once", keys, time.time())
             self._sleep(self._random.uniform(1, 10))
         return []
 
     def _alter_hot_key(self):
         key = self._hot_keys.pop()
         self._copy.write_rows([(key, [-1, "open", "altered"], 7)])
-        self._fault_writer.append(view=self._copy.view, kind="alter_hot_key", keys=[key], start=time.time())
+        self._record_fault("alter_hot_key", [key], time.time())
         return []
 
     def _skip_before_stall(self):
@@ -150,7 +153,7 @@ class FaultInjector:
         """The copy never has a key that alternates between present and absent, so each delete ends a gap."""
         key = f"alternating-{self._cold_keys.pop()}"
         self._copy.start_skipping(key)
-        self._fault_writer.append(view=self._copy.view, kind="skip_alternating_key", keys=[key], start=time.time())
+        self._record_fault("skip_alternating_key", [key], time.time())
         for _ in range(6 if self._plan["faults"] == "dense" else 2):
             for row in (self._load.create_row(), None):
                 self._load.write_rows([(key, row)])
@@ -161,8 +164,7 @@ class FaultInjector:
         """The applier skips an insert and stops. A delete ends the gap, and an insert then hides that delete."""
         with self._lock_applier() as is_locked:
             for keys in self._skip_insert() if is_locked else []:
-                self._fault_writer.append(view=self._copy.view, kind="end_gap_during_stall", keys=keys, start=time.time())
-                self._recorder.faulty_keys.append(keys[0])
+                self._record_fault("end_gap_during_stall", keys, time.time())
                 self._sleep(self._random.uniform(0.4, 3))
                 self._copy.set_paused(True)
                 self._sleep(self._random.uniform(0.2, 25))
