@@ -6,12 +6,17 @@ from checker.availability import TICK_SECONDS
 from checker.decidability import OBSERVATION_SECONDS, Decidability
 from checker.finding_rules import CLOSE_TIMEOUT_SECONDS, DETECTION_TIMEOUT_SECONDS
 from checker.listings import list_named_keys
+from checker.verdict_rules import get_window
 from deployment.topology import COPY_AGENT, MONITORS, PRODUCT_NODES, SOURCE_AGENTS
 from workload.sources import get_shard
 
 
 def find_limit(truth, listings, rule, reply, detail):
     """Returns the name of the first limit that covers the violation, or None."""
+    if rule == "status healthy_with_gap" and detail["verdict"]["status"] == "LAGGING":
+        case = _Case(truth, listings, detail["verdict"]["view"], detail["detail"])
+        evidence_time, _ = get_window(reply, detail["verdict"]["age_seconds"])
+        return "history_or_compaction" if case.is_lagging_excused(evidence_time) else None
     if rule not in _LIMITS or not detail["gap"]:
         return None
     case = _Case(truth, listings, detail["view"], detail["gap"])
@@ -31,6 +36,11 @@ class _Case:
     def is_unseen_gap_excused(self, end):
         """Behind the history, and Compaction: new damage waits, but a gap that was seen stands."""
         return self._count_decidable_seconds(self.gap.start, end) <= DETECTION_TIMEOUT_SECONDS
+
+    def is_lagging_excused(self, time):
+        """Compaction: a superseded version that the copy lacks is lag, unless the gap was seen earlier."""
+        is_lag = self._decidability.is_lag_by_compaction(self.gap.row, time)
+        return is_lag and self._count_decidable_seconds(self.gap.start, time) <= OBSERVATION_SECONDS
 
     def is_seen_gap_excused(self, end):
         """Behind the history: a gap that was seen waits too if every source agent missed entries."""
