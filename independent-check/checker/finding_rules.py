@@ -2,7 +2,7 @@
 
 import math
 
-from checker.listings import list_named_keys
+from checker.listings import list_named_keys, list_stated_positions
 from deployment.topology import MONITORS
 
 DETECTION_TIMEOUT_SECONDS = 60
@@ -15,7 +15,7 @@ def measure_detection(truth, listings):
         for gaps in history.certain_gaps.values():
             for gap in gaps:
                 candidates = (item for item in listings[view, shard] if gap.start < item.reply["received"] < gap.end)
-                first = next((item for item in candidates if gap.key in item.keys), None)
+                first = next((item for item in candidates if _is_gap_listed(history, gap, item)), None)
                 end = first.reply["received"] if first else gap.end
                 yield gap, view, first, truth.availability.count_clock_seconds(view, gap.start, end)
 
@@ -31,12 +31,21 @@ def check_findings(truth, listings):
     yield from _check_identity(truth, [listing for items in listings.values() for listing in items])
 
 
+def _is_gap_listed(history, gap, listing):
+    """The source ends a gap by returning to the copy's row. That gap's finding does not report the key's next gap."""
+    if gap.key not in listing.keys:
+        return False
+    if not any(other.row == gap.row and other.limit < gap.limit for other in history.certain_gaps[gap.key]):
+        return True
+    return max(list_stated_positions(listing, gap.key), default=math.inf) > gap.limit
+
+
 def _check_durability(view, history, listings):
     first_listing_times = {}
     for listing in listings:
         reply, named_keys = listing.reply, list_named_keys(listing)
         for gap in history.list_certain_gaps(reply["sent"], reply["received"]):
-            if gap.key in named_keys:
+            if gap.key in named_keys and _is_gap_listed(history, gap, listing):
                 first_listing_times.setdefault(id(gap), reply["received"])
             elif gap.key not in listing.keys and listing.is_complete:
                 if first_listing_times.get(id(gap), math.inf) < reply["sent"]:

@@ -78,10 +78,9 @@ class _Case:
         listings = self._select_listings(self.gap.start, end)
         ranges = [finding for item in listings for finding in item.findings if finding["record_count"] > 1]
         range_ids = {finding["id"] for finding in ranges}
-        exports = (item.reply["body"][:-1] for item in listings if item.reply["request"][0] == "findings/export")
-        return any(finding["first_key"] == self.gap.key for finding in ranges) or any(
-            line["key"] == self.gap.key and line["finding_id"] in range_ids for lines in exports for line in lines
-        )
+        lines = (line for item in listings for line in item.export_lines if line["key"] == self.gap.key)
+        is_first_key = any(finding["first_key"] == self.gap.key for finding in ranges)
+        return is_first_key or any(line["finding_id"] in range_ids for line in lines)
 
     def _select_listings(self, start, end):
         return [item for item in self._listings if start < item.reply["sent"] and item.reply["received"] < end]

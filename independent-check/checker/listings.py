@@ -1,6 +1,6 @@
 """Extracts, from every kind of reply, the open findings and the keys that they name."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from checker.verdict_rules import list_verdicts
 
@@ -13,6 +13,7 @@ class Listing:
     findings: list
     keys: set
     is_complete: bool
+    export_lines: list = field(default_factory=list)
 
 
 def extract_listings(truth, replies):
@@ -36,14 +37,20 @@ def extract_listings(truth, replies):
                     Listing(reply, findings, _list_covered_keys(truth, view_shard, findings), False)
                 )
             elif path == "findings/export":
-                keys = {line["key"] for line in _select_view_shard(body[:-1], view_shard)} - {None}
-                listings[view_shard].append(Listing(reply, [], keys, body[-1]["summary"]["complete"]))
+                lines = _select_view_shard(body[:-1], view_shard)
+                keys = {line["key"] for line in lines} - {None}
+                listings[view_shard].append(Listing(reply, [], keys, body[-1]["summary"]["complete"], lines))
     return listings
 
 
 def list_named_keys(listing):
     """Returns the keys that the reply states literally, as opposed to those that a range may cover."""
     return {finding["first_key"] for finding in listing.findings} - {None} if listing.findings else listing.keys
+
+
+def list_stated_positions(listing, key):
+    positions = [finding["to_position"] for finding in listing.findings if finding["first_key"] == key]
+    return positions + [line["expected_position"] for line in listing.export_lines if line["key"] == key]
 
 
 def _select_view_shard(items, view_shard):
