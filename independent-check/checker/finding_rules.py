@@ -58,7 +58,8 @@ def _check_foundation(truth, view, history, listings):
         reply = listing.reply
         for key in list_named_keys(listing):
             gap = history.get_last_possible_gap(key, reply["received"])
-            if not gap:
+            # Before its fault a key can lack only a compacted version, which is lag.
+            if not gap or reply["received"] < truth.first_fault_times[view, key]:
                 yield "P2 false_finding", reply, {"view": view, "key": key}
             elif listing.is_complete and gap.end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
                 if truth.availability.count_clock_seconds(view, gap.end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:

@@ -62,6 +62,10 @@ class _Case:
     def is_late_closing_excused(self, time):
         """Late closing: the finding's own key cannot be judged, or it is a range and an agent has restarted."""
         clock_ticks = sorted(self._availability.get_clock_ticks(self._view, self.gap.end, time))
+        # A key that was first listed after the close timeout is a false finding, not a late closing.
+        close_deadline = clock_ticks[: int(CLOSE_TIMEOUT_SECONDS / TICK_SECONDS)][-1] * TICK_SECONDS
+        if not any(self.gap.key in item.keys for item in self._select_listings(self.gap.start, close_deadline)):
+            return False
         observation_time = clock_ticks[int(OBSERVATION_SECONDS / TICK_SECONDS)] * TICK_SECONDS
         if not self._availability.has_agent_failure(self.gap.end - 1, observation_time):
             return False

@@ -15,6 +15,10 @@ class Truth:
         self.plan = plan = read_plan(run_directory)
         (self.end,) = read_records(run_directory, "end")
         self.faults = read_records(run_directory, "faults")
+        self.first_fault_times = {}
+        for fault in self.faults:
+            for key in fault["keys"]:
+                self.first_fault_times.setdefault((fault["view"], key), fault["start"])
         source_polls, copy_polls, writes, probes, outages = (
             read_records(run_directory, name) for name in ["source-log", "copy-log", "writes", "probes-*", "outages-*"]
         )
