@@ -81,10 +81,6 @@ class Availability:
             if {loss["process"] for loss in losses if abs(loss["start"] - time) < 1} >= set(processes)
         ]
 
-    def has_agent_failure(self, start, end):
-        ticks = get_ticks(start, end)
-        return bool(ticks & self._copy_agent_ticks or ticks & self._source_read_ticks)
-
     def is_undisturbed(self, view, monitor, time):
         tick = round(time / TICK_SECONDS)
         return tick not in self._stopped_ticks[view] and tick not in self._monitor_ticks[monitor]

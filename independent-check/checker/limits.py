@@ -66,9 +66,6 @@ class _Case:
         close_deadline = clock_ticks[: int(CLOSE_TIMEOUT_SECONDS / TICK_SECONDS)][-1] * TICK_SECONDS
         if not any(self.gap.key in item.keys for item in self._select_listings(self.gap.start, close_deadline)):
             return False
-        observation_time = clock_ticks[int(OBSERVATION_SECONDS / TICK_SECONDS)] * TICK_SECONDS
-        if not self._availability.has_agent_failure(self.gap.end - 1, observation_time):
-            return False
         return any(self._may_contain_undecidable_key(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
 
     def _may_contain_undecidable_key(self, time):
