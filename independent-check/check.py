@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 from checker.finding_rules import measure_detection
-from checker.limits import find_limit
+from checker.limits import Limits
 from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
@@ -51,10 +51,11 @@ def main():
     run_directory = parser.parse_args().run_directory
     truth, replies = Truth(run_directory), read_records(run_directory, "replies")
     listings = extract_listings(truth, replies)
+    limits = Limits(truth, listings)
     violation_counts, limit_counts = Counter(), Counter()
     with open(run_directory / "violations.jsonl", "w") as output_file:
         for rule, reply, detail in find_violations(truth, replies):
-            if limit := find_limit(truth, listings, rule, reply, detail):
+            if limit := limits.find_limit(rule, reply, detail):
                 rule = f"{rule} ({limit})"
             (limit_counts if limit else violation_counts)[rule] += 1
             request = reply and {name: reply[name] for name in ("monitor", "request", "sent", "received")}

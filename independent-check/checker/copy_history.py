@@ -14,7 +14,7 @@ VISIBILITY_SECONDS = 0.2
 WATERMARK_SLACK_ENTRY_COUNT = 12
 
 
-@dataclass
+@dataclass(eq=False)
 class Gap:
     key: str
     row: tuple

@@ -1,5 +1,6 @@
 """Tells which violations docs/guarantees.md lists as limits. They are counted apart, not ignored."""
 
+import functools
 import itertools
 
 from checker.availability import TICK_SECONDS
@@ -10,18 +11,26 @@ from checker.verdict_rules import get_window
 from deployment.topology import COPY_AGENT, MONITORS, PRODUCT_NODES, SOURCE_AGENTS
 from workload.sources import get_shard
 
+# A rebuild gives a copy that is behind the history this long to catch up.
+REBUILD_GRACE_SECONDS = 10
 
-def find_limit(truth, listings, rule, reply, detail):
-    """Returns the name of the first limit that covers the violation, or None."""
-    if rule == "status healthy_with_gap" and detail["verdict"]["status"] == "LAGGING":
-        case = _Case(truth, listings, detail["verdict"]["view"], detail["detail"])
-        evidence_time, _ = get_window(reply, detail["verdict"]["age_seconds"])
-        return "history_or_compaction" if case.is_lagging_excused(evidence_time) else None
-    if rule not in _LIMITS or not detail["gap"]:
-        return None
-    case = _Case(truth, listings, detail["view"], detail["gap"])
-    time = reply["sent"] if reply else case.gap.end
-    return next((name for name, is_covered in _LIMITS[rule].items() if is_covered(case, time)), None)
+
+class Limits:
+    def __init__(self, truth, listings):
+        # One gap can be in thousands of violations, which share its case's cache.
+        self._get_case = functools.cache(functools.partial(_Case, truth, listings))
+
+    def find_limit(self, rule, reply, detail):
+        """Returns the name of the first limit that covers the violation, or None."""
+        if rule == "status healthy_with_gap" and detail["verdict"]["status"] == "LAGGING":
+            case = self._get_case(detail["verdict"]["view"], detail["detail"])
+            evidence_time, _ = get_window(reply, detail["verdict"]["age_seconds"])
+            return "history_or_compaction" if case.is_lagging_excused(evidence_time) else None
+        if rule not in _LIMITS or not detail["gap"]:
+            return None
+        case = self._get_case(detail["view"], detail["gap"])
+        time = reply["sent"] if reply else case.gap.end
+        return next((name for name, is_covered in _LIMITS[rule].items() if is_covered(case, time)), None)
 
 
 class _Case:
@@ -57,7 +66,13 @@ class _Case:
         if not monitor_losses or not self._availability.list_disk_losses([COPY_AGENT], self.gap.start, time):
             return False
         listings = self._select_listings(monitor_losses[-1] + 1, time)
-        return self._is_undecidable(time) and not any(self.gap.key in list_named_keys(item) for item in listings)
+        if any(self.gap.key in list_named_keys(item) for item in listings):
+            return False
+        rebuild_end = next((item.reply["sent"] for item in listings if item.is_complete), time)
+        lag_seconds = rebuild_end - self._decidability.get_watermark_time(rebuild_end)
+        stays_behind = lag_seconds >= REBUILD_GRACE_SECONDS or self._decidability.is_on_compacted_log(rebuild_end)
+        is_timely = self._count_decidable_seconds(rebuild_end, time) <= DETECTION_TIMEOUT_SECONDS
+        return stays_behind and self._is_undecidable(rebuild_end) and is_timely
 
     def is_late_closing_excused(self, time):
         """Late closing: the finding's own key cannot be judged, or it is a range and an agent has restarted."""
@@ -105,6 +120,7 @@ class _Case:
                 seconds += TICK_SECONDS
         return seconds
 
+    @functools.cache
     def _is_undecidable(self, time):
         is_lag = self._decidability.is_lag_by_compaction(self.gap.row, time)
         return is_lag or self._decidability.is_history_unavailable(time)
