@@ -35,6 +35,7 @@
     <module>distribution</module>
     <module>integration-tests</module>
     <module>simulation</module>
+    <module>testbed/ports</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>
     <module>testbed/checker</module>
@@ -124,6 +125,11 @@
       <dependency>
         <groupId>dev.catchup</groupId>
         <artifactId>catchup-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.catchup</groupId>
+        <artifactId>catchup-testbed-ports</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

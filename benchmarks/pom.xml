@@ -68,6 +68,10 @@
       <version>3.1.0</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-testbed-ports</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

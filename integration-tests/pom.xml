@@ -77,5 +77,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-testbed-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

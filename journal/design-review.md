@@ -10,7 +10,7 @@ agent so that their ages survive a failover.
 |---|---|
 | `MonitorState` also planned findings and issued their IDs | `FindingPlanner` does |
 | `GapTracker` also built the group of untracked damage | `UntrackedRange` does |
-| Three connectors' tests each chose free ports | `LoopbackPorts` in their shared test module |
+| The tests of five modules, and the benchmarks, each chose free ports | `LoopbackPorts` in `testbed/ports` |
 | The store journal had a restore operation that no store wrote, and the checker replayed it | Deleted. A restore is journaled record by record |
 | One safeguard's patch no longer applied, so `scripts/test-safeguards.sh` stopped there | Updated |
 | `reserveRoom`, `hasNewsSince`, `isScrubStuck` | `reserveCapacity`, `hasUpdateSince`, `isScrubStalled` |

@@ -78,5 +78,10 @@
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-testbed-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package dev.catchup.agent;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.config.Address;
@@ -23,26 +24,16 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
-  private static final int FIRST_PORT = 61_000;
-  private static final int PORT_COUNT = 2_000;
-  private static final AtomicInteger NEXT_PORT_INDEX =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
-
   public static final int SHARD_COUNT = 4;
   public static final String COPY_AGENT = "copy";
   public static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
@@ -189,20 +180,5 @@ public class AgentGroup implements AutoCloseable {
 
   private Address getAddress(String name) {
     return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
-  }
-
-  /** Avoids the ephemeral range, where a connection could take the port of a stopped agent. */
-  public static int findFreePort() {
-    for (int attempt = 1; ; attempt++) {
-      // `catchup init` gives a monitor the following port too.
-      int port = FIRST_PORT + 2 * (NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT);
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException e) {
-        if (attempt == PORT_COUNT) {
-          throw new UncheckedIOException(e);
-        }
-      }
-    }
   }
 }

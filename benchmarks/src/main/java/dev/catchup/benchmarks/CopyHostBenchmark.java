@@ -1,5 +1,7 @@
 package dev.catchup.benchmarks;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
+
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
@@ -307,8 +309,7 @@ final class CopyHostBenchmark {
           address: "127.0.0.1:%d"
           copies:
         """
-                .formatted(
-                    shardCount, ProductProcess.findFreePort(), ProductProcess.findFreePort()));
+                .formatted(shardCount, findFreePort(), findFreePort()));
     for (int store = 0; store < Math.min(STORE_COUNT, shardCount); store++) {
       List<Integer> shards =
           Stream.iterate(store, shard -> shard < shardCount, shard -> shard + STORE_COUNT).toList();

@@ -1,5 +1,6 @@
 package dev.catchup.benchmarks;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.io.MoreFiles;
@@ -237,10 +238,6 @@ final class IngestBenchmark {
         agents: [{name: source, address: "127.0.0.1:%d", source: true}]
         """
             .formatted(
-                SHARD_COUNT,
-                brokerAddress,
-                SyntheticTopic.NAME,
-                viewDeclarations,
-                ProductProcess.findFreePort()));
+                SHARD_COUNT, brokerAddress, SyntheticTopic.NAME, viewDeclarations, findFreePort()));
   }
 }

@@ -1,5 +1,7 @@
 package dev.catchup.benchmarks;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +11,7 @@ import org.apache.kafka.common.Uuid;
 
 /** One KRaft broker on the loopback address, in a process of its own. */
 final class KafkaBroker implements AutoCloseable {
-  private final String address = "127.0.0.1:" + ProductProcess.findFreePort();
+  private final String address = "127.0.0.1:" + findFreePort();
   private final Process process;
   private final Thread shutdownHook;
 
@@ -29,7 +31,7 @@ final class KafkaBroker implements AutoCloseable {
                 log.retention.check.interval.ms=1000
                 log.segment.delete.delay.ms=0
                 """
-                    .formatted(address, ProductProcess.findFreePort(), directory.resolve("broker")))
+                    .formatted(address, findFreePort(), directory.resolve("broker")))
             .toString();
     int exitCode =
         startJvm(

@@ -1,5 +1,7 @@
 package dev.catchup.benchmarks;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
+
 import com.linecorp.armeria.client.WebClient;
 import dev.catchup.protocol.Transport;
 import io.grpc.BindableService;
@@ -28,7 +30,7 @@ final class MonitorBenchmark implements AutoCloseable {
   private final int shardCount;
   private final List<Server> agents = new ArrayList<>();
   private final List<ProductProcess> monitors = new ArrayList<>();
-  private final int httpPort = ProductProcess.findFreePort();
+  private final int httpPort = findFreePort();
   private final WebClient client = WebClient.of("h2c://127.0.0.1:" + httpPort);
 
   private MonitorBenchmark(int shardCount) throws IOException {
@@ -76,10 +78,7 @@ final class MonitorBenchmark implements AutoCloseable {
     for (int index = 0; index < MONITOR_COUNT; index++) {
       config.append(
           "- {name: m%d, http_address: '127.0.0.1:%d', raft_address: '127.0.0.1:%d'}\n"
-              .formatted(
-                  index,
-                  index == 0 ? httpPort : ProductProcess.findFreePort(),
-                  ProductProcess.findFreePort()));
+              .formatted(index, index == 0 ? httpPort : findFreePort(), findFreePort()));
     }
     Path configFile = Files.writeString(directory.resolve("catchup.yaml"), config);
     for (int index = 0; index < MONITOR_COUNT; index++) {

@@ -1,8 +1,6 @@
 package dev.catchup.benchmarks;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,12 +24,6 @@ final class ProductProcess implements AutoCloseable {
     process = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
     shutdownHook = new Thread(process::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-  }
-
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   double getCpuSeconds() {

@@ -30,6 +30,8 @@ class ArchitectureTest {
   private static final JavaClasses PRODUCT_CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          // That option recognizes directories only, not the jar with the agent's test fixtures.
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("dev.catchup");
 
   /** No row names the testbed, so the product cannot import it. */

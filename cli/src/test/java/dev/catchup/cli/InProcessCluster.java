@@ -1,9 +1,9 @@
 package dev.catchup.cli;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.agent.Agent;
-import dev.catchup.agent.AgentGroup;
 import dev.catchup.agent.InMemoryCopy;
 import dev.catchup.agent.InMemorySource;
 import dev.catchup.config.Address;
@@ -216,7 +216,6 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private Address getAddress(String name) {
-    return addresses.computeIfAbsent(
-        name, _ -> new Address("127.0.0.1", AgentGroup.findFreePort()));
+    return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
   }
 }

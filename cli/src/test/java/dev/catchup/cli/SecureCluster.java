@@ -1,10 +1,10 @@
 package dev.catchup.cli;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.agent.Agent;
-import dev.catchup.agent.AgentGroup;
 import dev.catchup.agent.InMemoryCopy;
 import dev.catchup.agent.InMemorySource;
 import dev.catchup.config.AgentConfig;
@@ -130,7 +130,7 @@ final class SecureCluster implements AutoCloseable {
   }
 
   private static String createAddresses(int count) {
-    return Stream.generate(() -> "127.0.0.1:" + AgentGroup.findFreePort())
+    return Stream.generate(() -> "127.0.0.1:" + findFreePort())
         .limit(count)
         .collect(Collectors.joining(","));
   }

@@ -1,5 +1,7 @@
 package dev.catchup.monitor;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
+
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -40,7 +42,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
 
   FakeCopyAgent(int shardCount) throws IOException {
     this.shardCount = shardCount;
-    port = TestCluster.findFreePort();
+    port = findFreePort();
     start();
   }
 

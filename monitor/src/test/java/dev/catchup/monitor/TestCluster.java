@@ -1,5 +1,6 @@
 package dev.catchup.monitor;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.config.Address;
@@ -13,9 +14,6 @@ import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.spi.Copy;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,8 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import tools.jackson.databind.JsonNode;
@@ -41,10 +37,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Monitors in this process, on loopback, with one {@link FakeCopyAgent}. */
 final class TestCluster implements AutoCloseable {
   record Response(int statusCode, JsonNode body) {}
-
-  private static final int MAX_BIND_ATTEMPTS = 100;
-  private static final AtomicInteger LAST_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -62,20 +54,6 @@ final class TestCluster implements AutoCloseable {
     agent = new FakeCopyAgent(shardCount);
     this.directory = directory;
     setMonitors(IntStream.range(0, monitorCount).toArray());
-  }
-
-  /** Avoids the ephemeral range, where a connection could take the port of a stopped monitor. */
-  static int findFreePort() throws IOException {
-    for (int attempt = 0; ; attempt++) {
-      try (ServerSocket socket =
-          new ServerSocket(LAST_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException e) {
-        if (attempt == MAX_BIND_ATTEMPTS) {
-          throw e;
-        }
-      }
-    }
   }
 
   /** Determines the ID of the Raft group. Call before any start. */

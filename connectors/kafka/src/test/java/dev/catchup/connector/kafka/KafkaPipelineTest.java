@@ -1,7 +1,7 @@
 package dev.catchup.connector.kafka;
 
-import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
 import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

@@ -1,6 +1,6 @@
 package dev.catchup.connector.kafka;
 
-import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.catchup.connector.postgresql;
 
-import static dev.catchup.connector.contract.LoopbackPorts.findFreePort;
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
