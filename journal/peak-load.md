@@ -26,8 +26,8 @@ The changes were not timed one by one. Together they gave the [baseline](baselin
 for 1.5 to 4.5 s.
 
 **Wrong guess.** We took the `no_quorum` periods for Raft snapshots, and moved those to a background thread (`1be2d44`).
-They recurred after that, 40 to 50 s into a load, too early for a snapshot. The next suspect is the log's fsync on the disk
-that the brokers and copies saturate, because a read waits for an entry in flight.
+They recurred after that, 40 to 50 s into a load, too early for a snapshot. A read also waited for the sync of an entry in flight, on the disk
+that the brokers and copies saturate. A test reproduced the symptom in that way, and `d5ee9c8` [removed the wait](read-barrier.md#entries-in-flight).
 
 ## Failures at peak load
 

@@ -27,8 +27,9 @@ majority to answer, and waits until it has applied an entry at or after it. A co
 majority's logs, so it is at or before that position. An uncommitted last entry is either committed soon or
 superseded by the first entry of a later term, so the wait ends.
 
-No leader takes part. With no entry in flight, reads continue during an election. One read is in flight at a
-time, shared by all requests that arrived before it began; a request never joins a read that has begun.
+A leader's response [lowers that position](#entries-in-flight), but none is needed. With no entry in flight, reads
+continue during an election. One read is in flight at a time, shared by all requests that arrived before it began;
+a request never joins a read that has begun.
 
 The argument assumes that a monitor's log contains what that monitor acknowledged. A monitor with an old or
 empty disk does not count until it has caught up (monitor-recovery.md).
@@ -48,8 +49,57 @@ threads five times a second found no log sync that lasted 0.6 s.
 | Listing the snapshot directory, which Ratis does on every call for the latest snapshot until there is one: three times per read | The answer is cached |
 
 Ratis does not sync the directory after it renames a snapshot, so the log could be purged first; the store now does.
-Rolling and purging segments already ran on the log's own thread. They and the log's `fdatasync` delay the entry in
-flight, and with it the reads that wait for that entry.
+Rolling and purging segments already ran on the log's own thread.
+
+## Entries in flight
+
+The outages recurred without snapshots. A read waited for the last *appended* entry, so one slow `fdatasync` of the log
+blocked the reads of every monitor. `SlowDiskTest` blocks that sync, and got `no_quorum` after 2 s. That the same
+happened at peak load is inferred; the full-size scenario was not traced.
+
+In Ratis 3.3.1, a follower acknowledges after its sync, the leader counts its own flush index, and each monitor caps its
+commit index at its own flush index (`RaftLogBase.updateCommitIndex`). Heartbeats do not wait for a sync.
+
+| Wait for | Assessment |
+|---|---|
+| The highest *flushed* entry of a majority | Helps only while no responder has finished its sync. The flush index also falls only after a truncation has run, so for a while it covers unsynced entries. Not built |
+| The highest commit index of *all* monitors | Stops helping when one is down, and a restart forgets that index. Not built |
+| The leader's commit bound | Chosen |
+
+A leader's status names the last entry of its log that is committed or of an earlier term. `ReadQuorum` uses this bound if no
+responder of a majority holds an entry of a later term. An entry that was committed before the read is then at or before it:
+
+| Committed by | Because |
+|---|---|
+| This leader | Its commit index covers the entry |
+| An earlier leader | The entry is in this leader's log, with an earlier term |
+| A later leader | Impossible: a majority would hold an entry of that term |
+
+This needs no clock, and nothing of a restarted monitor's disk beyond the design above. The simulation runs the same class:
+40,000 seeds pass, and without the comparison of terms 3 of 20,000 violate `P4_FINDING_STAYS_UNTIL_REPAIR`.
+
+While a finding waits for its commit, its view-shard is `gap_unconfirmed`. Monitors that can never commit would thus look
+ready, so a leader withdraws its bound once an entry has waited for 15 s.
+
+## What can still cause `no_quorum`
+
+| Cause | Affects |
+|---|---|
+| A follower's sync ends over 2 s after the commit. Ratis applies nothing before it, and queues later entries outside the log. A second path for entries would be needed | That follower |
+| A commit takes over 15 s | All |
+| The leader fails with an entry in flight, and the election takes over 2 s | All |
+| Ratis syncs `raft-meta.conf` on the applying thread, after each election and change of members | That monitor |
+| No majority responds within 2 s: a partition, a pause or no CPU time. A peer with 32 unanswered calls is skipped | That monitor |
+| [Recovery](monitor-recovery.md) after a start, a failed or diverged log, or an unrecorded loss | That monitor |
+| A rebuild of the findings | Its view-shards |
+
+A read takes these locks, none of which is held across a disk write in normal operation: the barrier's, the applied
+position's, `CommitTracker`'s, `ReachedAgents`', Ratis's for its configuration and its log, and the state's. The log's lock
+does wait for the disk once the write queue is full, but the proposer appends one batch at a time. Votes are synced under
+the server's lock, which no read takes. The evidence file is written outside the state's lock.
+
+The JVM's own `hsperfdata` file is memory-mapped and written in collection pauses, so a saturated disk can prolong them. We
+did not observe that, and turned the file off as a precaution.
 
 ## Measurement
 
