@@ -40,7 +40,6 @@ final class ReplicaWriter implements AutoCloseable {
           .setAllowConcurrentMemtableWrite(false)
           .setWriteBufferSize(128 << 20)
           .setMaxWriteBufferNumber(6)
-          .setMaxBackgroundJobs(8)
           .setLevel0SlowdownWritesTrigger(1000)
           .setLevel0StopWritesTrigger(1000);
   private final WriteOptions writeOptions = new WriteOptions();
@@ -52,6 +51,8 @@ final class ReplicaWriter implements AutoCloseable {
     this.log = log;
     this.hostOptions = hostOptions;
     options.setCompressionType(hostOptions.getCompressionType());
+    // The stores share these threads, and a quarter of them flush.
+    options.setMaxBackgroundJobs(4 * storeCount);
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
     List<Path> parents = hostOptions.storeDirectories;
     for (int store = 0; store < storeCount; store++) {
