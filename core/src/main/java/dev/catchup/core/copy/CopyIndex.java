@@ -10,10 +10,10 @@ import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.index.KeyTable;
+import dev.catchup.core.index.UndoLog;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,20 +47,14 @@ public final class CopyIndex {
   private static final int ROW_KEY_LOW = 1;
   private static final int ROW_TERM = 2;
 
-  private static final int UNDO_STRIDE = 4;
-  private static final int MAX_UNDO_LENGTH = UNDO_STRIDE << 19;
-  private static final int PREFETCH_LENGTH = UNDO_STRIDE * 128;
+  private static final int MAX_UNDO_SIZE = 1 << 19;
+  private static final int PREFETCH_COUNT = 128;
 
   private KeyTable records = new KeyTable(2);
   private final KeyTable rows = new KeyTable(3);
   private final boolean hasTtl;
   private BucketDigests digests = new BucketDigests();
-  private long[] undoLog = {};
-
-  /** The slot that each key of the undo log had when it was logged. */
-  private int[] undoSlots = {};
-
-  private int undoLength;
+  private final UndoLog undoLog = new UndoLog();
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
   private boolean hasRowWithoutPosition;
@@ -83,7 +77,7 @@ public final class CopyIndex {
     hasStoredPosition = false;
     hasRowWithoutPosition = false;
     positionBound = Positions.BEFORE_FIRST;
-    undoLength = 0;
+    undoLog.clear();
     records.clear();
     rows.clear();
   }
@@ -199,16 +193,15 @@ public final class CopyIndex {
 
   /** Pins the present state. Reports the changes only if there was a snapshot before. */
   void takeSnapshot(ChangeConsumer consumer) {
-    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
-      if (offset % PREFETCH_LENGTH == 0) {
-        int endOffset = Math.min(offset + PREFETCH_LENGTH, undoLength);
-        records.prefetchSlots(undoSlots, offset / UNDO_STRIDE, endOffset / UNDO_STRIDE);
+    for (int entry = 0; entry < undoLog.getSize(); entry++) {
+      if (entry % PREFETCH_COUNT == 0) {
+        records.prefetchSlots(undoLog, entry, Math.min(entry + PREFETCH_COUNT, undoLog.getSize()));
       }
-      long high = undoLog[offset];
-      long low = undoLog[offset + 1];
-      long oldPosition = undoLog[offset + 2];
-      long oldFingerprint = undoLog[offset + 3];
-      long slot = records.findMovedSlot(high, low, undoSlots[offset / UNDO_STRIDE]);
+      long high = undoLog.getKeyHigh(entry);
+      long low = undoLog.getKeyLow(entry);
+      long oldPosition = undoLog.getPosition(entry);
+      long oldFingerprint = undoLog.getFingerprint(entry);
+      long slot = records.findMovedSlot(high, low, undoLog.getSlot(entry));
       long position = getPosition(slot);
       long fingerprint = getFingerprint(slot);
       settleSlot(slot);
@@ -217,10 +210,7 @@ public final class CopyIndex {
         consumer.acceptChange(high, low, oldPosition, position, fingerprint);
       }
     }
-    if (undoLength < undoLog.length / 8) {
-      resizeUndoLog(undoLog.length / 2);
-    }
-    undoLength = 0;
+    undoLog.clear();
     if (!hasSnapshot) {
       hasSnapshot = true;
       digests = new BucketDigests();
@@ -240,10 +230,13 @@ public final class CopyIndex {
             getFingerprint(slot));
       }
     }
-    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
-      if (undoLog[offset + 3] != ABSENT) {
+    for (int entry = 0; entry < undoLog.getSize(); entry++) {
+      if (undoLog.getFingerprint(entry) != ABSENT) {
         visitor.addRecord(
-            undoLog[offset], undoLog[offset + 1], undoLog[offset + 2], undoLog[offset + 3]);
+            undoLog.getKeyHigh(entry),
+            undoLog.getKeyLow(entry),
+            undoLog.getPosition(entry),
+            undoLog.getFingerprint(entry));
       }
     }
   }
@@ -259,9 +252,10 @@ public final class CopyIndex {
               ? StoredRecord.createAbsent(key)
               : new StoredRecord(key, getPosition(slot), getFingerprint(slot)));
     }
-    for (int offset = 0; offset < undoLength && !keys.isEmpty(); offset += UNDO_STRIDE) {
-      KeyId key = new KeyId(undoLog[offset], undoLog[offset + 1]);
-      found.replace(key, new StoredRecord(key, undoLog[offset + 2], undoLog[offset + 3]));
+    for (int entry = 0; entry < undoLog.getSize() && !keys.isEmpty(); entry++) {
+      KeyId key = new KeyId(undoLog.getKeyHigh(entry), undoLog.getKeyLow(entry));
+      found.replace(
+          key, new StoredRecord(key, undoLog.getPosition(entry), undoLog.getFingerprint(entry)));
     }
     return found;
   }
@@ -282,11 +276,12 @@ public final class CopyIndex {
         records.setColumn(slot, POSITION, adoption.position() << 1);
       }
     }
-    for (int offset = 0; offset < undoLength && !changed.isEmpty(); offset += UNDO_STRIDE) {
-      StoredRecord adoption = changed.remove(new KeyId(undoLog[offset], undoLog[offset + 1]));
-      if (adoption != null && undoLog[offset + 3] != ABSENT) {
-        moveRecord(adoption, undoLog[offset + 2], undoLog[offset + 3]);
-        undoLog[offset + 2] = adoption.position();
+    for (int entry = 0; entry < undoLog.getSize() && !changed.isEmpty(); entry++) {
+      StoredRecord adoption =
+          changed.remove(new KeyId(undoLog.getKeyHigh(entry), undoLog.getKeyLow(entry)));
+      if (adoption != null && undoLog.getFingerprint(entry) != ABSENT) {
+        moveRecord(adoption, undoLog.getPosition(entry), undoLog.getFingerprint(entry));
+        undoLog.setPosition(entry, adoption.position());
       }
     }
   }
@@ -324,11 +319,6 @@ public final class CopyIndex {
     KeyId key = adoption.key();
     digests.replaceRecord(
         key.high(), key.low(), oldPosition, fingerprint, adoption.position(), fingerprint);
-  }
-
-  private void resizeUndoLog(int length) {
-    undoLog = Arrays.copyOf(undoLog, length);
-    undoSlots = Arrays.copyOf(undoSlots, length / UNDO_STRIDE);
   }
 
   /** Adds or drops {@link #ROW_TAGS}. A reader uses one kind of row, so this copies few records. */
@@ -370,20 +360,14 @@ public final class CopyIndex {
 
   private long beginChange(long keyHigh, long keyLow) {
     changeCount++;
-    if (undoLength == MAX_UNDO_LENGTH) {
+    if (undoLog.getSize() == MAX_UNDO_SIZE) {
       abandonSnapshot();
     }
     long slot = records.findOrInsertSlot(keyHigh, keyLow);
     if (hasSnapshot && !isChanged(slot)) {
-      if (undoLength + UNDO_STRIDE > undoLog.length) {
-        resizeUndoLog(Math.max(2 * undoLog.length, 4 * UNDO_STRIDE));
-      }
       long fingerprint = getFingerprint(slot);
-      undoSlots[undoLength / UNDO_STRIDE] = (int) slot;
-      undoLog[undoLength++] = keyHigh;
-      undoLog[undoLength++] = keyLow;
-      undoLog[undoLength++] = fingerprint == ABSENT ? Positions.BEFORE_FIRST : getPosition(slot);
-      undoLog[undoLength++] = fingerprint;
+      long position = fingerprint == ABSENT ? Positions.BEFORE_FIRST : getPosition(slot);
+      undoLog.addEntry(keyHigh, keyLow, position, fingerprint, slot);
     }
     return slot;
   }
@@ -407,12 +391,11 @@ public final class CopyIndex {
   }
 
   private void abandonSnapshot() {
-    for (int offset = 0; offset < undoLength; offset += UNDO_STRIDE) {
-      settleSlot(records.findSlot(undoLog[offset], undoLog[offset + 1]));
+    for (int entry = 0; entry < undoLog.getSize(); entry++) {
+      settleSlot(records.findSlot(undoLog.getKeyHigh(entry), undoLog.getKeyLow(entry)));
     }
     hasSnapshot = false;
-    resizeUndoLog(0);
-    undoLength = 0;
+    undoLog.clear();
   }
 
   private long acceptPosition(long position) {

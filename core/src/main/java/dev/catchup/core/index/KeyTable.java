@@ -66,18 +66,17 @@ public final class KeyTable {
     prefetchedBits = bits;
   }
 
-  /** Starts loading the slots {@code slotHints[fromIndex..toIndex)}; see {@link #findMovedSlot}. */
-  public void prefetchSlots(int[] slotHints, int fromIndex, int toIndex) {
+  /** Starts loading the slots of some entries of {@code log}; see {@link #findMovedSlot}. */
+  public void prefetchSlots(UndoLog log, int fromIndex, int toIndex) {
     long bits = 0;
     for (int index = fromIndex; index < toIndex; index++) {
-      bits |= getKeyHigh(Integer.toUnsignedLong(slotHints[index]));
+      bits |= getKeyHigh(log.getSlot(index));
     }
     prefetchedBits = bits;
   }
 
   /** Equals {@link #findSlot}, given a slot that the key has had since the last {@link #clear}. */
-  public long findMovedSlot(long keyHigh, long keyLow, int slotHint) {
-    long slot = Integer.toUnsignedLong(slotHint);
+  public long findMovedSlot(long keyHigh, long keyLow, long slot) {
     return getKeyHigh(slot) == keyHigh && getKeyLow(slot) == keyLow
         ? slot
         : findSlot(keyHigh, keyLow);
