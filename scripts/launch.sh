@@ -64,6 +64,8 @@ exec_product() {
       java_options+=(-XX:NewSize=128m)
       # glibc would raise this to 32 MiB, and keep up to 64 MiB of freed index tables per thread.
       export MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-1048576}
+      # glibc keeps smaller blocks, such as the compiler's and RocksDB's, until it is asked to trim.
+      [[ $OSTYPE != linux-gnu* ]] || java_options+=(-XX:TrimNativeHeapInterval=5000)
       ;;
     # It decodes no foreign files, and its executors would hide the error from FatalErrorHandler.
     monitor) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
