@@ -105,7 +105,7 @@ final class DeviationJudge {
     }
     boolean hasLaterWrite = latest.position() > watermark;
     boolean isOlderVersion = isMatched ? deviation.isWrittenVersion : isOlderThanHistory(deviation);
-    boolean isMissedWrite = isMatched || isOlderVersion || deviation.heldFingerprint == ABSENT;
+    boolean isMissedWrite = isMatched || isOlderVersion || mayBeDroppedVersion(deviation);
     if (isReadingCompactedLog
         && hasLaterWrite
         && isMissedWrite
@@ -265,6 +265,12 @@ final class DeviationJudge {
     boolean isFromTrimmedLog =
         source.getFirstPosition() > 0 && deviation.heldPosition < source.getFirstPosition();
     return source.getHistoryFloor() > watermark || isFromTrimmedLog;
+  }
+
+  /** Without a position, a version that the history has dropped looks like wrong content. */
+  private boolean mayBeDroppedVersion(Deviation deviation) {
+    return deviation.heldFingerprint == ABSENT
+        || (deviation.heldPosition < 0 && source.getHistoryFloor() >= 0);
   }
 
   private static boolean isOlderThanHistory(Deviation deviation) {

@@ -9,6 +9,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Reason;
+import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,20 @@ class CompactedLogTest {
 
     assertThat(result.gaps()).isEmpty();
     assertThat(result.verifiedPosition()).isEqualTo(99);
+  }
+
+  @Test
+  void treatsPositionlessVersionThatLeftTheHistoryAsLag() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.putRecord(5, Positions.NONE, 5);
+    fixture.skipWrite(5, 77);
+    fixture.source.markCompacted(fixture.head);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.replaceSession(null);
+
+    assertThat(fixture.runRounds(60).gaps()).isEmpty();
   }
 
   @Test
