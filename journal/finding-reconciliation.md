@@ -33,6 +33,9 @@ below come from reasoning about those cases; no alternative was built or measure
 - **A rebuild waits 10 s for a copy that is behind the history.** It used to end with the first round, in which an
   inferred watermark is still unknown and no key can be judged. Waiting without a limit would show `no_quorum` instead of
   `MISSING` for every stopped copy of a new cluster.
+- **Ranges are matched across snapshots by bounds, not by positions.** Two PostgreSQL source agents date an old row by
+  their own snapshots, so a failover restarted the age of any 33 or more unconfirmed gaps. Such a gap now takes the age of
+  the youngest range that can contain it, if the earlier watermark had passed the snapshot.
 - **Copy agents save their gaps.** Compaction can explain a superseded version later, so a gap is not recomputable. With
   gaps in memory only, a clean restart of all nodes turned one into `LAGGING`.
 - **Batches hold 1,000 commands, and view-shards take turns,** so a flood delays a lone finding by one batch

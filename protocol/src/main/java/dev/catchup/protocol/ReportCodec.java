@@ -134,6 +134,9 @@ public final class ReportCodec {
     if (knownGaps.appliedPosition() != Positions.NONE) {
       proto.setAppliedPosition(knownGaps.appliedPosition());
     }
+    if (knownGaps.watermark() != Positions.NONE) {
+      proto.setWatermark(knownGaps.watermark());
+    }
     knownGaps.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
     return proto.build();
   }
@@ -142,7 +145,8 @@ public final class ReportCodec {
     return new KnownGaps(
         proto.getHistoryId(),
         proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),
-        proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE);
+        proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE,
+        proto.hasWatermark() ? proto.getWatermark() : Positions.NONE);
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {

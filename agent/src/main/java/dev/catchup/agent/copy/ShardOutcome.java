@@ -79,7 +79,14 @@ public final class ShardOutcome {
     if (result.isComplete() || result.omitsOnlyDeferredKeys()) {
       List<GapGroup> gaps =
           result.gaps().stream().filter(gap -> gap.isConfirmed() || gap.ageMillis() > 0).toList();
-      lastingGaps = gaps.isEmpty() ? null : new KnownGaps(result.historyId(), gaps, Positions.NONE);
+      lastingGaps =
+          gaps.isEmpty()
+              ? null
+              : new KnownGaps(
+                  result.historyId(),
+                  gaps,
+                  Positions.NONE,
+                  Math.min(result.watermark(), result.head()));
       restoredGaps = result.isComplete() ? null : restoredGaps;
     }
     if (!keyNames.isEmpty()) {

@@ -17,7 +17,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ShardOutcomeTest implements Environment {
-  private static final KnownGaps MONITOR_GAPS = new KnownGaps("history", List.of(), 7);
+  private static final KnownGaps MONITOR_GAPS = new KnownGaps("history", List.of(), 7, 7);
 
   private final ShardOutcome outcome = new ShardOutcome("view", 0, this);
   private long nowNanos;
@@ -35,7 +35,7 @@ class ShardOutcomeTest implements Environment {
   @Test
   void handsOverItsOwnGapsTogetherWithThoseOfAMonitor() {
     recordResult(true, List.of(createGap(1)));
-    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0));
+    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0, 0));
 
     assertThat(outcome.getKnownGaps(true).gaps()).containsExactly(createGap(2), createGap(1));
   }
@@ -54,7 +54,7 @@ class ShardOutcomeTest implements Environment {
   void passesTheAppliedPositionToTheNextSourceAgent() {
     recordResult();
 
-    assertThat(outcome.getKnownGaps(true)).isEqualTo(new KnownGaps("history", List.of(), 0));
+    assertThat(outcome.getKnownGaps(true)).isEqualTo(new KnownGaps("history", List.of(), 0, 0));
   }
 
   @Test
@@ -69,8 +69,8 @@ class ShardOutcomeTest implements Environment {
 
   @Test
   void handsOverRestoredGapsUntilAResultIsComplete() {
-    outcome.restoreGaps(new KnownGaps("history", List.of(createGap(1)), Positions.NONE));
-    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0));
+    outcome.restoreGaps(new KnownGaps("history", List.of(createGap(1)), Positions.NONE, 0));
+    outcome.acceptKnownGaps(new KnownGaps("history", List.of(createGap(2)), 0, 0));
 
     assertThat(outcome.getKnownGaps(true).gaps()).containsExactly(createGap(1), createGap(2));
     recordResult();

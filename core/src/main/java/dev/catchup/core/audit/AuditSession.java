@@ -9,6 +9,7 @@ import dev.catchup.core.gap.TrackedKey;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
@@ -166,7 +167,8 @@ public final class AuditSession {
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
     if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
-      tracker.acceptKnownGaps(snapshot.knownGaps().gaps(), context.arrivalNanos());
+      tracker.acceptKnownGaps(
+          snapshot.knownGaps(), source.getSnapshotPosition(), context.arrivalNanos());
       tracker.acceptAppliedPosition(snapshot.knownGaps().appliedPosition());
     }
     current.applyFrontier(snapshot.frontier(), context.head());
@@ -228,7 +230,11 @@ public final class AuditSession {
     if (isNewInstance || isOutdated) {
       GapTracker previous = tracker;
       tracker = createTracker();
-      tracker.acceptKnownGaps(previous.listGroups(nowNanos, this::findKeyName), nowNanos);
+      List<GapGroup> groups = previous.listGroups(nowNanos, this::findKeyName);
+      tracker.acceptKnownGaps(
+          new KnownGaps(source.getHistoryId(), groups, Positions.NONE, lastWatermark),
+          source.getSnapshotPosition(),
+          nowNanos);
       previous.releaseLimits();
     }
     tracker.beginSession();

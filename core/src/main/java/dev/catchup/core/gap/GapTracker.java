@@ -1,6 +1,7 @@
 package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.KnownGaps;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
@@ -143,13 +144,17 @@ public final class GapTracker {
     return Math.clamp(keyAllowance.requestAllowance(occupied + count) - occupied, 0, count);
   }
 
-  /** Takes over ages and confirmations, for the gaps that are found until a round is complete. */
-  public void acceptKnownGaps(List<GapGroup> groups, long nowNanos) {
-    if (!groups.isEmpty()) {
+  /**
+   * Takes over ages and confirmations, for the gaps that are found until a round is complete.
+   *
+   * @param snapshotPosition see {@code SourceShard.getSnapshotPosition}
+   */
+  public void acceptKnownGaps(KnownGaps known, long snapshotPosition, long nowNanos) {
+    if (!known.gaps().isEmpty()) {
       if (inheritedGaps.size() == MAX_INHERITED_LIST_COUNT) {
         inheritedGaps.removeFirst();
       }
-      inheritedGaps.addLast(new InheritedGaps(groups, nowNanos));
+      inheritedGaps.addLast(new InheritedGaps(known, snapshotPosition, nowNanos));
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.KnownGaps;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +20,15 @@ final class InheritedGaps {
 
   private final List<GapGroup> rangeGroups = new ArrayList<>();
   private final long receivedNanos;
+  private final long snapshotPosition;
+  private final long watermark;
 
-  InheritedGaps(List<GapGroup> groups, long receivedNanos) {
+  /** Indexes {@code known}; see {@link GapTracker#acceptKnownGaps}. */
+  InheritedGaps(KnownGaps known, long snapshotPosition, long receivedNanos) {
     this.receivedNanos = receivedNanos;
-    for (GapGroup group : groups) {
+    this.snapshotPosition = snapshotPosition;
+    watermark = known.watermark();
+    for (GapGroup group : known.gaps()) {
       if (group.recordCount() == 1) {
         groupsByKey.computeIfAbsent(group.firstKey().id(), _ -> new ArrayList<>(1)).addFirst(group);
       } else {
@@ -40,6 +48,12 @@ final class InheritedGaps {
       if (isInRange(gap, range)) {
         inheritGroup(gap, range, canConfirm);
       }
+    }
+    if (snapshotPosition != Positions.NONE && listGroups(gap.evidence.key()).isEmpty()) {
+      rangeGroups.stream()
+          .filter(range -> !range.isConfirmed() && mayBeInRangeAcrossSnapshots(gap, range))
+          .min(Comparator.comparingLong(GapGroup::ageMillis))
+          .ifPresent(youngest -> inheritGroup(gap, youngest, canConfirm));
     }
   }
 
@@ -85,6 +99,21 @@ final class InheritedGaps {
         range.kind() == gap.evidence.kind()
             || (gap.validUntil == Positions.NONE && range.validUntil() == Positions.NONE);
     return isSameKind && (hasPositionInRange || lacksEntryOfRange);
+  }
+
+  /** Each source agent dates the older versions by its own snapshot, so their positions differ. */
+  private boolean mayBeInRangeAcrossSnapshots(Gap gap, GapGroup range) {
+    // Above the earlier watermark, the gap may be an entry in flight that no range contained.
+    boolean isDatedByThisSnapshot =
+        gap.validUntil == Positions.NONE
+            && Math.max(gap.getPosition(), range.fromPosition()) <= snapshotPosition
+            && snapshotPosition <= watermark;
+    boolean isDatedByOtherSnapshot =
+        range.validUntil() == Positions.NONE
+            && Math.max(gap.getPosition(), snapshotPosition)
+                <= Math.min(range.toPosition(), watermark);
+    return (isDatedByThisSnapshot || isDatedByOtherSnapshot)
+        && (gap.evidence.kind() == GapKind.ABSENT) == (range.kind() == GapKind.ABSENT);
   }
 
   private void inheritGroup(Gap gap, GapGroup group, boolean canConfirm) {

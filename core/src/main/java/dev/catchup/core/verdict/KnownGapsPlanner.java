@@ -69,7 +69,7 @@ final class KnownGapsPlanner {
     }
     return Optional.of(
         evidence == null
-            ? new KnownGaps(historyId, groups, Positions.NONE)
+            ? new KnownGaps(historyId, groups, Positions.NONE, Positions.NONE)
             : KnownGaps.createFrom(evidence.result()).withGaps(groups));
   }
 }

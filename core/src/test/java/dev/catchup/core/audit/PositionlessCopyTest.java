@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits a copy without positions against a source whose history starts with a snapshot. */
@@ -140,6 +141,22 @@ class PositionlessCopyTest {
         .containsExactly(tuple(GapKind.STALE, SNAPSHOT_POSITION + 1, true));
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 200, true", "200, 100, true", "100, 400, false"})
+  void keepsAgeOfRangeBetweenAgentsWithDifferentSnapshots(
+      long firstPosition, long secondPosition, boolean isAgeKept) {
+    AuditFixture first = createEmptyCopyOfSnapshot(firstPosition, 300);
+    AuditResult before = first.runRounds(40);
+    assertThat(before.gaps()).extracting(GapGroup::recordCount).containsExactly(40L);
+    AuditFixture second = createEmptyCopyOfSnapshot(secondPosition, 500);
+
+    second.replaceSession(before);
+
+    assertThat(second.runRounds(10).gaps())
+        .extracting(GapGroup::isConfirmed)
+        .containsOnly(isAgeKept);
+  }
+
   @Test
   void defersGapWhoseRecordChangedDuringNewSnapshot() {
     AuditResult before = skipWriteForSeconds(40);
@@ -172,6 +189,18 @@ class PositionlessCopyTest {
     fixture.replicateWrite(0, 1);
 
     assertThat(fixture.runRound().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  private static AuditFixture createEmptyCopyOfSnapshot(long position, long watermark) {
+    AuditFixture created = new AuditFixture(false);
+    created.source.beginSnapshot(position, null);
+    for (int key = 0; key < 40; key++) {
+      created.commitEntry(position, key, 1);
+    }
+    created.source.markCompacted(position);
+    created.head = watermark;
+    created.copy.setWatermark(watermark);
+    return created;
   }
 
   private AuditResult skipWriteForSeconds(int seconds) {
