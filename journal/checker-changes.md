@@ -40,3 +40,4 @@ row compares the old check with the new one.
 | `f455d13` | A test of closing under deferred keys gains a case | The earlier assertions stand |
 | `6b2ac2a` | Under a contiguous watermark, a finding may name a superseded entry of a compacted log at once, if a fault dropped it | The old check was wrong: an entry that the applier read and dropped is a gap, not lag. Such a finding must now also stay listed. **Slightly weaker than needed, and not restored:** a drop at any time during a gap waives the 45 s from the gap's start, even if compaction began it. As before, these gaps are exempt from the 60 s detection limit, which the same reasoning would apply to them |
 | "Do not tie a closing finding to the next gap of its key" | A finding no longer reports a later gap of its key if it was first read before that gap and closed in time after the key's repair | **Not yet reviewed.** The old check was wrong: P4 ends when the record is correct ([evidence](random-scenarios.md#a-key-that-is-damaged-again)). The later gap now needs its own finding within 60 s. A finding that outlasts the closing limit, or whose gap ended without a repair, is judged as before. Of the eight cases of `FindingRulesTest`, five expect a violation |
+| "Match no absent or stale finding to an uncommitted record" | Such a finding no longer names a record that the source never had, even at the same position | **Not yet reviewed.** The old check was wrong: in generated seed 108, a `stale` range of two keys shrank to one, and `finding_forgotten` blamed a third key at that position. Stricter for P2: that record needs its own finding, and no longer justifies a range's count |

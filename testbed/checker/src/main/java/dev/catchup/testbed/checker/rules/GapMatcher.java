@@ -8,10 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Tells which gaps of one view-shard a finding names. Gaps are identified by their index. */
 final class GapMatcher {
+  private static final Set<String> KINDS_WITH_SOURCE_ENTRY = Set.of("absent", "stale");
+
   private final List<Gap> gaps;
   private final NavigableMap<Long, List<Integer>> gapsByPosition = new TreeMap<>();
   private final Map<String, List<Integer>> gapsByKey = new HashMap<>();
@@ -64,6 +67,11 @@ final class GapMatcher {
   }
 
   private static boolean isKeyPossible(Finding finding, Gap gap) {
+    // A record that was never committed may carry the position of another key's entry.
+    boolean isUncommitted = !gap.hasExpectedEntry() && gap.positions().size() == 1;
+    if (isUncommitted && KINDS_WITH_SOURCE_ENTRY.contains(finding.kind())) {
+      return false;
+    }
     return finding.recordCount() > 1
         || finding.firstKey() == null
         || gap.cause() == Gap.Cause.BIT_FLIP

@@ -15,18 +15,21 @@ import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.checker.truth.ViewShardTruth;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One key has a gap from 10 s to 20 s, and another at the same position from 22 s on. */
 final class FindingRulesTest {
   private static final String KEY = "key";
+  private static final String UNCOMMITTED_KEY = "uncommitted";
   private static final long POSITION = 7;
   private static final long END_SECOND = 100;
 
+  /** One key has a gap from 10 s to 20 s, and another at the same position from 22 s on. */
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "closed after the repair and reported again, true, 12-23 26-100, ''",
@@ -43,33 +46,65 @@ final class FindingRulesTest {
     Moment firstEnd = createMoment(20);
     List<Gap> gaps =
         List.of(
-            createGap(createMoment(10), firstEnd, isRepaired ? firstEnd : Moment.NEVER),
-            createGap(createMoment(22), Moment.NEVER, Moment.NEVER));
+            createGap(
+                KEY, POSITION, createMoment(10), firstEnd, isRepaired ? firstEnd : Moment.NEVER),
+            createGap(KEY, POSITION, createMoment(22), Moment.NEVER, Moment.NEVER));
+
+    assertThat(listViolatedRules(gaps, second -> listFindings(second, listedPeriods)))
+        .as(description)
+        .isEqualTo(expectedRules);
+  }
+
+  /** A range shrinks at 20 s to one key, whose position an uncommitted record shares. */
+  @ParameterizedTest
+  @CsvSource({"30-100, ''", "80-100, P2/gap_not_reported", "30-40, P4/finding_forgotten"})
+  void requiresOwnFindingForUncommittedRecord(String listedPeriod, String expectedRules) {
+    Moment start = createMoment(10);
+    List<Gap> gaps =
+        List.of(
+            createGap(KEY, POSITION, start, Moment.NEVER, Moment.NEVER),
+            createGap("repaired", POSITION + 1, start, createMoment(19), createMoment(19)),
+            createGap(UNCOMMITTED_KEY, POSITION, start, Moment.NEVER, Moment.NEVER));
+    Map<Finding, String> periods =
+        Map.of(
+            new Finding("f-1", "stale", POSITION, POSITION + 1, 2, KEY), "12-19",
+            new Finding("f-1", "stale", POSITION, POSITION, 1, KEY), "20-100",
+            new Finding("f-2", "unexpected", POSITION, POSITION, 1, UNCOMMITTED_KEY), listedPeriod);
+    LongFunction<List<Finding>> findingsBySecond =
+        second ->
+            periods.entrySet().stream()
+                .filter(entry -> containsSecond(entry.getValue(), second))
+                .map(Map.Entry::getKey)
+                .toList();
+
+    assertThat(listViolatedRules(gaps, findingsBySecond)).isEqualTo(expectedRules);
+  }
+
+  private static String listViolatedRules(
+      List<Gap> gaps, LongFunction<List<Finding>> findingsBySecond) {
     List<Listing> listings =
         LongStream.rangeClosed(0, END_SECOND)
-            .mapToObj(second -> createListing(second, listedPeriods))
+            .mapToObj(
+                second ->
+                    new Listing(
+                        new Exchange(0, second * SECOND, second * SECOND),
+                        findingsBySecond.apply(second)))
             .toList();
     ViolationLog violations = new ViolationLog();
-
     new FindingRules(
             createTruth(gaps),
             new Reporter(violations, "replica-a", 0, 0),
             new ViewShardReplies(List.of(), List.of(), List.of(), listings))
         .checkFindings(END_SECOND * SECOND, new DetectionLog(Set.of()));
-
-    assertThat(String.join(" ", violations.getCounts().keySet()))
-        .as(description)
-        .isEqualTo(expectedRules);
+    return String.join(" ", violations.getCounts().keySet());
   }
 
   /** Each of {@code listedPeriods} is the first and the last second of a separate finding. */
-  private static Listing createListing(long second, String listedPeriods) {
-    List<Finding> findings =
-        Stream.of(listedPeriods.split(" "))
-            .filter(period -> containsSecond(period, second))
-            .map(period -> new Finding(period, "absent", POSITION, POSITION, 1, KEY))
-            .toList();
-    return new Listing(new Exchange(0, second * SECOND, second * SECOND), findings);
+  private static List<Finding> listFindings(long second, String listedPeriods) {
+    return Stream.of(listedPeriods.split(" "))
+        .filter(period -> containsSecond(period, second))
+        .map(period -> new Finding(period, "absent", POSITION, POSITION, 1, KEY))
+        .toList();
   }
 
   private static boolean containsSecond(String period, long second) {
@@ -81,11 +116,11 @@ final class FindingRulesTest {
     return new Moment(second * SECOND, second * SECOND);
   }
 
-  private static Gap createGap(Moment start, Moment end, Moment repair) {
+  private static Gap createGap(String key, long position, Moment start, Moment end, Moment repair) {
     return new Gap(
-        KEY,
-        LongList.of(POSITION),
-        true,
+        key,
+        LongList.of(position),
+        !key.equals(UNCOMMITTED_KEY),
         Gap.Cause.ENGINE_DAMAGE,
         start.earliest(),
         start,
