@@ -35,3 +35,25 @@ the same violation:
 The product is right, because P4 holds a finding only until its records are correct. The checker had no finding IDs in this
 rule, and both gaps have the same key and position. With the [new rule](checker-changes.md) the same recording passes.
 Its first version also ignored a finding that stayed listed for all of the later gap, which overstated a detection time by 12 s.
+
+## Open: a young gap inherits an old range's age
+
+Generated seed 108 had `false_finding`: after a source agent's failure, gaps were confirmed before `gap_timeout`. This is a
+**wrong answer of the product**. In this scenario, 64 findings named entries that had been in flight for at most 24 s. Without
+the kill it passes.
+
+```yaml
+seed: 1
+duration: 65s
+topology: {shards: 1, source_nodes: 1, copy_hosts: 1, monitors: 1}
+workload: {initial_records: 1000, writes_per_second: 50, mix: {insert: 0, update: 1, delete: 0}}
+appliers:
+  default: {watermark: max_applied}
+faults:
+  - {at: 1s, kind: skip_key, view: replica-a, shard: 0, count: 100}
+  - {at: 25s, kind: stall_worker, view: replica-a, shard: 0, duration: 35s}
+  - {at: 35s, kind: kill, target: "source_agent:0"}
+```
+
+More than 32 unconfirmed gaps are handed over as position ranges, which overlap because the position of a skipped key rises.
+`InheritedGaps.applyTo` gives each gap the age of the oldest range that contains it.
