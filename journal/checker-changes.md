@@ -41,3 +41,15 @@ row compares the old check with the new one.
 | `6b2ac2a` | Under a contiguous watermark, a finding may name a superseded entry of a compacted log at once, if a fault dropped it | The old check was wrong: an entry that the applier read and dropped is a gap, not lag. Such a finding must now also stay listed. **Slightly weaker than needed, and not restored:** a drop at any time during a gap waives the 45 s from the gap's start, even if compaction began it. As before, these gaps are exempt from the 60 s detection limit, which the same reasoning would apply to them |
 | "Do not tie a closing finding to the next gap of its key" | A finding no longer reports a later gap of its key if it was first read before that gap and closed in time after the key's repair | **Not yet reviewed.** The old check was wrong: P4 ends when the record is correct ([evidence](random-scenarios.md#a-key-that-is-damaged-again)). The later gap now needs its own finding within 60 s. A finding that outlasts the closing limit, or whose gap ended without a repair, is judged as before. Of the eight cases of `FindingRulesTest`, five expect a violation |
 | "Match no absent or stale finding to an uncommitted record" | Such a finding no longer names a record that the source never had, even at the same position | **Not yet reviewed.** The old check was wrong: in generated seed 108, a `stale` range of two keys shrank to one, and `finding_forgotten` blamed a third key at that position. Stricter for P2: that record needs its own finding, and no longer justifies a range's count |
+| `0b8a5c2` | Review of "Do not tie a closing finding to the next gap of its key" | The old check was wrong. The exception lasts only for the 10 s in which a repaired finding may close, and the later gap must be reported by itself. As strict |
+| `22161de` | Review of "Match no absent or stale finding to an uncommitted record" | The old check was wrong: such a record can only be `unexpected`. As strict. It still matches a finding of any kind that has it as `first_key` |
+| `60e3104` | On two cores all nodes have equal priority. Small machines get larger initial heaps and earlier compilation; Kafka's cleaner gets a table sized by the record count | No check changed, and the agents lose the advantage of `1e1e299`. The JVM settings are the testbed's, so these runs do not test the launcher's |
+| `3931259` | Cheaper parsing of replies; the log is polled every 250 ms, and sockets are sampled every 10 s | As strict: a finding without an ID or a kind is an error, and no entry is dated by its poll. Traffic figures can miss more short connections |
+| `797e218` | Seeds above 100 draw wider scenarios | Stricter. Lower seeds draw the same numbers; a higher seed no longer reproduces its earlier scenario |
+| `568f934`, `d42354a`, `3222c62`, `0c30f0a`, `99ac6a9` | Existing test classes gain cases, assertions or a constructor argument | The earlier assertions stand |
+| `d5ee9c8` | The simulation's read barrier uses the product's `ReadQuorum` | The invariants are the same, and now cover that class |
+| `904caeb` | Tests share one port allocator; `ArchitectureTest` skips test jars | The old import was wrong: it took test fixtures for product classes. The rules are the same |
+| `a6e89f4`, `18a404e` | The independent check decides its limits per key, and rejects a finding that precedes its key's first fault | Stricter, except that a late closing of a key behind the history no longer needs an agent's failure at the repair. That case gives exit code 2 |
+| `bb5bee5` | It credits no finding to the next gap of its key | The old check was wrong, as in `0b8a5c2`. The next gap needs a finding with a later position |
+| `6861e1b` | It counts `LAGGING` over a compacted version as a limit, with exit code 0 | The old check was wrong: the design calls that lag. A gap that was decidable for over 3 s is still a violation |
+| `71b5f82`, `a0ca810`, `a283a01` | It counts more cases as limits: a seen gap that waits after missed entries, a range that closes late after any agent restart, and a finding that is unlisted until it is confirmed again | **Weaker.** The old checks were not wrong, since each case falls short of P2 or P4. They give exit code 2 instead of 1, so such a run still does not pass |
