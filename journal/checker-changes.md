@@ -49,7 +49,7 @@ row compares the old check with the new one.
 | `568f934`, `d42354a`, `3222c62`, `0c30f0a`, `99ac6a9` | Existing test classes gain cases, assertions or a constructor argument | The earlier assertions stand |
 | `d5ee9c8` | The simulation's read barrier uses the product's `ReadQuorum` | The invariants are the same, and now cover that class |
 | `904caeb` | Tests share one port allocator; `ArchitectureTest` skips test jars | The old import was wrong: it took test fixtures for product classes. The rules are the same |
-| `a6e89f4`, `18a404e` | The independent check decides its limits per key, and rejects a finding that precedes its key's first fault | Stricter, except that a late closing of a key behind the history no longer needs an agent's failure at the repair. That case gives exit code 2 |
+| `a6e89f4`, `18a404e` | The independent check decides its limits per key, and rejects a finding that precedes its key's first fault | Stricter |
 | `bb5bee5` | It credits no finding to the next gap of its key | The old check was wrong, as in `0b8a5c2`. The next gap needs a finding with a later position |
 | `6861e1b` | It counts `LAGGING` over a compacted version as a limit, with exit code 0 | The old check was wrong: the design calls that lag. A gap that was decidable for over 3 s is still a violation |
-| `71b5f82`, `a0ca810`, `a283a01` | It counts more cases as limits: a seen gap that waits after missed entries, a range that closes late after any agent restart, and a finding that is unlisted until it is confirmed again | **Weaker.** The old checks were not wrong, since each case falls short of P2 or P4. They give exit code 2 instead of 1, so such a run still does not pass |
+| `71b5f82`, `a0ca810`, `a283a01` | It counts more cases as limits: a seen gap that waits after missed entries, a late closing without an agent's failure at the repair, and a finding that is unlisted until it is confirmed again | **Weaker.** The old checks were not wrong, since each case falls short of P2 or P4. They give exit code 2 instead of 1, so such a run still does not pass |
