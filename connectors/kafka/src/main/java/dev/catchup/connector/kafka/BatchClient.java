@@ -70,15 +70,44 @@ final class BatchClient implements AutoCloseable {
   /**
    * Fetches for all of {@code leader}'s partitions together. A failure ends up in each inspection.
    */
-  void completeInspections(Node leader, Map<TopicPartition, HoleInspection> inspections) {
+  void inspectHoles(Node leader, Map<TopicPartition, HoleInspection> inspections) {
     try {
       readPages(leader, new HashMap<>(inspections));
+    } catch (IOException | KafkaException e) {
+      inspections.values().stream()
+          .filter(inspection -> !inspection.isComplete())
+          .forEach(inspection -> inspection.recordFailure(e.toString()));
+    }
+  }
+
+  /** Runs the searches that {@link #inspectHoles} left in {@code inspections}. */
+  void searchHiddenBatches(Node leader, Map<TopicPartition, HoleInspection> inspections) {
+    try {
       runSearches(leader, new HashMap<>(inspections));
     } catch (IOException | KafkaException e) {
       inspections.values().stream()
-          .filter(inspection -> !inspection.isComplete() || inspection.findSearch() != null)
+          .filter(inspection -> inspection.findSearch() != null)
           .forEach(inspection -> inspection.recordFailure(e.toString()));
     }
+  }
+
+  /** Returns the batches from each of {@code offsets} on, by partition index. */
+  Map<Integer, PartitionData> fetchPages(
+      Node broker, Map<TopicPartition, Long> offsets, int maxByteCount) throws IOException {
+    return sendFetch(broker, offsets, maxByteCount, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Returns batches below the last stable offset, with their aborted transactions. */
+  PartitionData fetchCommittedPage(Node broker, TopicPartition partition, long offset)
+      throws IOException {
+    int maxByteCount = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+    PartitionData page =
+        sendFetch(broker, Map.of(partition, offset), maxByteCount, IsolationLevel.READ_COMMITTED)
+            .get(partition.partition());
+    if (page == null) {
+      throw new IOException("broker " + broker.id() + " omitted " + partition);
+    }
+    return page;
   }
 
   @Override
@@ -181,8 +210,9 @@ final class BatchClient implements AutoCloseable {
     return inspection.acceptPage(FetchResponse.recordsOrFail(page).batches(), page.highWatermark());
   }
 
-  private Map<Integer, PartitionData> fetchPages(
-      Node leader, Map<TopicPartition, Long> offsets, int maxByteCount) throws IOException {
+  private Map<Integer, PartitionData> sendFetch(
+      Node broker, Map<TopicPartition, Long> offsets, int maxByteCount, IsolationLevel isolation)
+      throws IOException {
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     offsets.forEach(
         (partition, offset) ->
@@ -193,8 +223,9 @@ final class BatchClient implements AutoCloseable {
     FetchResponse response =
         (FetchResponse)
             sendRequest(
-                leader,
+                broker,
                 FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 1, partitions)
+                    .isolationLevel(isolation)
                     .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
     Map<Integer, PartitionData> pages = new HashMap<>();
     for (var topic : response.data().responses()) {
@@ -203,13 +234,13 @@ final class BatchClient implements AutoCloseable {
     return pages;
   }
 
-  private AbstractResponse sendRequest(Node leader, AbstractRequest.Builder<?> builder)
+  private AbstractResponse sendRequest(Node broker, AbstractRequest.Builder<?> builder)
       throws IOException {
-    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, timeoutMillis)) {
-      throw new IOException("broker " + leader.id() + " accepted no connection");
+    if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, timeoutMillis)) {
+      throw new IOException("broker " + broker.id() + " accepted no connection");
     }
     ClientRequest request =
-        client.newClientRequest(leader.idString(), builder, Time.SYSTEM.milliseconds(), true);
+        client.newClientRequest(broker.idString(), builder, Time.SYSTEM.milliseconds(), true);
     return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
   }
 }

@@ -1,7 +1,11 @@
 package dev.catchup.connector.kafka;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * batch whose base offset is corrupt; the CRC does not cover that field.
  */
 final class HoleInspection {
-  private record Hole(long startOffset, long endOffset) {}
-
   private record Header(long baseOffset, long nextOffset, long checksum, long maxTimestamp) {}
 
   private static final int STEP_GROWTH_FACTOR = 16;
@@ -21,7 +23,16 @@ final class HoleInspection {
   private final boolean isTopicCompacted;
 
   /** The holes that no batch has explained yet, in order. */
-  private final Deque<Hole> holes = new ArrayDeque<>();
+  private final Deque<OffsetRange> holes = new ArrayDeque<>();
+
+  /** The end offset of every hole, by its start offset. */
+  private final NavigableMap<Long, Long> skippedRanges = new TreeMap<>();
+
+  /** The next offset of every batch that the leader returned, by its base offset. */
+  private final NavigableMap<Long, Long> batchRanges = new TreeMap<>();
+
+  /** The skipped ranges between batches that no fetch returned together, as at a segment edge. */
+  private final List<OffsetRange> edges = new ArrayList<>();
 
   private final Deque<HiddenBatchSearch> searches = new ArrayDeque<>();
 
@@ -33,7 +44,9 @@ final class HoleInspection {
   /** A batch that has moved up looks like one after compaction, until its successor overlaps it. */
   private boolean needsSuccessor;
 
-  private boolean hasCompaction;
+  /** The end of the last hole that transactions do not explain, or 0. */
+  private long compactionEndOffset;
+
   private @Nullable String failure;
   private boolean isCorrupt;
 
@@ -48,7 +61,8 @@ final class HoleInspection {
       if (holes.isEmpty()) {
         fetchBefore(startOffset);
       }
-      holes.add(new Hole(startOffset, endOffset));
+      holes.add(new OffsetRange(startOffset, endOffset));
+      skippedRanges.put(startOffset, endOffset);
     }
   }
 
@@ -75,7 +89,58 @@ final class HoleInspection {
   }
 
   boolean hasCompaction() {
-    return hasCompaction;
+    return compactionEndOffset > 0;
+  }
+
+  boolean isSkipped(long offset) {
+    var hole = skippedRanges.floorEntry(offset);
+    return hole != null && offset < hole.getValue();
+  }
+
+  boolean hasEdge() {
+    return !edges.isEmpty();
+  }
+
+  boolean hasEdgeAbove(long offset) {
+    return hasEdge() && edges.getLast().endOffset() > offset;
+  }
+
+  boolean isInFirstEdge(long offset) {
+    return hasEdge() && edges.getFirst().containsOffset(offset);
+  }
+
+  /**
+   * Returns the offsets to read from a follower, if any. They end with the first edge.
+   *
+   * @param includesInnerHoles whether to include the compacted offsets inside a segment
+   */
+  @Nullable OffsetRange findFillRange(boolean includesInnerHoles) {
+    if (failure != null || !hasCompaction()) {
+      return null;
+    }
+    OffsetRange edge = hasEdge() ? edges.getFirst() : null;
+    return includesInnerHoles
+        ? new OffsetRange(
+            skippedRanges.firstKey(), edge == null ? compactionEndOffset : edge.endOffset())
+        : edge;
+  }
+
+  /**
+   * Cancels the searches if a follower holds the whole first edge, at which the poll then ends. One
+   * that holds a part of it may have dropped a hidden tombstone.
+   */
+  void recordFilledOffsets(long offsetCount) {
+    if (hasEdge() && offsetCount == edges.getFirst().endOffset() - edges.getFirst().startOffset()) {
+      searches.clear();
+    }
+  }
+
+  /** Compaction keeps the offset range of a batch, so it is the same on every intact replica. */
+  boolean conflictsWithLeader(RecordBatch batch) {
+    var range = batchRanges.lowerEntry(batch.nextOffset());
+    return range != null
+        && range.getValue() > batch.baseOffset()
+        && (range.getKey() != batch.baseOffset() || range.getValue() != batch.nextOffset());
   }
 
   /** Returns why the poll's records must not be delivered. */
@@ -141,13 +206,28 @@ final class HoleInspection {
       recordUnfetchableBatch(previous.baseOffset());
       return false;
     }
-    // The broker reads a negative timestamp as a request for a special offset.
-    if (previous != null
-        && header.baseOffset() > previous.nextOffset()
+    if (previous == null) {
+      if (fetchOffset == logStartOffset) {
+        addEdge(logStartOffset, header.baseOffset());
+      }
+    } else if (addEdge(previous.nextOffset(), header.baseOffset())
+        // The broker reads a negative timestamp as a request for a special offset.
         && previous.maxTimestamp() >= RecordBatch.NO_TIMESTAMP) {
       searches.add(new HiddenBatchSearch(previous.maxTimestamp(), header.baseOffset()));
     }
     return true;
+  }
+
+  /** Returns false if the range has no unexplained offset of this poll. */
+  private boolean addEdge(long startOffset, long endOffset) {
+    if (holes.isEmpty()) {
+      return false;
+    }
+    OffsetRange edge =
+        new OffsetRange(
+            Math.max(startOffset, holes.getFirst().startOffset()),
+            Math.min(endOffset, holes.getLast().endOffset()));
+    return edge.startOffset() < edge.endOffset() && !edges.contains(edge) && edges.add(edge);
   }
 
   /** Returns false if the rest of the page is of no use. */
@@ -175,6 +255,7 @@ final class HoleInspection {
       }
     }
     lastBatch = header;
+    batchRanges.put(header.baseOffset(), header.nextOffset());
     needsSuccessor = false;
     while (!holes.isEmpty() && holes.getFirst().startOffset() < header.nextOffset()) {
       explainHole(holes.removeFirst(), batch, header);
@@ -182,9 +263,9 @@ final class HoleInspection {
     return true;
   }
 
-  private void explainHole(Hole hole, RecordBatch batch, Header header) {
+  private void explainHole(OffsetRange hole, RecordBatch batch, Header header) {
     if (hole.startOffset() < header.baseOffset()) {
-      hasCompaction = true;
+      compactionEndOffset = Math.min(hole.endOffset(), header.baseOffset());
       needsSuccessor = true;
       if (!isTopicCompacted) {
         recordCorruption(
@@ -194,13 +275,13 @@ final class HoleInspection {
     if (hole.endOffset() > header.baseOffset()) {
       Integer recordCount = batch.countOrNull();
       if (recordCount == null || recordCount < header.nextOffset() - header.baseOffset()) {
-        hasCompaction = true;
+        compactionEndOffset = Math.min(hole.endOffset(), header.nextOffset());
       } else if (!batch.isTransactional()) {
         recordFailure("the leader has a complete batch at offset " + header.baseOffset());
       }
     }
     if (hole.endOffset() > header.nextOffset()) {
-      holes.addFirst(new Hole(header.nextOffset(), hole.endOffset()));
+      holes.addFirst(new OffsetRange(header.nextOffset(), hole.endOffset()));
     }
   }
 

@@ -42,7 +42,7 @@ final class KafkaSettings {
           "value.deserializer", ByteArrayDeserializer.class.getName());
 
   private static final Set<String> RESERVED_PROPERTY_NAMES =
-      Set.of("bootstrap.servers", "client.id", "group.id", "interceptor.classes");
+      Set.of("bootstrap.servers", "client.id", "client.rack", "group.id", "interceptor.classes");
 
   private final String bootstrapServers;
   private final String topic;

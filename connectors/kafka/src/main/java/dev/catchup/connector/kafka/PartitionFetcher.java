@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,9 +29,13 @@ import org.apache.kafka.common.TopicPartition;
 final class PartitionFetcher implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
   private final BatchClient batchClient;
+  private final FollowerReader followerReader;
   private final String topic;
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
+
+  /** Other fills had used up their poll's limit. One resumes per poll, to avoid repeated reads. */
+  private final SequencedSet<TopicPartition> deferredPartitions = new LinkedHashSet<>();
 
   PartitionFetcher(
       Consumer<byte[], byte[]> consumer,
@@ -40,6 +46,7 @@ final class PartitionFetcher implements AutoCloseable {
       Set<Integer> shards) {
     this.consumer = consumer;
     this.batchClient = batchClient;
+    followerReader = new FollowerReader(batchClient);
     this.topic = topic;
     for (int shard : shards) {
       TopicPartition partition = new TopicPartition(topic, shard);
@@ -59,30 +66,36 @@ final class PartitionFetcher implements AutoCloseable {
   boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
     updatePausedPartitions();
     if (resumedPartitions.isEmpty()) {
-      return false;
+      return !deferredPartitions.isEmpty();
     }
-    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, sink);
+    TopicDescription description = snapshot.description();
+    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, sink);
     CleanupPolicy policy = snapshot.policy();
-    Map<TopicPartition, HoleInspection> holes = new HashMap<>();
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) ->
-                holes.put(
-                    partition,
-                    getLog(partition).findHoles(records.records(partition), next, policy)));
-    inspectHoles(holes, snapshot.description());
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) ->
-                getLog(partition)
-                    .acceptRecords(
-                        records.records(partition),
-                        next,
-                        requireNonNull(holes.get(partition)),
-                        policy,
-                        sink));
+    Map<PartitionLog, HoleInspection> holes = new HashMap<>();
+    for (var next : records.nextOffsets().entrySet()) {
+      PartitionLog log = getLog(next.getKey());
+      holes.put(log, log.findHoles(records.records(next.getKey()), next.getValue(), policy));
+    }
+    var holesByLeader = groupByLeader(holes, description);
+    holesByLeader.forEach(batchClient::inspectHoles);
+    Map<PartitionLog, HoleFill> fills = followerReader.readFills(holes, description);
+    holesByLeader.forEach(batchClient::searchHiddenBatches);
+    for (var next : records.nextOffsets().entrySet()) {
+      TopicPartition partition = next.getKey();
+      PartitionLog log = getLog(partition);
+      HoleInspection inspection = requireNonNull(holes.get(log));
+      HoleFill fill = fills.get(log);
+      if (inspection.getFailure() != null) {
+        log.rejectRecords(inspection.isCorrupt());
+        reportFailure(partition, inspection.getFailure(), description, sink);
+        continue;
+      }
+      log.acceptRecords(
+          records.records(partition), next.getValue(), inspection, fill, policy, sink);
+      if (fill != null && !fill.coversRange() && fill.getByteCount() == 0) {
+        deferredPartitions.add(partition);
+      }
+    }
     return true;
   }
 
@@ -92,37 +105,43 @@ final class PartitionFetcher implements AutoCloseable {
     batchClient.close();
   }
 
-  private void inspectHoles(
-      Map<TopicPartition, HoleInspection> holes, TopicDescription description) {
+  private static Map<Node, Map<TopicPartition, HoleInspection>> groupByLeader(
+      Map<PartitionLog, HoleInspection> holes, TopicDescription description) {
     Map<Node, Map<TopicPartition, HoleInspection>> holesByLeader = new HashMap<>();
     for (var entry : holes.entrySet()) {
       if (entry.getValue().isComplete()) {
         continue;
       }
-      Node leader = description.partitions().get(entry.getKey().partition()).leader();
+      TopicPartition partition = entry.getKey().getPartition();
+      Node leader = description.partitions().get(partition.partition()).leader();
       if (leader == null || leader.isEmpty()) {
         entry.getValue().recordFailure("no broker is the leader");
       } else {
         holesByLeader
             .computeIfAbsent(leader, _ -> new HashMap<>())
-            .put(entry.getKey(), entry.getValue());
+            .put(partition, entry.getValue());
       }
     }
-    holesByLeader.forEach(batchClient::completeInspections);
+    return holesByLeader;
   }
 
   private void updatePausedPartitions() {
+    if (!deferredPartitions.isEmpty()) {
+      deferredPartitions.removeFirst();
+    }
     logs.forEach(
         (partition, log) -> {
-          if (log.needsRecords() && resumedPartitions.add(partition)) {
+          boolean needsFetch = log.needsRecords() && !deferredPartitions.contains(partition);
+          if (needsFetch && resumedPartitions.add(partition)) {
             consumer.resume(List.of(partition));
-          } else if (!log.needsRecords() && resumedPartitions.remove(partition)) {
+          } else if (!needsFetch && resumedPartitions.remove(partition)) {
             consumer.pause(List.of(partition));
           }
         });
   }
 
-  private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout, SourceSink sink) {
+  private ConsumerRecords<byte[], byte[]> pollRecords(
+      Duration timeout, TopicDescription description, SourceSink sink) {
     try {
       return consumer.poll(timeout);
     } catch (OffsetOutOfRangeException e) {
@@ -130,12 +149,13 @@ final class PartitionFetcher implements AutoCloseable {
         if (e instanceof LogTruncationException) {
           getLog(partition).recordTruncation();
         }
-        failPartition(partition, "the log was trimmed or truncated at the read offset", sink);
+        failPartition(
+            partition, "the log was trimmed or truncated at the read offset", description, sink);
       }
     } catch (KafkaException e) {
       // For a corrupt batch, only the cause states the offset and the checksums.
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), sink);
+      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), description, sink);
     }
     return ConsumerRecords.empty();
   }
@@ -151,7 +171,8 @@ final class PartitionFetcher implements AutoCloseable {
     return new TopicPartition(topic, Integer.parseInt(matcher.group(1)));
   }
 
-  private void failPartition(TopicPartition partition, String cause, SourceSink sink) {
+  private void failPartition(
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
     getLog(partition).resetPosition();
     // Only an unassignment drops the buffered response, which would fail every later poll.
     Set<TopicPartition> otherPartitions = new HashSet<>(logs.keySet());
@@ -161,7 +182,14 @@ final class PartitionFetcher implements AutoCloseable {
     consumer.pause(List.of(partition));
     consumer.seek(partition, 0);
     resumedPartitions.remove(partition);
-    sink.markUnavailable(partition.partition(), "partition " + partition + ": " + cause);
+    reportFailure(partition, cause, description, sink);
+  }
+
+  private static void reportFailure(
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
+    Node leader = description.partitions().get(partition.partition()).leader();
+    String location = leader == null || leader.isEmpty() ? "" : " on broker " + leader.id();
+    sink.markUnavailable(partition.partition(), "partition " + partition + location + ": " + cause);
   }
 
   private PartitionLog getLog(TopicPartition partition) {

@@ -19,6 +19,7 @@ final class PartitionLog {
   private final String topicId;
   private final Consumer<byte[], byte[]> consumer;
   private final RecordFormat format;
+  private final FollowerSelection followers = new FollowerSelection();
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
   private boolean hasHistory;
@@ -57,6 +58,10 @@ final class PartitionLog {
 
   TopicPartition getPartition() {
     return partition;
+  }
+
+  FollowerSelection getFollowers() {
+    return followers;
   }
 
   long getNextOffset() {
@@ -142,43 +147,39 @@ final class PartitionLog {
     return inspection;
   }
 
-  /** Delivers one poll's records, unless the completed {@code holes} forbid it. */
+  /** Drops a poll whose holes have no explanation. */
+  void rejectRecords(boolean isCorrupt) {
+    hasSeenCorruption |= isCorrupt;
+    resetPosition();
+  }
+
+  /** Delivers one poll's records, with those that a follower has in its {@code holes}. */
   void acceptRecords(
       List<ConsumerRecord<byte[], byte[]>> records,
       OffsetAndMetadata next,
       HoleInspection holes,
+      @Nullable HoleFill fill,
       CleanupPolicy policy,
       SourceSink sink) {
-    if (holes.getFailure() != null) {
-      hasSeenCorruption |= holes.isCorrupt();
-      resetPosition();
-      sink.markUnavailable(
-          partition.partition(), "partition " + partition + ": " + holes.getFailure());
-      return;
-    }
     if (hasSeenCorruption
         || (holes.hasCompaction() && compaction.canTombstonesHaveExpired(policy))) {
-      hasHistory = false;
-      resetPosition();
+      discardHistory();
       return;
     }
     if (holes.hasCompaction()) {
       compaction.recordHole();
     }
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() >= nextOffset) {
-        deliverRecord(record, sink);
-      } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
-        recordTruncation();
-        return;
-      }
+    if (fill == null) {
+      deliverRecords(records, next, sink);
+    } else if (fill.coversRange() && !holes.hasEdge()) {
+      deliverRecords(fill.mergeRecords(records, next.offset()), next, sink);
+    } else {
+      // An edge may hide an abort marker, without which the consumer drops committed batches.
+      OffsetAndMetadata fillEnd = new OffsetAndMetadata(fill.getNextOffset());
+      deliverRecords(fill.mergeRecords(records, fillEnd.offset()), fillEnd, sink);
+      lastEpoch = NO_EPOCH;
+      consumer.seek(partition, fillEnd);
     }
-    if (next.offset() >= nextOffset) {
-      nextOffset = next.offset();
-      lastEpoch = next.leaderEpoch().orElse(lastEpoch);
-      isRereadingLastEntry = false;
-    }
-    lastReadNanos = System.nanoTime();
   }
 
   /** Returns whether the log is at its head, and the topic ID was confirmed after the last read. */
@@ -201,6 +202,7 @@ final class PartitionLog {
     if (compaction.takeHole()) {
       sink.markCompacted(partition.partition(), position);
     }
+    followers.resetSelection();
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - head.requestedNanos());
     ResumeToken token =
         new ResumeToken(nextOffset, lastEpoch, System.currentTimeMillis() - ageMillis);
@@ -221,6 +223,11 @@ final class PartitionLog {
 
   void recordTruncation() {
     isTruncated = true;
+    discardHistory();
+  }
+
+  /** Rebuilds the shard from the log start, after the next head. */
+  void discardHistory() {
     hasHistory = false;
     resetPosition();
   }
@@ -236,6 +243,7 @@ final class PartitionLog {
     hasHistory = true;
     nextOffset = head.startOffset();
     lastEpoch = NO_EPOCH;
+    followers.unpinFollower();
     compaction = new CompactionTracker();
     if (head.startOffset() > 0 && policy.isCompacted()) {
       compaction.recordHole();
@@ -255,6 +263,24 @@ final class PartitionLog {
     long offset = isRereadingLastEntry ? nextOffset - 1 : nextOffset;
     consumer.seek(partition, new OffsetAndMetadata(offset, epoch, ""));
     isPositioned = true;
+  }
+
+  private void deliverRecords(
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, SourceSink sink) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.offset() >= nextOffset) {
+        deliverRecord(record, sink);
+      } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
+        recordTruncation();
+        return;
+      }
+    }
+    if (next.offset() >= nextOffset) {
+      nextOffset = next.offset();
+      lastEpoch = next.leaderEpoch().orElse(lastEpoch);
+      isRereadingLastEntry = false;
+    }
+    lastReadNanos = System.nanoTime();
   }
 
   private void deliverRecord(ConsumerRecord<byte[], byte[]> record, SourceSink sink) {

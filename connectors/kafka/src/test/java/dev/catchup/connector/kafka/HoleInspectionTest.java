@@ -62,7 +62,7 @@ class HoleInspectionTest {
     return inspection.hasCompaction() ? "compaction" : "markers";
   }
 
-  private static RecordBatch createBatch(String text) {
+  static RecordBatch createBatch(String text) {
     String[] fields = text.split("[+t]", -1);
     long baseOffset = Long.parseLong(fields[0]);
     SimpleRecord[] records =

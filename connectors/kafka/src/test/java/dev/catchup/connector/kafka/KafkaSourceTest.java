@@ -32,6 +32,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -348,7 +349,14 @@ class KafkaSourceTest extends SourceConnectorContract {
     }
   }
 
-  private Source configureSource(Map<String, String> properties) {
+  @Nested
+  class ReplicatedTopic extends ReplicatedTopicCases {
+    ReplicatedTopic() {
+      super(KafkaSourceTest.this, cluster);
+    }
+  }
+
+  Source configureSource(Map<String, String> properties) {
     String servers = cluster.getBootstrapServers();
     return new KafkaSourceConnector()
         .configure(
@@ -415,15 +423,16 @@ class KafkaSourceTest extends SourceConnectorContract {
             });
   }
 
-  private void useNewTopic(List<Integer> firstShardReplicas, Map<String, String> config)
+  String useNewTopic(List<Integer> firstShardReplicas, Map<String, String> config)
       throws Exception {
     topic = "topic-" + UUID.randomUUID();
     createTopic(firstShardReplicas, config);
+    return topic;
   }
 
   private void createTopic(List<Integer> firstShardReplicas, Map<String, String> config)
       throws Exception {
-    List<Integer> secondShardReplicas = List.of(0, 2).subList(0, firstShardReplicas.size());
+    List<Integer> secondShardReplicas = List.of(0, 2, 1).subList(0, firstShardReplicas.size());
     NewTopic newTopic = new NewTopic(topic, Map.of(0, firstShardReplicas, 1, secondShardReplicas));
     admin.createTopics(List.of(newTopic.configs(config))).all().get();
     Map<TopicPartition, OffsetSpec> specs =

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Kafka brokers in child processes on loopback. Broker 0 is also the only controller, and has a
- * second listener for SASL over TLS.
+ * second listener for SASL over TLS. The log cleaner of broker 2 runs only at its start.
  */
 public final class TestCluster implements AutoCloseable {
   private static final String PASSWORD = "test-password";
@@ -139,7 +139,7 @@ public final class TestCluster implements AutoCloseable {
         offsets.topic.replication.factor=1
         broker.session.timeout.ms=6000
         broker.heartbeat.interval.ms=500
-        log.cleaner.backoff.ms=100
+        log.cleaner.backoff.ms=%d
         auto.create.topics.enable=false
         log.cleaner.dedupe.buffer.size=8388608
         log.index.size.max.bytes=131072
@@ -158,7 +158,8 @@ public final class TestCluster implements AutoCloseable {
                 getLogDirectory(id),
                 formatLogin("user_auditor"),
                 getKeyStore(),
-                PASSWORD);
+                PASSWORD,
+                id == 2 ? Integer.MAX_VALUE : 100);
     return Files.writeString(getConfigFile(id), config).toString();
   }
 
