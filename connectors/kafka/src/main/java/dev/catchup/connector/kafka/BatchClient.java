@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientUtils;
@@ -108,6 +110,26 @@ final class BatchClient implements AutoCloseable {
       throw new IOException("broker " + broker.id() + " omitted " + partition);
     }
     return page;
+  }
+
+  /** Returns the partitions whose page at {@code offsets} has a negative base offset. */
+  Set<TopicPartition> findNegativeOffsets(Node leader, Map<TopicPartition, Long> offsets) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (var entry : offsets.entrySet()) {
+      try {
+        PartitionData page = fetchCommittedPage(leader, entry.getKey(), entry.getValue());
+        for (var batch : FetchResponse.recordsOrFail(page).batches()) {
+          if (batch.baseOffset() < 0) {
+            partitions.add(entry.getKey());
+          }
+        }
+      } catch (KafkaException _) {
+        // The consumer reports a malformed batch itself.
+      } catch (IOException _) {
+        break; // Each further fetch could take a timeout.
+      }
+    }
+    return partitions;
   }
 
   @Override

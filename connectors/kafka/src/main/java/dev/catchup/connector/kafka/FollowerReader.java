@@ -37,6 +37,7 @@ final class FollowerReader {
 
     @Nullable HoleFill fill;
     boolean isAnswered;
+    int followerId;
 
     Request(PartitionLog log, HoleInspection inspection, OffsetRange range) {
       this.log = log;
@@ -74,6 +75,7 @@ final class FollowerReader {
       requestsByFollower.clear();
       for (Request request : requests) {
         if (!request.isAnswered && !request.candidates.isEmpty()) {
+          request.followerId = request.candidates.element().id();
           requestsByFollower
               .computeIfAbsent(request.candidates.remove(), _ -> new ArrayList<>())
               .add(request);
@@ -88,7 +90,8 @@ final class FollowerReader {
         fills.put(request.log, request.fill);
       } else if (!request.isAnswered && request.log.getFollowers().isPinned()) {
         request.log.discardHistory();
-        request.inspection.recordFailure("the follower that filled earlier holes is unreadable");
+        request.inspection.recordFailure(
+            "broker %d, which filled earlier holes, is unreadable".formatted(request.followerId));
       } else if (!request.isAnswered && request.failure != null) {
         request.inspection.recordFailure(request.failure);
       }

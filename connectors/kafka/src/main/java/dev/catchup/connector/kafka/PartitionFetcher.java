@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the partitions that are behind their head; all others stay paused. */
 final class PartitionFetcher implements AutoCloseable {
@@ -36,6 +37,11 @@ final class PartitionFetcher implements AutoCloseable {
 
   /** Other fills had used up their poll's limit. One resumes per poll, to avoid repeated reads. */
   private final SequencedSet<TopicPartition> deferredPartitions = new LinkedHashSet<>();
+
+  /**
+   * One of these has failed a poll with a negative offset. Each is checked before its next fetch.
+   */
+  private final Set<TopicPartition> suspectPartitions = new HashSet<>();
 
   PartitionFetcher(
       Consumer<byte[], byte[]> consumer,
@@ -64,11 +70,12 @@ final class PartitionFetcher implements AutoCloseable {
 
   /** Polls once. Returns false, without any request, if no partition needs records. */
   boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
+    TopicDescription description = snapshot.description();
+    checkSuspectPartitions(description, sink);
     updatePausedPartitions();
     if (resumedPartitions.isEmpty()) {
       return !deferredPartitions.isEmpty();
     }
-    TopicDescription description = snapshot.description();
     ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, sink);
     CleanupPolicy policy = snapshot.policy();
     Map<PartitionLog, HoleInspection> holes = new HashMap<>();
@@ -113,8 +120,8 @@ final class PartitionFetcher implements AutoCloseable {
         continue;
       }
       TopicPartition partition = entry.getKey().getPartition();
-      Node leader = description.partitions().get(partition.partition()).leader();
-      if (leader == null || leader.isEmpty()) {
+      Node leader = findLeader(partition, description);
+      if (leader == null) {
         entry.getValue().recordFailure("no broker is the leader");
       } else {
         holesByLeader
@@ -156,8 +163,38 @@ final class PartitionFetcher implements AutoCloseable {
       // For a corrupt batch, only the cause states the offset and the checksums.
       Throwable cause = e.getCause() == null ? e : e.getCause();
       failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), description, sink);
+    } catch (IllegalArgumentException _) {
+      // The client names no partition, and loses the records that the poll had already collected.
+      suspectPartitions.addAll(resumedPartitions);
+      resetPartitions(Set.copyOf(resumedPartitions));
     }
     return ConsumerRecords.empty();
+  }
+
+  private void checkSuspectPartitions(TopicDescription description, SourceSink sink) {
+    Map<Node, Map<TopicPartition, Long>> offsetsByLeader = new HashMap<>();
+    for (TopicPartition partition : suspectPartitions) {
+      Node leader = findLeader(partition, description);
+      if (leader != null && getLog(partition).needsRecords()) {
+        offsetsByLeader
+            .computeIfAbsent(leader, _ -> new HashMap<>())
+            .put(partition, getLog(partition).getNextOffset());
+      }
+    }
+    offsetsByLeader.forEach(
+        (leader, offsets) -> {
+          suspectPartitions.removeAll(offsets.keySet());
+          for (TopicPartition partition : batchClient.findNegativeOffsets(leader, offsets)) {
+            suspectPartitions.add(partition);
+            getLog(partition).resetPosition();
+            reportFailure(
+                partition,
+                "a base offset is corrupt: it is negative in a batch at or after offset "
+                    + offsets.get(partition),
+                description,
+                sink);
+          }
+        });
   }
 
   /** The client names the partition of a corrupt batch only in its message. */
@@ -173,22 +210,33 @@ final class PartitionFetcher implements AutoCloseable {
 
   private void failPartition(
       TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
-    getLog(partition).resetPosition();
+    resetPartitions(Set.of(partition));
+    reportFailure(partition, cause, description, sink);
+  }
+
+  private void resetPartitions(Set<TopicPartition> partitions) {
     // Only an unassignment drops the buffered response, which would fail every later poll.
     Set<TopicPartition> otherPartitions = new HashSet<>(logs.keySet());
-    otherPartitions.remove(partition);
+    otherPartitions.removeAll(partitions);
     consumer.assign(otherPartitions);
     consumer.assign(logs.keySet());
-    consumer.pause(List.of(partition));
-    consumer.seek(partition, 0);
-    resumedPartitions.remove(partition);
-    reportFailure(partition, cause, description, sink);
+    consumer.pause(partitions);
+    for (TopicPartition partition : partitions) {
+      getLog(partition).resetPosition();
+      consumer.seek(partition, 0);
+      resumedPartitions.remove(partition);
+    }
+  }
+
+  private static @Nullable Node findLeader(TopicPartition partition, TopicDescription description) {
+    Node node = description.partitions().get(partition.partition()).leader();
+    return node == null || node.isEmpty() ? null : node;
   }
 
   private static void reportFailure(
       TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
-    Node leader = description.partitions().get(partition.partition()).leader();
-    String location = leader == null || leader.isEmpty() ? "" : " on broker " + leader.id();
+    Node leader = findLeader(partition, description);
+    String location = leader == null ? "" : " on broker " + leader.id();
     sink.markUnavailable(partition.partition(), "partition " + partition + location + ": " + cause);
   }
 

@@ -106,7 +106,7 @@ final class PartitionLog {
       return;
     }
     boolean hasUnreadEntries = head.endOffset() > nextOffset;
-    if (head.startOffset() > nextOffset) {
+    if (head.startOffset() > nextOffset || compaction.canRebuildLackTombstones(head, policy)) {
       hasHistory = false;
     }
     if (!hasHistory && isPositioned) {
@@ -199,7 +199,7 @@ final class PartitionLog {
     }
     // Entries past the target are committed too; including them keeps the token exact.
     long position = nextOffset - 1;
-    if (compaction.takeHole()) {
+    if (compaction.recordSynchronization()) {
       sink.markCompacted(partition.partition(), position);
     }
     followers.resetSelection();
@@ -212,13 +212,14 @@ final class PartitionLog {
 
   /** Stops reading until the next head arrives. */
   void clearTarget() {
+    compaction.recordInterruption();
     target = null;
   }
 
   /** Stops reading until the next head, with its log start offset, positions the consumer. */
   void resetPosition() {
     isPositioned = false;
-    target = null;
+    clearTarget();
   }
 
   void recordTruncation() {
@@ -245,6 +246,7 @@ final class PartitionLog {
     lastEpoch = NO_EPOCH;
     followers.unpinFollower();
     compaction = new CompactionTracker();
+    compaction.recordRebuildStart(head);
     if (head.startOffset() > 0 && policy.isCompacted()) {
       compaction.recordHole();
     }

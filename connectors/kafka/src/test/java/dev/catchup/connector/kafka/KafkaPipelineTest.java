@@ -49,13 +49,15 @@ class KafkaPipelineTest {
 
   private KafkaProducer<String, String> producer;
   private int httpPort;
+  private ClusterConfig config;
   private Monitor monitor;
   private Agent agent;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 1);
+    cluster = new TestCluster(directory, 2);
     admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 2);
   }
 
   @AfterAll
@@ -67,7 +69,7 @@ class KafkaPipelineTest {
   @BeforeEach
   void startAuditor(@TempDir Path directory) throws Exception {
     TITLES_BY_KEY.clear();
-    createTopic();
+    createTopic(List.of(0));
     producer = cluster.createProducer(Map.of());
     httpPort = findFreePort();
     String options =
@@ -106,7 +108,7 @@ class KafkaPipelineTest {
                 topic,
                 cluster.getSecureServer(),
                 cluster.getLogDirectory(0));
-    ClusterConfig config = ConfigLoader.load(Files.writeString(directory.resolve("a.yaml"), text));
+    config = ConfigLoader.load(Files.writeString(directory.resolve("a.yaml"), text));
     monitor = Monitor.start(config, "monitor");
     agent = Agent.start(config, "agent");
   }
@@ -184,7 +186,7 @@ class KafkaPipelineTest {
     commitOffset(1);
     JsonNode oldHistoryId = waitForVerdict("sink", "CAUGHT_UP", 0).at("/source/history_id");
     admin.deleteTopics(List.of(topic)).all().get();
-    createTopic();
+    createTopic(List.of(0));
     try (var newProducer = cluster.createProducer(Map.of())) {
       writeRow(newProducer, "1", "new");
       writeRow(newProducer, "1", "newer");
@@ -209,8 +211,29 @@ class KafkaPipelineTest {
     waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
-  private void createTopic() throws Exception {
-    NewTopic newTopic = new NewTopic(topic, 1, (short) 1);
+  @Test
+  void blamesLeaderAndNotSinkForHiddenBatch() throws Exception {
+    agent.close();
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(List.of(0, 1));
+    try (var newProducer = cluster.createProducer(Map.of())) {
+      for (String key : List.of("1", "2", "3")) {
+        writeRow(newProducer, key, "title");
+        TITLES_BY_KEY.put(key, "title");
+      }
+    }
+    commitOffset(3);
+    LogDirectory.flipBit(cluster.getFirstSegment(0, topic, 0), 0, 7);
+    agent = Agent.start(config, "agent");
+    waitForStatus(
+        "replica",
+        "MISSING",
+        verdict -> verdict.at("/findings/0/kind").asString().equals("absent"));
+    assertThat(waitForVerdict("sink", "CAUGHT_UP", 2).get("findings")).isEmpty();
+  }
+
+  private void createTopic(List<Integer> replicas) throws Exception {
+    NewTopic newTopic = new NewTopic(topic, Map.of(0, replicas));
     admin.createTopics(List.of(newTopic.configs(Map.of("cleanup.policy", "compact")))).all().get();
   }
 

@@ -352,7 +352,7 @@ class KafkaSourceTest extends SourceConnectorContract {
   @Nested
   class ReplicatedTopic extends ReplicatedTopicCases {
     ReplicatedTopic() {
-      super(KafkaSourceTest.this, cluster);
+      super(KafkaSourceTest.this, cluster, admin);
     }
   }
 

@@ -10,21 +10,26 @@ import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Topics whose replicas differ, on the brokers of {@link KafkaSourceTest}. Broker 0 leads, and
- * broker 2 never compacts.
+ * Topics whose replicas differ, on the brokers of {@link KafkaSourceTest}. Broker 2 never compacts.
  */
 abstract class ReplicatedTopicCases {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -47,6 +52,7 @@ abstract class ReplicatedTopicCases {
 
   private final KafkaSourceTest fixture;
   private final TestCluster cluster;
+  private final Admin admin;
   private final RecordingSourceSink sink = new RecordingSourceSink();
   private final KafkaProducer<String, String> producer;
   private long timestamp = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
@@ -56,7 +62,8 @@ abstract class ReplicatedTopicCases {
 
   private String topic;
 
-  ReplicatedTopicCases(KafkaSourceTest fixture, TestCluster cluster) {
+  ReplicatedTopicCases(KafkaSourceTest fixture, TestCluster cluster, Admin admin) {
+    this.admin = admin;
     this.fixture = fixture;
     this.cluster = cluster;
     producer = cluster.createProducer(Map.of());
@@ -88,7 +95,7 @@ abstract class ReplicatedTopicCases {
   }
 
   @Test
-  void needsOneResponsiveInSyncFollower() throws Exception {
+  void readsHiddenBatchFromSecondFollowerIfFirstIsStopped() throws Exception {
     topic = fixture.useNewTopic(List.of(0, 1, 2), UNCLEANED);
     List<String> expectedEntries = commitDistinctKeys();
     flipBaseOffset(0, 4, 2);
@@ -97,6 +104,91 @@ abstract class ReplicatedTopicCases {
       assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
     } finally {
       cluster.signalBroker(1, "CONT");
+    }
+  }
+
+  @Test
+  void waitsForOnlyFollowerUntilItLeavesInSyncSet() throws Exception {
+    useCleanedTopic(List.of(0, 2));
+    sendRecord(producer, 0, "deleted", null);
+    waitForRemoval(0, "deleted");
+    try (SourceReader reader = openReader(Map.of("request.timeout.ms", "500"))) {
+      cluster.killBroker(2);
+      sink.readUntil(
+          reader,
+          () ->
+              sink.getShard(0).head >= 0
+                  || String.valueOf(sink.getShard(0).unavailableDetail)
+                      .contains("in-sync broker 2"));
+      if (sink.getShard(0).head >= 0) {
+        assertThat(describeFirstShard().isr()).hasSize(1);
+      }
+      assertThat(sink.readToHead(reader, 0).entries).containsOnly("padding=" + DOCUMENT);
+    } finally {
+      cluster.startBroker(2);
+    }
+  }
+
+  @Test
+  void restartsRebuildIfNewLeaderHasDroppedTombstone() throws Exception {
+    useCleanedTopic(List.of(2, 0));
+    sendRecord(producer, 0, "deleted", DOCUMENT);
+    List<String> expectedEntries = commitDistinctKeys();
+    sendRecord(producer, 0, "deleted", null);
+    waitForRemoval(0, "deleted");
+    try (SourceReader reader = openReader(Map.of())) {
+      // Without a timeout, a read polls one segment at most.
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                reader.readEntries(
+                    sink, Duration.ofMillis(sink.getCompactionAge() == null ? 1 : 0));
+                return !sink.getShard(0).entries.isEmpty();
+              });
+      var reassignment = Optional.of(new NewPartitionReassignment(List.of(0)));
+      admin
+          .alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), reassignment))
+          .all()
+          .get();
+      await().atMost(TIMEOUT).until(() -> describeFirstShard().leader().id() == 0);
+      assertThat(sink.readToHead(reader, 0).entries)
+          .startsWith(expectedEntries.toArray(String[]::new));
+    }
+  }
+
+  @Test
+  void restartsRebuildAfterOutageLongerThanTombstoneRetention() throws Exception {
+    topic = fixture.useNewTopic(List.of(0), CLEANED);
+    sendRecord(producer, 0, "deleted", DOCUMENT);
+    sendRecord(producer, 0, "damaged-key", DOCUMENT);
+    LogDirectory.flipBit(getFiles(0, 0).getFile(0), "damaged-key");
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      assertThat(sink.getShard(0).unavailableDetail).contains("on broker 0");
+      assertThat(sink.getShard(0).entries).containsExactly("deleted=" + DOCUMENT);
+      LogDirectory.flipBit(getFiles(0, 0).getFile(0), "damagdd-key");
+      timestampStep = 10;
+      sendRecord(producer, 0, "deleted", null);
+      waitForRemoval(0, "deleted");
+      assertThat(sink.readToHead(reader, 0).entries).startsWith("damaged-key=" + DOCUMENT);
+    }
+  }
+
+  @Test
+  void stopsOnlyTheShardWhoseSegmentEndsWithNegativeOffset() throws Exception {
+    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+    List<String> expectedEntries = commitDistinctKeys();
+    sendRecord(producer, 1, "a", DOCUMENT);
+    Path segment = getFiles(0, 0).getFile(0);
+    LogDirectory.flipBit(segment, Files.size(segment) / 2, 7);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      assertThat(sink.getShard(0).unavailableDetail).contains("on broker 0", "negative");
+      assertThat(sink.readToHead(reader, 1).entries).containsExactly("a=" + DOCUMENT);
+      LogDirectory.flipBit(segment, Files.size(segment) / 2, 7);
+      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
     }
   }
 
@@ -166,6 +258,16 @@ abstract class ReplicatedTopicCases {
     }
   }
 
+  private TopicPartitionInfo describeFirstShard() throws Exception {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .get()
+        .get(topic)
+        .partitions()
+        .getFirst();
+  }
+
   private void useCleanedTopic(List<Integer> replicas) throws Exception {
     topic = fixture.useNewTopic(replicas, CLEANED);
     // A marker has the broker's time, and a segment rolls only at a higher timestamp.
@@ -198,13 +300,15 @@ abstract class ReplicatedTopicCases {
         .until(
             () -> {
               sendRecord(producer, shard, "padding", DOCUMENT);
-              for (long baseOffset : files.listBaseOffsets()) {
+              var baseOffsets = files.listBaseOffsets();
+              for (long baseOffset : baseOffsets) {
                 if (Files.readString(files.getFile(baseOffset), StandardCharsets.ISO_8859_1)
                     .contains(key)) {
                   return false;
                 }
               }
-              return true;
+              // The first segment is absent while the cleaner replaces it.
+              return baseOffsets.contains(0L);
             });
   }
 

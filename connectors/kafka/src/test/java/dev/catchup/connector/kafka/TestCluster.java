@@ -16,7 +16,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Kafka brokers in child processes on loopback. Broker 0 is also the only controller, and has a
+ * Kafka brokers in child processes on loopback. Broker 0 is also the only controller. Each has a
  * second listener for SASL over TLS. The log cleaner of broker 2 runs only at its start.
  */
 public final class TestCluster implements AutoCloseable {
@@ -126,7 +126,7 @@ public final class TestCluster implements AutoCloseable {
         """
         node.id=%d
         process.roles=%s
-        listeners=PLAINTEXT://127.0.0.1:%d%s
+        listeners=PLAINTEXT://127.0.0.1:%d,SECURE://127.0.0.1:%d%s
         controller.quorum.voters=0@127.0.0.1:%d
         log.dirs=%s
         controller.listener.names=CONTROLLER
@@ -151,9 +151,8 @@ public final class TestCluster implements AutoCloseable {
                 id,
                 id == 0 ? "broker,controller" : "broker",
                 ports.get(id),
-                id == 0
-                    ? ",CONTROLLER://127.0.0.1:" + controllerPort + ",SECURE://" + getSecureServer()
-                    : "",
+                id == 0 ? securePort : findFreePort(),
+                id == 0 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
                 controllerPort,
                 getLogDirectory(id),
                 formatLogin("user_auditor"),
