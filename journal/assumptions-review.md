@@ -52,7 +52,7 @@ to block the log. Splitting of batches was added. Its test passed without it, wi
 
 | Limit | Reason |
 |---|---|
-| A flipped base offset that hides the first batch of a segment of a compacted topic, if its timestamps do not exceed all earlier ones or the offset is below the log start | Every answer of that broker equals the one after compaction; see [kafka-reader.md](kafka-reader.md#segment-edges) |
+| A flipped base offset that hides the first batch of a segment of a compacted topic, if no in-sync follower holds its records and a lookup by timestamp misses it | Every response of every broker equals the one after compaction; see [kafka-reader.md](kafka-reader.md#filling-holes-from-a-follower) |
 | History IDs differ after a truncation | A new agent cannot tell an unclean election from a clean one. Different IDs only restart gap ages and keep findings open until the copy is fully correct (`RepairRule`). If the new agent is the first to serve a copy, the inferred watermark carries over, as a stored one does: records that the copy lacks below it then count as missing, not as lag |
 | A flip in an overwritten record of a broker's log | Every live record is correct, and a finding needs a key |
 | Lucene damage to several bits of a file that was never seen intact, none of which changes a declared field | Only the footer's CRC32 exists, and it can point to an undeclared stored field of another document |

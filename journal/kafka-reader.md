@@ -49,9 +49,59 @@ A fetch ends at the end of a segment, so it never shows the overlap of two batch
 | The last batch moves down | The consumer returned to that offset forever; the shard stayed `rebuilding` | The consumer's position must not fall |
 | The first batch moves down | No fetch returns it; taken for compaction | A lookup of the next timestamp returns its corrupt offset, at which a fetch must find that timestamp |
 
-The lookup misses a batch whose timestamps do not exceed all earlier ones. Two alternatives were rejected by reasoning.
-Filling the hole from a follower would revive a record whose tombstone has expired on the leader only. Checking that the
-follower's records in the hole are overwritten later needs memory for their keys, an abort filter, and a second replica.
+The lookup misses a batch whose timestamps do not exceed all earlier ones, or whose offset is below the log start.
+
+### Filling holes from a follower
+
+A follower's committed record in such a hole is real, but proves no damage: replicas compact independently.
+
+| Option | Outcome |
+|---|---|
+| Stop the shard if a follower has a record in the hole | Stops intact shards until the follower's cleaner runs, which can take days. Not built |
+| Stop it only if that record is never overwritten | Holds the keys of a hole, up to all keys of the shard, and cannot judge a tombstone. Not built |
+| Fill only the holes at segment edges | Revives a record whose tombstone has expired on the leader only. Not built |
+| Fill every hole | Sound, but always fetches the compacted part once more. Not built |
+| Probe a follower at each edge; once it supplies a record, fill every later hole from it | Chosen. That follower holds the record's tombstone for as long as the record. The audit continues, so `kafka-log` names the leader's missing records |
+
+- The follower may be the damaged replica, and an old batch that has moved up would replace a newer value. Its batches
+  must pass their CRC, be in order, be returned by a fetch at their own offset, and have the leader's boundaries.
+- A hidden abort marker makes the consumer drop that producer's later, committed batches. The consumer is therefore
+  positioned again after each filled edge.
+- One poll fills at most 16 MiB, because a hole can be a whole segment on the follower.
+- The lookup by timestamp stays, for partitions without a follower and for tombstones that the follower has dropped.
+
+A throwaway program wrote 24 compacted topics to three brokers, one of which never compacts: 700-byte segments, one
+timestamp for all records, half with transactions, half with `delete.retention.ms=0`. It then flipped one random bit of one
+base offset at a time, read the topic from its start, and compared the live records with a model. The seeds were the same
+for both readers; the cleaner's timing was not.
+
+| Flip on the leader (393) | Before | After |
+|---|---|---|
+| Head reported with wrong records | 40 | 0 |
+| Head reported with the right records | 74 | 102 |
+| Unavailable, or no head within 2 s | 275 | 291 |
+| Unchecked exception | 4 | 0 |
+
+All 207 flips on a follower gave the right records with both. The exception was unexpected: the consumer throws
+`IllegalArgumentException`, without naming a partition, if a response ends with a negative offset. The reader now finds
+that partition with a raw fetch.
+
+The cost, as seconds until 100 partitions (2M entries of 260 bytes, skewed keys, 0.85M left on the leader) are at their
+heads. The reader had a counting sink and shared three cores with the brokers; the runs alternated.
+
+| Follower | Before | After |
+|---|---|---|
+| Compacted like the leader | 3.1, 2.5, 2.4 | 3.1, 2.6, 2.9 |
+| Never compacted, so that all 2M entries are delivered | 2.1, 2.4, 2.8 | 5.6, 7.2, 6.7 |
+
+Write latency was not measured again: without absent offsets, no request is added.
+
+### Tombstones during a rebuild
+
+The check for expired tombstones started at the first head, so a read from the log start had none. It could deliver a
+record, stop for a day at a corrupt batch or move to a leader that had compacted earlier, and never see the tombstone.
+Such a read now starts again if it met a hole and either the leader epoch changed, or the hole followed an interruption
+and `delete.retention.ms` has passed. Elapsed time alone was rejected: with a short retention the read would never end.
 
 ## Debezium truncations
 
