@@ -57,3 +57,6 @@ faults:
 
 More than 32 unconfirmed gaps are handed over as position ranges, which overlap because the position of a skipped key rises.
 `InheritedGaps.applyTo` gives each gap the age of the oldest range that contains it.
+
+A trial change passed that scenario. Of the unconfirmed ranges it takes the youngest whose `validUntil` is at most the gap's, and
+none for a key that is listed by itself.
