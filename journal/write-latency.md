@@ -86,7 +86,7 @@ second spilled into an off window. Most other on windows were slower than their 
 2. **The snapshot at an agent's start.** Under 5,000 writes/s, an idle snapshot that stayed open for 12 s raised the mean
    latency from 4 ms to 84 ms, 6.8 s and 263 ms in three tries. The hottest row gets about 350 updates/s, and an open snapshot
    keeps PostgreSQL from pruning its versions. The experiment starts the agents before every on window, so it meets this ten times.
-   **Not fixed:** that needs a snapshot in short transactions, merged with the feed.
+   It was fixed after these runs, by [a snapshot in short transactions](postgresql-snapshot.md).
 
 **New rule for PostgreSQL, fixed before the runs.** With the smaller fetches, three runs, each reported by itself: two agents and
 one agent at 5,000 writes/s, and two agents at 2,000 writes/s. The last is added because 5,000 writes/s take half of the primary's
@@ -98,3 +98,21 @@ The scenario now has that rate.
 
 **Open.** In the run with one agent, the median window p99 was 9.1 ms on against 7.7 ms off, and p50 rose by 10%. Logical decoding
 alone raised both by a similar amount in the table above, with two clients, so the WAL sender is the next suspect.
+
+### PostgreSQL: where the primary's CPU goes
+
+One source agent, under the load of `benchmarks/postgresql/start_latency.py` with 7% of the updates on one row. The figures are from
+`/proc`, over one scrub period of 40 s, in three runs.
+
+| Server process | CPU seconds | Voluntary context switches |
+|---|---|---|
+| WAL sender | 6.0 to 6.4 | 116,000 to 123,000 |
+| Scrub | 2.1 to 2.2 | Not counted |
+| Status and catalog queries | 0.12 to 0.13 | 340 to 360 |
+| In later runs without an agent: `psql` calling `pg_logical_slot_get_binary_changes` twice a second | 2.6 to 3.6 | 82 to 83 |
+
+The queries are not worth cutting, and none of them writes or flushes WAL. The sender wakes for most commits.
+
+**Wrong guess.** We had rejected polling because each call decodes again from `restart_lsn`, yet it took about half the sender's CPU here.
+It is still not built. One long write transaction pins `restart_lsn`, and each call would then decode all WAL since, while holding a
+snapshot. Polling would need to fall back to streaming on the same slot. Its effect on latency was not measured.
