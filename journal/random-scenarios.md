@@ -60,3 +60,9 @@ More than 32 unconfirmed gaps are handed over as position ranges, which overlap 
 
 A trial change passed that scenario. Of the unconfirmed ranges it takes the youngest whose `validUntil` is at most the gap's, and
 none for a key that is listed by itself.
+
+## Open: a finding closes late after a handover
+
+Generated seed 109 had the same `false_finding`. With the trial change it had `finding_not_closed` instead. A key was repaired
+1 s before its source agent was paused, and its finding stayed open for 24 s, until the shard's other gaps were confirmed.
+`RepairRule` keeps another tracker's finding while an unconfirmed range spans its position.
