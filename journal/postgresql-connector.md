@@ -125,3 +125,8 @@ rows that were merely behind became findings.
 | Only a row that the copy is seen to write | Wrong for a copy that is still replaying old writes |
 | Only a verified position | A copy with one damaged row stays `UNKNOWN` forever |
 | The copy also reflects 64 distinct writes before that one, or is up to date after an observed write; three may be lacking | Chosen. It can still err if nearly every write repeats a value that the copy happens to hold |
+
+A model-run review then showed the same jump inside the history: an applier replays A while the source goes A, B, A, or a
+failover finds an unchanged A whose B was compacted. About 20 lagging keys became findings (`AmbiguousLagTest`). A match
+now needs that corroboration too if an earlier version has the same content, or if the row was not seen to change.
+Requiring it of every match would turn an applier that drops a tenth of its writes into lag.

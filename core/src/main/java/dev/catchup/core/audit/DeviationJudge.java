@@ -267,10 +267,14 @@ final class DeviationJudge {
     return source.getHistoryFloor() > watermark || isFromTrimmedLog;
   }
 
-  /** Without a position, a version that the history has dropped looks like wrong content. */
+  /**
+   * A dropped version looks like wrong content if the record has no position, or its delete was
+   * dropped too.
+   */
   private boolean mayBeDroppedVersion(Deviation deviation) {
+    boolean cannotBeOrdered = deviation.heldPosition < 0 || !deviation.oldestVersion.isWritten();
     return deviation.heldFingerprint == ABSENT
-        || (deviation.heldPosition < 0 && source.getHistoryFloor() >= 0);
+        || (cannotBeOrdered && Math.max(deviation.heldPosition, 0) <= source.getHistoryFloor());
   }
 
   private static boolean isOlderThanHistory(Deviation deviation) {

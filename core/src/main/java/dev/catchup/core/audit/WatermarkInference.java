@@ -14,9 +14,9 @@ import java.util.Set;
  * Derives a watermark for a copy that stores none. It never falls, so losing the newest records
  * does not read as lag.
  *
- * <p>A copy that may be behind the history can hold an unknown old version whose content the source
- * writes again. There, a record without a position only proposes a candidate, which the entries
- * around it must corroborate.
+ * <p>A copy can hold an old version whose content the source writes again: behind the history, in a
+ * replay, or after a missed write. A record without a position that may be such a version only
+ * proposes a candidate, which the entries around it must corroborate.
  */
 final class WatermarkInference {
   private static final int SAMPLE_SIZE = 64;
@@ -24,13 +24,16 @@ final class WatermarkInference {
   /** Allows for skipped entries, and for those in flight. */
   private static final int MAX_UNREFLECTED_COUNT = 3;
 
+  /** Bounds the cost of a hot key. */
+  private static final int MAX_EARLIER_VERSION_COUNT = 1024;
+
   private static final int REFUTED = -1;
 
   private final SourceShard source;
   private final int projection;
   private long watermark = Positions.BEFORE_FIRST;
   private long candidate = Positions.BEFORE_FIRST;
-  private boolean isCandidateFromChange;
+  private boolean isPartialSampleEnough;
 
   WatermarkInference(SourceShard source, int projection) {
     this.source = source;
@@ -75,11 +78,16 @@ final class WatermarkInference {
     boolean isInHistory = earliestMatch > source.getHistoryFloor();
     if (record.position() >= 0) {
       raiseWatermark(Math.min(earliestMatch, record.position()));
-    } else if (isInHistory && watermark >= source.getHistoryFloor()) {
-      raiseWatermark(earliestMatch);
-    } else if (isInHistory && earliestMatch >= candidate) {
-      isCandidateFromChange = isChange || (isCandidateFromChange && earliestMatch == candidate);
-      candidate = earliestMatch;
+    } else if (isInHistory && watermark < source.getHistoryFloor()) {
+      proposeCandidate(earliestMatch, isChange);
+    } else if (isInHistory && earliestMatch > watermark) {
+      // A record that was not seen to change may predate the watermark by more than the history.
+      if ((!isChange && source.getHistoryFloor() >= 0)
+          || hasEarlierMatch(version, record.fingerprint())) {
+        proposeCandidate(earliestMatch, true);
+      } else {
+        raiseWatermark(earliestMatch);
+      }
     }
   }
 
@@ -92,9 +100,34 @@ final class WatermarkInference {
   void checkCandidate(CopyModel model, long head) {
     if (candidate > watermark
         && (countReflectedWrites(model, candidate) == SAMPLE_SIZE
-            || (isCandidateFromChange && countReflectedWrites(model, head) != REFUTED))) {
+            || (isPartialSampleEnough && countReflectedWrites(model, head) != REFUTED))) {
       watermark = candidate;
     }
+    if (watermark >= source.getHistoryFloor()) {
+      candidate = watermark; // A refuted candidate must not displace lower ones.
+    }
+  }
+
+  private void proposeCandidate(long position, boolean allowsPartialSample) {
+    if (position >= candidate) {
+      isPartialSampleEnough =
+          allowsPartialSample || (isPartialSampleEnough && position == candidate);
+      candidate = position;
+    }
+  }
+
+  /** Returns whether a version before {@code start} had the content, which a replay may restore. */
+  private boolean hasEarlierMatch(SourceVersion start, long fingerprint) {
+    SourceVersion version = start;
+    for (int count = 0;
+        count < MAX_EARLIER_VERSION_COUNT && source.hasPreviousVersion(version);
+        count++) {
+      version = source.getReplacedVersion(version.entryIndex(), projection);
+      if (version.fingerprint() == fingerprint) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Samples the last distinct writes through {@code position}; may return {@link #REFUTED}. */

@@ -13,6 +13,9 @@ public final class Gap {
   long lastSeenRound;
   final long firstSeenRound;
 
+  /** The rounds that showed the gap, rather than presumed it. */
+  long readCount;
+
   /** Whether the previous complete round found the key correct at this gap's position. */
   final boolean wasVerified;
 
@@ -40,6 +43,7 @@ public final class Gap {
     validUntil = evidence.validUntil();
     searchedPosition = evidence.searchedPosition();
     firstWatermark = watermark;
+    readCount = evidence.isPresumed() ? 0 : 1;
     firstSeenRound = round;
     lastSeenRound = round;
   }
@@ -54,6 +58,7 @@ public final class Gap {
 
   /** Takes over the evidence of a later round in which the key has not moved forward. */
   void updateEvidence(GapEvidence later) {
+    readCount = later.isPresumed() ? 0 : readCount + 1;
     if (isConfirmed) {
       validUntil = later.validUntil();
     } else {

@@ -10,7 +10,7 @@ public record GapRules(boolean isWatermarkContiguous, Duration gapTimeout) {
    * @param readAfterNanos a time before which the present snapshot was certainly not taken
    */
   boolean isConfirmable(Gap gap, long readAfterNanos) {
-    boolean isSecondRead = gap.lastSeenRound > gap.firstSeenRound;
+    boolean isSecondRead = gap.readCount > 1;
     return isSecondRead
         && (cannotBeInFlight(gap, readAfterNanos)
             || hasTimedOut(gap.firstSeenNanos, readAfterNanos));

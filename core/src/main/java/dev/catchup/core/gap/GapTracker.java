@@ -229,6 +229,7 @@ public final class GapTracker {
                 : gap.evidence.isStated() == isStated);
     if (isUnchanged) {
       gap.lastSeenRound = roundNumber;
+      gap.readCount++;
       // The key has no new version to search.
       gap.searchedPosition = gap.searchedPosition == previousHead ? head : gap.searchedPosition;
     }

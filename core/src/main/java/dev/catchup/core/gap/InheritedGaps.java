@@ -75,6 +75,16 @@ final class InheritedGaps {
 
   /** A key that has moved forward since {@code single} is a new gap. */
   private static boolean hasMovedForward(Gap gap, GapGroup single) {
+    // Where the history lacks the held version, only the record's own position shows the move.
+    long heldPosition =
+        single.isConfirmed()
+            ? single.toPosition() - 1
+            : Math.max(single.validUntil(), single.firstKey().foundPosition());
+    if (gap.validUntil == Positions.NONE
+        && gap.evidence.isOlderVersion()
+        && gap.evidence.foundPosition() > heldPosition) {
+      return true;
+    }
     // A tracker with a shorter history may not have known up to where the same record is correct.
     boolean isSameRecord =
         single.validUntil() == Positions.NONE

@@ -1,0 +1,140 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lag must not become a finding when content repeats or the history lacks a version. */
+class AmbiguousLagTest {
+  @Test
+  void treatsCompactedDeleteThatLeftTheHistoryAsLag() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.skipWrite(5, null);
+    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.replaceSession(null);
+
+    assertThat(fixture.runRounds(60).gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void infersNoWatermarkFromUnchangedRecordWhoseValueRepeats(boolean hasFailover) {
+    AuditFixture fixture = createPositionlessCopy();
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.commitEntry(100, 5, 77); // Compaction removes it before the copy reads it.
+    for (int key = 10; key < 30; key++) {
+      fixture.commitEntry(fixture.head + 1, key, -1);
+    }
+    fixture.commitEntry(fixture.head + 1, 5, 5);
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.putRecord(10, Positions.NONE, -1);
+    AuditResult before = fixture.runRounds(2);
+    assertThat(before.watermark()).isEqualTo(101);
+    if (hasFailover) {
+      fixture.replaceSession(before);
+    }
+
+    AuditResult result = fixture.runRounds(60);
+    assertThat(result.gaps()).as("watermark %d", result.watermark()).isEmpty();
+  }
+
+  @Test
+  void infersNoWatermarkFromReplayedValueThatRepeats() {
+    AuditFixture fixture = createPositionlessCopy();
+    fixture.commitEntry(100, 99, 77);
+    fixture.putRecord(99, Positions.NONE, 77);
+    fixture.runRound();
+    for (int key = 10; key < 30; key++) {
+      fixture.commitEntry(fixture.head + 1, key, -1);
+    }
+    fixture.commitEntry(fixture.head + 1, 99, 99);
+    fixture.putRecord(99, Positions.NONE, 99); // The applier replays positions 99 and 100.
+    fixture.runRound();
+    fixture.putRecord(99, Positions.NONE, 77);
+
+    AuditResult result = fixture.runRounds(60);
+    assertThat(result.gaps()).as("watermark %d", result.watermark()).isEmpty();
+  }
+
+  @Test
+  void findsSkipThatOnlyARepeatedValueFollows() {
+    AuditFixture fixture = createPositionlessCopy();
+    fixture.commitEntry(100, 99, 77);
+    fixture.putRecord(99, Positions.NONE, 77);
+    fixture.runRound();
+    fixture.commitEntry(101, 10, -1);
+    fixture.commitEntry(102, 99, 99);
+    fixture.putRecord(99, Positions.NONE, 99);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .singleElement()
+        .matches(gap -> gap.fromPosition() == 101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {43, 50})
+  void restartsAgeOfKeyThatMovedForwardBehindTheHistory(int roundCount) {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(5, 77);
+    AuditResult before = fixture.runRounds(roundCount);
+    fixture.replicateWrite(5, 78);
+    fixture.skipWrite(5, 79);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(before);
+
+    assertThat(listConfirmed(fixture.runRounds(6))).noneMatch(gap -> gap.fromPosition() == 102);
+  }
+
+  @Test
+  void confirmsNoPresumedGapWhileALaterInsertIsInFlight() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 77); // In flight; the copy then applies it and the delete.
+    AuditResult unconfirmed = fixture.runRound();
+    fixture.skipWrite(500, null);
+    fixture.commitEntry(fixture.head + 1, 500, 78);
+    fixture.source.beginSnapshot(fixture.head, null);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(unconfirmed);
+    fixture.runRounds(60);
+    fixture.copy.setWatermark(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRound())).isEmpty();
+  }
+
+  @Test
+  void givesNoRangeAgeToEntryInFlightAboveTheEarlierWatermark() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    for (int key = 200; key < 240; key++) {
+      fixture.skipWrite(key, 1);
+    }
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(null);
+    AuditResult before = fixture.runRounds(43);
+    fixture.skipWrite(500, 1);
+    fixture.source.beginSnapshot(fixture.head, null);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(before);
+
+    assertThat(listConfirmed(fixture.runRounds(6))).noneMatch(gap -> gap.toPosition() == 140);
+  }
+
+  private static AuditFixture createPositionlessCopy() {
+    AuditFixture fixture = new AuditFixture(false);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(key, key, key);
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(99);
+    return fixture;
+  }
+}
