@@ -29,15 +29,12 @@ final class Json {
 
   /** Returns a response whose body is one object with the given properties. */
   static HttpResponse createResponse(HttpStatus status, Consumer<JsonGenerator> writeProperties) {
-    return createAggregatedResponse(status, writeProperties).toHttpResponse();
+    return HttpResponse.of(status, MediaType.JSON_UTF_8, createBody(writeProperties));
   }
 
   static AggregatedHttpResponse createAggregatedResponse(
       HttpStatus status, Consumer<JsonGenerator> writeProperties) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream(1024);
-    writeLine(body, writeProperties);
-    return AggregatedHttpResponse.of(
-        status, MediaType.JSON_UTF_8, HttpData.wrap(body.toByteArray()));
+    return AggregatedHttpResponse.of(status, MediaType.JSON_UTF_8, createBody(writeProperties));
   }
 
   /** Writes one object with the given properties, and a line break. */
@@ -111,6 +108,12 @@ final class Json {
 
   static String formatEnum(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static HttpData createBody(Consumer<JsonGenerator> writeProperties) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(1024);
+    writeLine(body, writeProperties);
+    return HttpData.wrap(body.toByteArray());
   }
 
   private static void writeNumberOrNull(

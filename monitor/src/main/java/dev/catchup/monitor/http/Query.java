@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** The validated parameters of one request. An empty value counts as absent. */
 final class Query {
   private static final int MAX_NOTE_LENGTH = 1_000;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
   private final QueryParams parameters;
 
@@ -58,7 +60,7 @@ final class Query {
   }
 
   static int parseNumber(String name, String value) {
-    if (!value.matches("[0-9]{1,9}")) {
+    if (!NUMBER.matcher(value).matches()) {
       throw createError(name + " must be an integer from 0 to 999999999, but is '" + value + "'");
     }
     return Integer.parseInt(value);
