@@ -2,7 +2,7 @@
 
 ## Problem
 
-The goals are 10,000 status queries per second at a p99 of 10 ms, and 200,000 view-shards on one core. Every run below had
+The goals are 10,000 status queries per second at a p99 of 10 ms, and 200,000 view-shards on one core. Unless stated, the runs had
 four vCPUs for three monitors, 200 stand-in agents and the client, on a 32-vCPU machine with a load average of 40 to 85.
 Profiles are from async-profiler.
 
@@ -44,6 +44,25 @@ The queried monitor's CPU time barely fell. A likely reason is that an overloade
 | Huge pages | p99 60 against 53 ms |
 | ZGC | p99 108 against 53 ms, and later 252 against 24 ms. It let the heap grow to its limit of 4 GB |
 | Generational Shenandoah | p99 14.6 against 23.5 ms. Not the default, because not every JDK has it, and its memory use was not measured |
+
+## Allocation and collector settings
+
+Each row is one change to `d5ee9c8`. They ran in turn, three times, for 20 s, at a load average of 47 to 119.
+
+| Change | p99 (ms) | Allocation (MB/s) | Pauses in 20 s (ms) | Resident (MB) |
+|---|---|---|---|---|
+| None | 24, 22, 9.0 | 191, 191, 192 | 179, 385, 166 | 604, 527, 493 |
+| A precompiled pattern, and one copy of the headers less (`720638b`, kept) | 19, 12, 37 | 175, 172, 172 | 301, 148, 355 | 507, 644, 592 |
+| `-Xmn640m -Xms768m -XX:MaxTenuringThreshold=2` | 11, 13, 20 | 191, 191, 192 | 70, 103, 89 | 1,001, 996, 1,007 |
+| Generational Shenandoah, soft limit 512 MB | 32, 33, 52 | | | 1,156, 1,099, 1,102 |
+
+No change moved p99 beyond the machine's noise. The larger young generation cut the pause time to about a third, but still
+missed the goal and would cost every monitor 450 MB, so the settings stay. Without the lower tenuring threshold, a larger one
+paused for 30 ms. Shenandoah gave 7.1 ms once, at a load average of 20, and was the worst under load.
+
+Single runs gave 15 ms without concurrent class unloading, 14 ms with compact object headers, 14 ms with a heap that never
+shrinks, 19 ms with huge pages and 29 ms with two collector threads, against 12 ms unchanged. Cores matter more: on six
+vCPUs, one run of the unchanged code gave 6.1 ms. That, and no change to the product, explains the figures in `docs/performance.md`.
 
 ## What is left
 

@@ -93,6 +93,10 @@ ready, so a leader withdraws its bound once an entry has waited for 15 s.
 | [Recovery](monitor-recovery.md) after a start, a failed or diverged log, or an unrecorded loss | That monitor |
 | A rebuild of the findings | Its view-shards |
 
+The first cause should be rare on a shared disk. Three files on one busy ext4 disk were synced at the same moment, 11,695
+times. Of the 21 rounds that took over 100 ms, the last two syncs ended within 50 ms of each other in 20. None took over
+0.5 s, so this says little about longer stalls.
+
 A read takes these locks, none of which is held across a disk write in normal operation: the barrier's, the applied
 position's, `CommitTracker`'s, `ReachedAgents`', Ratis's for its configuration and its log, and the state's. The log's lock
 does wait for the disk once the write queue is full, but the proposer appends one batch at a time. Votes are synced under
