@@ -81,6 +81,13 @@ class Availability:
             if {loss["process"] for loss in losses if abs(loss["start"] - time) < 1} >= set(processes)
         ]
 
+    def get_next_quorum_time(self, time):
+        """Returns the time of the first tick, from that of time, at which a majority of the monitors had recovered."""
+        down_ticks = [self._possible[self._plan["driver_host"], monitor] for monitor in MONITORS]
+        for tick in itertools.count(math.floor(time / TICK_SECONDS)):
+            if 2 * sum(tick in ticks for ticks in down_ticks) < len(MONITORS):
+                return tick * TICK_SECONDS
+
     def is_undisturbed(self, view, monitor, time):
         tick = round(time / TICK_SECONDS)
         return tick not in self._stopped_ticks[view] and tick not in self._monitor_ticks[monitor]

@@ -75,20 +75,27 @@ class _Case:
         return stays_behind and self._is_undecidable(rebuild_end) and is_timely
 
     def is_late_closing_excused(self, time):
-        """Late closing: the finding's own key cannot be judged, or it is a range and an agent has restarted."""
+        """Late closing: an undecidable key or, after an agent's restart, a range or a repair that no quorum saw."""
         clock_ticks = sorted(self._availability.get_clock_ticks(self._view, self.gap.end, time))
         # A key that was first listed after the close timeout is a false finding, not a late closing.
         close_deadline = clock_ticks[: int(CLOSE_TIMEOUT_SECONDS / TICK_SECONDS)][-1] * TICK_SECONDS
         if not any(self.gap.key in item.keys for item in self._select_listings(self.gap.start, close_deadline)):
             return False
-        return any(self._may_contain_undecidable_key(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
+        return any(self._may_stay_open(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
 
-    def _may_contain_undecidable_key(self, time):
+    def _may_stay_open(self, time):
         if self._decidability.is_history_unavailable(time):
             return True
         is_behind = self._decidability.is_on_compacted_log(time) or self._decidability.list_agents_without_history(time)
         restarts = self._availability.list_restarts([COPY_AGENT, *SOURCE_AGENTS], self.gap.start, time)
-        return bool(is_behind and restarts) and self._is_listed_in_range(time)
+        return bool(is_behind and restarts) and (self._is_repair_unreported() or self._is_listed_in_range(time))
+
+    def _is_repair_unreported(self):
+        """The monitors were down at the repair, and an agent restarted before they returned."""
+        report_time = self.gap.end + OBSERVATION_SECONDS
+        return_time = self._availability.get_next_quorum_time(report_time)
+        restarts = self._availability.list_restarts([COPY_AGENT, *SOURCE_AGENTS], self.gap.end, return_time)
+        return return_time > report_time and bool(restarts)
 
     def _is_listed_in_range(self, end):
         listings = self._select_listings(self.gap.start, end)
