@@ -30,15 +30,19 @@ class Decidability:
     def is_on_compacted_log(self, time):
         return self._truth.plan["source"] == "kafka-compacted" and self._is_lagging(time)
 
+    def is_superseded(self, time):
+        version = self._get_last_version(time)
+        return version is not None and version.position > self._history.get_progress(time)
+
     def is_history_unavailable(self, time):
         """The copy is behind a history, and the key may have been written since the copy's watermark."""
         agents = self.list_agents_without_history(time)
-        return bool(agents) and (self._is_superseded(time) or self._has_snapshot_position(agents, time))
+        return bool(agents) and (self.is_superseded(time) or self._has_snapshot_position(agents, time))
 
     def is_lag_by_compaction(self, row, time):
         """row is absent or an older version. Wrong content is covered only by is_history_unavailable."""
         is_wrong_content = row is not None and row[0] < 0
-        return not is_wrong_content and self.is_on_compacted_log(time) and self._is_superseded(time)
+        return not is_wrong_content and self.is_on_compacted_log(time) and self.is_superseded(time)
 
     def may_hidden_entry_end_gap(self, gap_start, time):
         """Every source agent missed entries. In PostgreSQL, the watermark must also have passed those that one saw."""
@@ -55,10 +59,6 @@ class Decidability:
     def _get_last_version(self, time):
         versions = self._history.source_log.get_versions(self._key)
         return next((entry for entry in reversed(versions) if entry.earliest <= time), None)
-
-    def _is_superseded(self, time):
-        version = self._get_last_version(time)
-        return version is not None and version.position > self._history.get_progress(time)
 
     def _has_snapshot_position(self, agents, time):
         """A PostgreSQL snapshot dates neither an absent key, nor a row that is newer than the agent's checkpoint."""

@@ -3,7 +3,7 @@
 import functools
 import itertools
 
-from checker.availability import TICK_SECONDS
+from checker.availability import RECOVERY_SECONDS, TICK_SECONDS
 from checker.decidability import OBSERVATION_SECONDS, Decidability
 from checker.finding_rules import CLOSE_TIMEOUT_SECONDS, DETECTION_TIMEOUT_SECONDS
 from checker.listings import list_named_keys
@@ -13,6 +13,9 @@ from workload.sources import get_shard
 
 # A rebuild gives a copy that is behind the history this long to catch up.
 REBUILD_GRACE_SECONDS = 10
+# Any more unconfirmed gaps are listed as ranges.
+MAX_SINGLE_GAP_COUNT = 32
+AGENTS = [COPY_AGENT, *SOURCE_AGENTS]
 
 
 class Limits:
@@ -60,6 +63,12 @@ class _Case:
         losses = self._availability.list_disk_losses([COPY_AGENT], self.gap.start, end)
         return self._is_timely_between([time for time in losses if self._is_total_crash(time)], end)
 
+    def is_range_excused(self, end):
+        """Behind the history: when an agent fails, a rewritten key in a range of unconfirmed gaps loses its age."""
+        outages = [outage for outage in self._availability.outages if outage["process"] in AGENTS]
+        times = [outage["start"] for outage in outages if self.gap.start < outage["start"] < end]
+        return self._is_timely_between(sorted(filter(self._is_rewritten_in_range, times)), end)
+
     def is_loss_excused(self, time):
         """Loss of most disks: the copy agent lost its disk too, and no reply has named the key since the rebuild."""
         monitor_losses = self._availability.list_disk_losses(MONITORS, self.gap.start, time)
@@ -87,14 +96,14 @@ class _Case:
         if self._decidability.is_history_unavailable(time):
             return True
         is_behind = self._decidability.is_on_compacted_log(time) or self._decidability.list_agents_without_history(time)
-        restarts = self._availability.list_restarts([COPY_AGENT, *SOURCE_AGENTS], self.gap.start, time)
+        restarts = self._availability.list_restarts(AGENTS, self.gap.start, time)
         return bool(is_behind and restarts) and (self._is_repair_unreported() or self._is_listed_in_range(time))
 
     def _is_repair_unreported(self):
         """The monitors were down at the repair, and an agent restarted before they returned."""
         report_time = self.gap.end + OBSERVATION_SECONDS
         return_time = self._availability.get_next_quorum_time(report_time)
-        restarts = self._availability.list_restarts([COPY_AGENT, *SOURCE_AGENTS], self.gap.end, return_time)
+        restarts = self._availability.list_restarts(AGENTS, self.gap.end, return_time)
         return return_time > report_time and bool(restarts)
 
     def _is_listed_in_range(self, end):
@@ -104,6 +113,13 @@ class _Case:
         lines = (line for item in listings for line in item.export_lines if line["key"] == self.gap.key)
         is_first_key = any(finding["first_key"] == self.gap.key for finding in ranges)
         return is_first_key or any(line["finding_id"] in range_ids for line in lines)
+
+    def _is_rewritten_in_range(self, time):
+        listings = self._select_listings(time - OBSERVATION_SECONDS, time + OBSERVATION_SECONDS)
+        has_ranges = any(item.unconfirmed_gap_count > MAX_SINGLE_GAP_COUNT for item in listings)
+        failover_time = time + RECOVERY_SECONDS
+        is_behind = bool(self._decidability.list_agents_without_history(failover_time))
+        return has_ranges and is_behind and self._decidability.is_superseded(failover_time)
 
     def _select_listings(self, start, end):
         return [item for item in self._listings if start < item.reply["sent"] and item.reply["received"] < end]
@@ -137,6 +153,7 @@ _LIMITS = {
     "P2 gap_not_reported": {
         "history_or_compaction": _Case.is_unseen_gap_excused,
         "missed_entries": _Case.is_seen_gap_excused,
+        "unconfirmed_range": _Case.is_range_excused,
         "two_failures": _Case.is_age_restart_excused,
     },
     "P4 finding_forgotten": {"loss_of_most_disks": _Case.is_loss_excused},

@@ -14,6 +14,7 @@ class Listing:
     keys: set
     is_complete: bool
     export_lines: list = field(default_factory=list)
+    unconfirmed_gap_count: int = 0
 
 
 def extract_listings(truth, replies):
@@ -23,7 +24,9 @@ def extract_listings(truth, replies):
         for verdict in list_verdicts(reply):
             view_shard = verdict["view"], verdict["shard"]
             keys = _list_covered_keys(truth, view_shard, verdict["findings"])
-            listings[view_shard].append(Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum"))
+            listing = Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum")
+            listing.unconfirmed_gap_count = sum(gap["record_count"] for gap in verdict["unconfirmed_gaps"])
+            listings[view_shard].append(listing)
         path, body = reply["request"][0], reply["body"]
         for view_shard in listings if reply["code"] == 200 else []:
             if path == "findings":
