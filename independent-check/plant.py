@@ -10,6 +10,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+from checker.limits import Limits
+from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
 from checker.verdict_rules import list_verdicts
@@ -67,6 +69,17 @@ def remove_findings(reply):
     return change_verdicts(lambda verdict: verdict["findings"], lambda _: {"findings": []})(reply)
 
 
+def keep_closed_findings():
+    findings_by_view_shard = {}
+
+    def build_changes(verdict):
+        findings = findings_by_view_shard.setdefault((verdict["view"], verdict["shard"]), {})
+        findings.update({finding["id"]: finding for finding in verdict["findings"][:1]})
+        return {"findings": verdict["findings"] + list(findings.values())}
+
+    return change_verdicts(has_status("MISSING"), build_changes)
+
+
 def has_status(status):
     return lambda verdict: verdict["status"] == status
 
@@ -101,6 +114,7 @@ FALSIFICATIONS = {
     "findings acknowledgement_lost": change_findings(
         lambda finding: finding["acknowledgement"], {"acknowledgement": None}
     ),
+    "findings not_closed": keep_closed_findings(),
     "findings id_reused": change_findings(bool, {"id": "f-1"}),
     "status caught_up_while_behind": change_verdicts(has_status("LAGGING"), lambda _: HEALTHY),
     "status healthy_with_gap": change_verdicts(has_status("MISSING"), lambda _: HEALTHY | {"status": "LAGGING"}),
@@ -113,7 +127,9 @@ FALSIFICATIONS = {
 
 
 def count_violations(truth, replies):
-    return Counter(rule for rule, _, _ in find_violations(truth, replies))
+    """Omits documented limits, so that a limit that covers too much makes a falsification go unnoticed."""
+    limits = Limits(truth, extract_listings(truth, replies))
+    return Counter(violation[0] for violation in find_violations(truth, replies) if not limits.find_limit(*violation))
 
 
 def main():
