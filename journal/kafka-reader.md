@@ -86,6 +86,11 @@ All 207 flips on a follower gave the right records with both. The exception was 
 `IllegalArgumentException`, without naming a partition, if a response ends with a negative offset. The reader now finds
 that partition with a raw fetch.
 
+36 new topics with 600 flips on the leader then gave two wrong results, both with `delete.retention.ms=0` and the leader
+that never compacts: the followers had dropped a hidden abort marker, and a hidden tombstone. For the first, the consumer
+is now also positioned again after an unfilled edge if it dropped a transactional batch; the program was not run again.
+The second remains, because no broker returns that tombstone.
+
 The cost, as seconds until 100 partitions (2M entries of 260 bytes, skewed keys, 0.85M left on the leader) are at their
 heads. The reader had a counting sink and shared three cores with the brokers; the runs alternated.
 

@@ -74,11 +74,11 @@ final class HoleFill {
     return edgeOffsetCount;
   }
 
-  /** Returns the union with {@code leaderRecords} below {@code endOffset}, in offset order. */
+  /** Returns the union with {@code leaderRecords}, in offset order. */
   List<ConsumerRecord<byte[], byte[]>> mergeRecords(
-      List<ConsumerRecord<byte[], byte[]>> leaderRecords, long endOffset) {
+      List<ConsumerRecord<byte[], byte[]>> leaderRecords) {
     leaderRecords.forEach(record -> records.put(record.offset(), record));
-    return List.copyOf(records.headMap(endOffset).values());
+    return List.copyOf(records.values());
   }
 
   /**

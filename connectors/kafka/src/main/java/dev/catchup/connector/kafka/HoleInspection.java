@@ -47,6 +47,7 @@ final class HoleInspection {
   /** The end of the last hole that transactions do not explain, or 0. */
   private long compactionEndOffset;
 
+  private boolean hasAbortedBatch;
   private @Nullable String failure;
   private boolean isCorrupt;
 
@@ -99,6 +100,13 @@ final class HoleInspection {
 
   boolean hasEdge() {
     return !edges.isEmpty();
+  }
+
+  /**
+   * Returns the first edge, if the consumer may have dropped a batch for lack of a marker in it.
+   */
+  @Nullable OffsetRange findEdgeBeforeAbort() {
+    return hasAbortedBatch && hasEdge() ? edges.getFirst() : null;
   }
 
   boolean hasEdgeAbove(long offset) {
@@ -273,6 +281,7 @@ final class HoleInspection {
       }
     }
     if (hole.endOffset() > header.baseOffset()) {
+      hasAbortedBatch |= batch.isTransactional() && !batch.isControlBatch();
       Integer recordCount = batch.countOrNull();
       if (recordCount == null || recordCount < header.nextOffset() - header.baseOffset()) {
         compactionEndOffset = Math.min(hole.endOffset(), header.nextOffset());

@@ -169,16 +169,15 @@ final class PartitionLog {
     if (holes.hasCompaction()) {
       compaction.recordHole();
     }
-    if (fill == null) {
+    OffsetRange edge = holes.findEdgeBeforeAbort();
+    if (fill == null && edge != null) {
+      deliverPrefix(records, edge.endOffset(), sink);
+    } else if (fill == null) {
       deliverRecords(records, next, sink);
     } else if (fill.coversRange() && !holes.hasEdge()) {
-      deliverRecords(fill.mergeRecords(records, next.offset()), next, sink);
+      deliverRecords(fill.mergeRecords(records), next, sink);
     } else {
-      // An edge may hide an abort marker, without which the consumer drops committed batches.
-      OffsetAndMetadata fillEnd = new OffsetAndMetadata(fill.getNextOffset());
-      deliverRecords(fill.mergeRecords(records, fillEnd.offset()), fillEnd, sink);
-      lastEpoch = NO_EPOCH;
-      consumer.seek(partition, fillEnd);
+      deliverPrefix(fill.mergeRecords(records), fill.getNextOffset(), sink);
     }
   }
 
@@ -265,6 +264,19 @@ final class PartitionLog {
     long offset = isRereadingLastEntry ? nextOffset - 1 : nextOffset;
     consumer.seek(partition, new OffsetAndMetadata(offset, epoch, ""));
     isPositioned = true;
+  }
+
+  /**
+   * Drops the poll from {@code endOffset} on, and fetches it again. An edge may hide an abort
+   * marker, without which a fetch from below it drops committed batches.
+   */
+  private void deliverPrefix(
+      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceSink sink) {
+    OffsetAndMetadata end = new OffsetAndMetadata(endOffset);
+    deliverRecords(
+        records.stream().filter(record -> record.offset() < endOffset).toList(), end, sink);
+    lastEpoch = NO_EPOCH;
+    consumer.seek(partition, end);
   }
 
   private void deliverRecords(

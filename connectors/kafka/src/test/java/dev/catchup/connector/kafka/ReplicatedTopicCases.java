@@ -192,9 +192,10 @@ abstract class ReplicatedTopicCases {
     }
   }
 
-  @Test
-  void deliversTransactionThatFollowsHiddenAbortMarker() throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void deliversTransactionThatFollowsHiddenAbortMarker(int replicaCount) throws Exception {
+    topic = fixture.useNewTopic(List.of(0, 2).subList(0, replicaCount), UNCLEANED);
     try (var transactions = cluster.createProducer(Map.of("transactional.id", topic))) {
       transactions.initTransactions();
       transactions.beginTransaction();
@@ -215,6 +216,8 @@ abstract class ReplicatedTopicCases {
   @Test
   void restoresNeitherAbortedNorDeletedRecordFromUncompactedFollower() throws Exception {
     useCleanedTopic(List.of(0, 2));
+    // Offset 0 is at a segment edge, whichever markers the cleaner keeps.
+    sendRecord(producer, 0, "deleted", "{}");
     try (var transactions = cluster.createProducer(Map.of("transactional.id", topic))) {
       transactions.initTransactions();
       transactions.beginTransaction();
@@ -229,7 +232,8 @@ abstract class ReplicatedTopicCases {
     sendRecord(producer, 0, "b", DOCUMENT);
     waitForRemoval(0, "deleted");
     assertThat(readShard().entries)
-        .startsWith("deleted=" + DOCUMENT, "a=" + DOCUMENT, "deleted=null", "b=" + DOCUMENT);
+        .startsWith(
+            "deleted={}", "deleted=" + DOCUMENT, "a=" + DOCUMENT, "deleted=null", "b=" + DOCUMENT);
 
     // The follower now fails after it has supplied the deleted record.
     SegmentFiles files = getFiles(2, 0);
