@@ -309,7 +309,9 @@ public final class AuditSession {
             isLagKnown ? lag.entryCount() : -1,
             coversEveryKey,
             omitsOnlyDeferredKeys,
-            omitsOnlyDeferredKeys ? tracker.listJudgedInheritedGroupIds() : Set.of(),
+            omitsOnlyDeferredKeys || hasUnconfirmedRange(gaps)
+                ? tracker.listJudgedInheritedGroupIds()
+                : Set.of(),
             tracker.isSettled(),
             tracker.getId(),
             tracker.getRoundNumber(),
@@ -319,6 +321,10 @@ public final class AuditSession {
     lastResult = result;
     isModelJudged = true;
     return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
+  }
+
+  private static boolean hasUnconfirmedRange(List<GapGroup> gaps) {
+    return gaps.stream().anyMatch(group -> !group.isConfirmed() && group.recordCount() > 1);
   }
 
   private boolean isAwaitingCatchUp(DeviationJudge judge, long watermark, long nowNanos) {

@@ -295,6 +295,7 @@ public final class GapTracker {
           .flatMap(InheritedGaps::streamConfirmedGroups)
           .filter(
               group -> group.toPosition() <= watermark && !unjudgedGroupIds.contains(group.id()))
+          .filter(group -> !hasUnconfirmedFirstKey(group))
           .forEach(group -> judgedInheritedGroupIds.add(group.id()));
     }
     if (isComplete && !hasUnjudgedInheritedGap) {
@@ -361,6 +362,11 @@ public final class GapTracker {
   private void markUnjudged(GapGroup group) {
     unjudgedGroupIds.add(group.id());
     hasUnjudgedSparseRange |= group.recordCount() != group.toPosition() - group.fromPosition() + 1;
+  }
+
+  private boolean hasUnconfirmedFirstKey(GapGroup group) {
+    Gap gap = gaps.get(group.firstKey().id());
+    return gap != null && !gap.isConfirmed && gap.validUntil < group.toPosition();
   }
 
   private boolean isUntrackedRangeListed() {

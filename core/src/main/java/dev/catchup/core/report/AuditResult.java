@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param omitsOnlyDeferredKeys whether an incomplete result omits only keys that cannot be judged
  *     until the copy advances, and that were in no group of this tracker; it then shows the repair
  *     of this tracker's groups
- * @param inheritedGroupIds if {@code omitsOnlyDeferredKeys}, the groups of earlier trackers that
- *     the same holds for
+ * @param inheritedGroupIds the groups of earlier trackers whose keys this one has judged. Listed
+ *     only if {@code omitsOnlyDeferredKeys}, or beside an unconfirmed range, which names no keys
  * @param isSettled whether every gap that existed when the audit session began is in a confirmed
  *     group or has ended; until then, one that was a finding may be unlisted or unconfirmed. For a
  *     copy that stays behind the history, only the gaps that can be judged count

@@ -67,7 +67,10 @@ final class RepairRule {
     if (recorded.recordCount() > 1) {
       return resolveAgainst(result.gaps(), recorded);
     }
-    return isKeyListed(recorded) ? Optional.empty() : resolveAgainst(rangeGroups, recorded);
+    // A tracker that knew of the finding would have confirmed its key's gap.
+    List<GapGroup> ranges =
+        isKnown ? rangeGroups.stream().filter(GapGroup::isConfirmed).toList() : rangeGroups;
+    return isKeyListed(recorded) ? Optional.empty() : resolveAgainst(ranges, recorded);
   }
 
   private boolean isKeyListed(GapGroup recorded) {

@@ -139,6 +139,22 @@ class CompactedLogTest {
   }
 
   @Test
+  void showsRepairDuringFailoverBesideAnUnconfirmedRange() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.deleteRecord(10);
+    AuditResult confirmed = fixture.runRounds(50);
+    for (int key = 200; key < 240; key++) {
+      fixture.skipWrite(key, 1);
+    }
+    fixture.putRecord(10, 10, 10);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(confirmed);
+
+    assertThat(fixture.runRounds(3).inheritedGroupIds())
+        .containsExactly(confirmed.gaps().getFirst().id());
+  }
+
+  @Test
   void showsRepairWhileAnotherKeyIsDeferred() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);

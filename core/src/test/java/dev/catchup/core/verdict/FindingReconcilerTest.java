@@ -72,6 +72,17 @@ class FindingReconcilerTest {
   }
 
   @Test
+  void closesAFindingInsideAnUnconfirmedRangeOnlyIfTheTrackerJudgedIt() {
+    GapGroup range = MonitorFixture.createGroup(0, 30, 50, false, 0);
+    monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
+    monitor.commitResult(buildResult(2, 1, range));
+    assertOpenFindings(1L);
+
+    monitor.commitResult(buildResult(2, 2, range).withDeferredKeys(1L).withComplete(true));
+    assertOpenFindings();
+  }
+
+  @Test
   void closesAFindingOnlyOnALaterCompleteResult() {
     monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
 
