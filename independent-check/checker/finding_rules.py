@@ -32,10 +32,10 @@ def check_findings(truth, listings):
 
 
 def _is_gap_listed(history, gap, listing):
-    """The source ends a gap by returning to the copy's row. That gap's finding does not report the key's next gap."""
+    """The finding of a key's earlier gap, at a position through which the key is now correct, does not count."""
     if gap.key not in listing.keys:
         return False
-    if not any(other.row == gap.row and other.limit < gap.limit for other in history.certain_gaps[gap.key]):
+    if not any(other.limit < gap.limit for other in history.certain_gaps[gap.key]):
         return True
     return max(list_stated_positions(listing, gap.key), default=math.inf) > gap.limit
 
