@@ -35,9 +35,11 @@ class Decidability:
         return version is not None and version.position > self._history.get_progress(time)
 
     def is_history_unavailable(self, time):
-        """The copy is behind a history, and the key may have been written since the copy's watermark."""
+        """The copy is behind a history, and the source lacks the key or may have written it since the watermark."""
         agents = self.list_agents_without_history(time)
-        return bool(agents) and (self.is_superseded(time) or self._has_snapshot_position(agents, time))
+        version = self._get_last_version(time)
+        is_absent = version is None or version.changes[self._key] is None
+        return bool(agents) and (is_absent or self.is_superseded(time) or self._has_snapshot_position(agents, time))
 
     def is_lag_by_compaction(self, row, time):
         """row is absent or an older version. Wrong content is covered only by is_history_unavailable."""
@@ -61,12 +63,10 @@ class Decidability:
         return next((entry for entry in reversed(versions) if entry.earliest <= time), None)
 
     def _has_snapshot_position(self, agents, time):
-        """A PostgreSQL snapshot dates neither an absent key, nor a row that is newer than the agent's checkpoint."""
+        """A PostgreSQL snapshot does not date a row that is newer than the agent's checkpoint."""
         if self._truth.plan["source"] != "postgresql":
             return False
         version, watermark_time = self._get_last_version(time), self.get_watermark_time(time)
-        if version is None or version.changes[self._key] is None:
-            return True
         for outage in self._truth.availability.list_restarts(agents, watermark_time, time):
             checkpoint_times = {"empty_disk": -math.inf, "old_disk": self._truth.end["start"]}
             if version.latest > checkpoint_times.get(outage["action"], outage["start"] - MAX_CHECKPOINT_AGE_SECONDS):
