@@ -85,12 +85,24 @@ class _Case:
 
     def is_late_closing_excused(self, time):
         """Late closing: an undecidable key or, after an agent's restart, a range or a repair that no quorum saw."""
+        instants = time, time - CLOSE_TIMEOUT_SECONDS
+        return self._is_listed_before_repair(time) and any(map(self._may_stay_open, instants))
+
+    def is_failover_excused(self, time):
+        """Failover: a range that was repaired during one stays open beside an unconfirmed gap."""
+        repair_window = self.gap.end - OBSERVATION_SECONDS, self.gap.end + OBSERVATION_SECONDS
+        return (
+            self._availability.is_source_read_interrupted(*repair_window)
+            and any(item.unconfirmed_gap_count for item in self._select_listings(time - CLOSE_TIMEOUT_SECONDS, time))
+            and self._is_listed_before_repair(time)
+            and self._is_listed_in_range(time)
+        )
+
+    def _is_listed_before_repair(self, time):
+        """A key that was first listed after the close timeout is a false finding, not a late closing."""
         clock_ticks = sorted(self._availability.get_clock_ticks(self._view, self.gap.end, time))
-        # A key that was first listed after the close timeout is a false finding, not a late closing.
         close_deadline = clock_ticks[: int(CLOSE_TIMEOUT_SECONDS / TICK_SECONDS)][-1] * TICK_SECONDS
-        if not any(self.gap.key in item.keys for item in self._select_listings(self.gap.start, close_deadline)):
-            return False
-        return any(self._may_stay_open(instant) for instant in (time, time - CLOSE_TIMEOUT_SECONDS))
+        return any(self.gap.key in item.keys for item in self._select_listings(self.gap.start, close_deadline))
 
     def _may_stay_open(self, time):
         if self._decidability.is_history_unavailable(time):
@@ -149,6 +161,7 @@ class _Case:
         return is_lag or self._decidability.is_history_unavailable(time)
 
 
+_CLOSING_LIMITS = {"late_closing": _Case.is_late_closing_excused, "failover": _Case.is_failover_excused}
 _LIMITS = {
     "P2 gap_not_reported": {
         "history_or_compaction": _Case.is_unseen_gap_excused,
@@ -157,6 +170,6 @@ _LIMITS = {
         "two_failures": _Case.is_age_restart_excused,
     },
     "P4 finding_forgotten": {"loss_of_most_disks": _Case.is_loss_excused},
-    "findings not_closed": {"late_closing": _Case.is_late_closing_excused},
-    "explain missing_for_intact_record": {"late_closing": _Case.is_late_closing_excused},
+    "findings not_closed": _CLOSING_LIMITS,
+    "explain missing_for_intact_record": _CLOSING_LIMITS,
 }
