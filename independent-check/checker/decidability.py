@@ -37,9 +37,9 @@ class Decidability:
     def is_history_unavailable(self, time):
         """The copy is behind a history, and the source lacks the key or may have written it since the watermark."""
         agents = self.list_agents_without_history(time)
-        version = self._get_last_version(time)
-        is_absent = version is None or version.changes[self._key] is None
-        return bool(agents) and (is_absent or self.is_superseded(time) or self._has_snapshot_position(agents, time))
+        if not agents:
+            return False
+        return self._is_unexpected_record(time) or self.is_superseded(time) or self._has_snapshot_position(agents, time)
 
     def is_lag_by_compaction(self, row, time):
         """row is absent or an older version. Wrong content is covered only by is_history_unavailable."""
@@ -62,9 +62,17 @@ class Decidability:
         versions = self._history.source_log.get_versions(self._key)
         return next((entry for entry in reversed(versions) if entry.earliest <= time), None)
 
+    def _is_absent_in_source(self, time):
+        version = self._get_last_version(time)
+        return version is None or version.changes[self._key] is None
+
+    def _is_unexpected_record(self, time):
+        gap = self._history.get_last_possible_gap(self._key, time)
+        return self._is_absent_in_source(time) and gap is not None and time <= gap.end
+
     def _has_snapshot_position(self, agents, time):
         """A PostgreSQL snapshot does not date a row that is newer than the agent's checkpoint."""
-        if self._truth.plan["source"] != "postgresql":
+        if self._truth.plan["source"] != "postgresql" or self._is_absent_in_source(time):
             return False
         version, watermark_time = self._get_last_version(time), self.get_watermark_time(time)
         for outage in self._truth.availability.list_restarts(agents, watermark_time, time):
