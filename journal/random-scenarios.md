@@ -61,8 +61,21 @@ More than 32 unconfirmed gaps are handed over as position ranges, which overlap 
 A trial change passed that scenario. Of the unconfirmed ranges it takes the youngest whose `validUntil` is at most the gap's, and
 none for a key that is listed by itself.
 
-## Open: a finding closes late after a handover
+## A finding closes late after a handover
 
 Generated seed 109 had the same `false_finding`. With the trial change it had `finding_not_closed` instead. A key was repaired
 1 s before its source agent was paused, and its finding stayed open for 24 s, until the shard's other gaps were confirmed.
-`RepairRule` keeps another tracker's finding while an unconfirmed range spans its position.
+`RepairRule` kept another tracker's finding while an unconfirmed range spanned its position. `d6264ca` changed that rule;
+the seed has not been run since.
+
+## Runs of the widened generator
+
+Each run had two cores of a busy machine, at commits from `60e3104` to `eca04fb`.
+
+| Seeds | Outcome |
+|---|---|
+| 1, 2, 3, 5, 101 to 107, 110 to 112, 121, 135 | Passed |
+| 108, 109 | `false_finding`, as above. With the trial change 108 passed |
+| 117 | Passed with the trial change; not run without it |
+| 6 | No violation by the auditor, but 858 of 935 writes/s. After a broker's pause, Kafka refused writes while five restarting monitors saturated the cores |
+| 113 | `finding_not_closed`, **open**. One source agent was down, and the other was `rebuilding` for 19 s after it was ready, which does not stop P2's clock. A build shared the cores; not repeated |

@@ -42,6 +42,9 @@ In `data-faults.yaml`, for which the priority had been introduced, the highest a
 `floods.yaml` still saturates both cores, partly because its clients ask again as soon as they have a list: the monitors now
 send 1,650 MB during the load, against 730 MB. Its `skip_entry` is late because it waits for the preceding fault.
 
+One run of all of `ScenarioIT` at `60e3104` took 42 minutes, and 12 of its 13 tests passed. **`compaction.yaml` failed** with 98.25%
+fresh verdicts: 105 were older than 5 s, all in the first 10 s. On the busier machine it needed 134 s of CPU time instead of 109 s.
+
 ## The margin
 
 A competing process took 30% of each core from the end of start-up. **Both scenarios still fail then**, by less.
