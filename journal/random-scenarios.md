@@ -36,9 +36,9 @@ The product is right, because P4 holds a finding only until its records are corr
 rule, and both gaps have the same key and position. With the [new rule](checker-changes.md) the same recording passes.
 Its first version also ignored a finding that stayed listed for all of the later gap, which overstated a detection time by 12 s.
 
-## Open: a young gap inherits an old range's age
+## A young gap inherited an old range's age
 
-Generated seed 108 had `false_finding`: after a source agent's failure, gaps were confirmed before `gap_timeout`. This is a
+Generated seed 108 had `false_finding`: after a source agent's failure, gaps were confirmed before `gap_timeout`. This was a
 **wrong answer of the product**. In this scenario, 64 findings named entries that had been in flight for at most 24 s. Without
 the kill it passes.
 
@@ -56,10 +56,10 @@ faults:
 ```
 
 More than 32 unconfirmed gaps are handed over as position ranges, which overlap because the position of a skipped key rises.
-`InheritedGaps.applyTo` gives each gap the age of the oldest range that contains it.
+`InheritedGaps.applyTo` gave each gap the age of the oldest range that contains it.
 
-A trial change passed that scenario. Of the unconfirmed ranges it takes the youngest whose `validUntil` is at most the gap's, and
-none for a key that is listed by itself.
+Of the unconfirmed ranges it now takes the youngest whose `validUntil` is at most the gap's, and
+none for a key that is listed by itself. Nor does a sparse confirmed range confirm a gap that may belong to another group.
 
 ## A finding closes late after a handover
 

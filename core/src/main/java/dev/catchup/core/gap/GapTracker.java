@@ -361,7 +361,7 @@ public final class GapTracker {
    */
   private void markUnjudged(GapGroup group) {
     unjudgedGroupIds.add(group.id());
-    hasUnjudgedSparseRange |= group.recordCount() != group.toPosition() - group.fromPosition() + 1;
+    hasUnjudgedSparseRange |= group.isSparse();
   }
 
   private boolean hasUnconfirmedFirstKey(GapGroup group) {

@@ -10,8 +10,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The gaps that an earlier tracker found, so that a failover resets no age and no finding. */
 final class InheritedGaps {
@@ -39,21 +42,23 @@ final class InheritedGaps {
 
   /** Gives an unconfirmed gap the age, and the confirmation, of the group that it continues. */
   void applyTo(Gap gap, boolean canConfirm) {
-    for (GapGroup single : listGroups(gap.evidence.key())) {
+    List<GapGroup> singles = listGroups(gap.evidence.key());
+    for (GapGroup single : singles) {
       if (!hasMovedForward(gap, single)) {
         inheritGroup(gap, single, canConfirm);
       }
     }
+    GapGroup unconfirmed = singles.isEmpty() ? findUnconfirmedRange(gap) : null;
+    if (unconfirmed != null) {
+      inheritGroup(gap, unconfirmed, canConfirm);
+    }
+    boolean mayBeInOtherGroup = !singles.isEmpty() || unconfirmed != null;
     for (GapGroup range : rangeGroups) {
-      if (isInRange(gap, range)) {
+      if (range.isConfirmed()
+          && isInRange(gap, range)
+          && !(range.isSparse() && mayBeInOtherGroup)) {
         inheritGroup(gap, range, canConfirm);
       }
-    }
-    if (snapshotPosition != Positions.NONE && listGroups(gap.evidence.key()).isEmpty()) {
-      rangeGroups.stream()
-          .filter(range -> !range.isConfirmed() && mayBeInRangeAcrossSnapshots(gap, range))
-          .min(Comparator.comparingLong(GapGroup::ageMillis))
-          .ifPresent(youngest -> inheritGroup(gap, youngest, canConfirm));
     }
   }
 
@@ -71,6 +76,24 @@ final class InheritedGaps {
   Stream<GapGroup> streamPossibleFindings(KeyId key, long validUntil) {
     return Stream.concat(listGroups(key).stream(), rangeGroups.stream())
         .filter(group -> group.isConfirmed() && validUntil < group.toPosition());
+  }
+
+  private @Nullable GapGroup findUnconfirmedRange(Gap gap) {
+    return findYoungestRange(range -> isInRange(gap, range))
+        .or(
+            () ->
+                findYoungestRange(
+                    range ->
+                        snapshotPosition != Positions.NONE
+                            && mayBeInRangeAcrossSnapshots(gap, range)))
+        .orElse(null);
+  }
+
+  /** Unconfirmed ranges overlap, and only the youngest that may contain a gap overstates no age. */
+  private Optional<GapGroup> findYoungestRange(Predicate<GapGroup> mayContainGap) {
+    return rangeGroups.stream()
+        .filter(range -> !range.isConfirmed() && mayContainGap.test(range))
+        .min(Comparator.comparingLong(GapGroup::ageMillis));
   }
 
   /** A key that has moved forward since {@code single} is a new gap. */
@@ -108,7 +131,11 @@ final class InheritedGaps {
     boolean isSameKind =
         range.kind() == gap.evidence.kind()
             || (gap.validUntil == Positions.NONE && range.validUntil() == Positions.NONE);
-    return isSameKind && (hasPositionInRange || lacksEntryOfRange);
+    boolean predatesRange =
+        !range.isConfirmed()
+            && gap.validUntil != Positions.NONE
+            && gap.validUntil < range.validUntil();
+    return isSameKind && !predatesRange && (hasPositionInRange || lacksEntryOfRange);
   }
 
   /** Each source agent dates the older versions by its own snapshot, so their positions differ. */

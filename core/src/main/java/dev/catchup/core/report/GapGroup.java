@@ -56,6 +56,11 @@ public record GapGroup(
         Positions.NONE);
   }
 
+  /** Returns whether the positions alone do not tell which records belong to the group. */
+  public boolean isSparse() {
+    return recordCount != toPosition - fromPosition + 1;
+  }
+
   public GapGroup withAge(long newAgeMillis) {
     return copyWith(newAgeMillis, firstKey);
   }

@@ -128,6 +128,28 @@ class AmbiguousLagTest {
     assertThat(listConfirmed(fixture.runRounds(6))).noneMatch(gap -> gap.toPosition() == 140);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void givesNoOlderRangesAgeToEntriesInFlightAtAFailover(int roundCountBeforeFailover) {
+    AuditFixture fixture = createVerifiedCopy(false);
+    // More runs than a tracker has groups, so that they are confirmed as one sparse range.
+    int skippedCount = 1100;
+    for (int index = 0; index < skippedCount; index++) {
+      fixture.skipWrite(1000 + index, 1);
+    }
+    fixture.runRounds(30);
+    for (int index = 0; index < skippedCount; index++) {
+      fixture.skipWrite(1000 + index, 2);
+      fixture.skipWrite(5000 + index, 1);
+    }
+
+    fixture.replaceSession(fixture.runRounds(roundCountBeforeFailover));
+
+    assertThat(listConfirmed(fixture.runRounds(20)))
+        .singleElement()
+        .matches(range -> range.recordCount() == skippedCount);
+  }
+
   private static AuditFixture createPositionlessCopy() {
     AuditFixture fixture = new AuditFixture(false);
     for (int key = 0; key < 100; key++) {
