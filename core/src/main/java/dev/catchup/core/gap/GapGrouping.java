@@ -132,7 +132,16 @@ final class GapGrouping {
     Gap previous = sortedGaps.get(index - 1);
     Gap gap = sortedGaps.get(index);
     return gap.evidence.kind() != previous.evidence.kind()
-        || gap.getPosition() != previous.getPosition() + 1;
+        || gap.getPosition() != previous.getPosition() + 1
+        || claimsLaterPosition(gap)
+        || claimsLaterPosition(previous);
+  }
+
+  /**
+   * A record that claims a position above the head is blamed on the head; only its key finds it.
+   */
+  private static boolean claimsLaterPosition(Gap gap) {
+    return gap.evidence.foundPosition() > gap.getPosition();
   }
 
   private static final class GroupBuilder {

@@ -21,6 +21,17 @@ class GapFloodTest {
   private static final int RECORD_COUNT = 40_000;
 
   @Test
+  void keepsRecordFromAboveTheHeadOutOfARange() {
+    AuditFixture fixture = GapConfirmationTest.createVerifiedCopy(true);
+    fixture.putRecord(500, fixture.head - 1, 1);
+    fixture.putRecord(501, fixture.head + 10, 1);
+
+    assertThat(fixture.runRounds(50).gaps())
+        .extracting(GapGroup::recordCount)
+        .containsExactly(1L, 1L);
+  }
+
+  @Test
   void narrowsLargeLossOverSeveralRounds() {
     AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
     forEachKey(0, 2, key -> fixture.putRecord(key, key, key));
