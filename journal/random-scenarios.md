@@ -65,8 +65,8 @@ none for a key that is listed by itself. Nor does a sparse confirmed range confi
 
 Generated seed 109 had the same `false_finding`. With the trial change it had `finding_not_closed` instead. A key was repaired
 1 s before its source agent was paused, and its finding stayed open for 24 s, until the shard's other gaps were confirmed.
-`RepairRule` kept another tracker's finding while an unconfirmed range spanned its position. `d6264ca` changed that rule;
-the seed has not been run since.
+`RepairRule` kept another tracker's finding while an unconfirmed range spanned its position. `d6264ca` changed that rule.
+Seeds 108 and 109, and the scenario above, passed at `709e087`.
 
 ## Runs of the widened generator
 
@@ -78,4 +78,14 @@ Each run had two cores of a busy machine, at commits from `60e3104` to `eca04fb`
 | 108, 109 | `false_finding`, as above. With the trial change 108 passed |
 | 117 | Passed with the trial change; not run without it |
 | 6 | No violation by the auditor, but 858 of 935 writes/s. After a broker's pause, Kafka refused writes while five restarting monitors saturated the cores |
-| 113 | `finding_not_closed`, **open**. One source agent was down, and the other was `rebuilding` for 19 s after it was ready, which does not stop P2's clock. A build shared the cores; not repeated |
+| 113 | `finding_not_closed`, **open**. One source agent was down, and the other was `rebuilding` for 19 s after it was ready, which does not stop P2's clock. A build shared the cores |
+
+## A rewind after a finding
+
+A second run of seed 113, at `709e087` on saturated cores, had two other failures:
+
+- `false_finding` and `finding_forgotten`, **an error of the checker**. The copy claimed 2480 for 20 s and then rewound to 2035.
+  A finding named a skipped delete at 2224, but the checker took a gap's positions from the watermark at its end. It now
+  keeps every position that was claimed during the gap.
+- `gap_not_reported`. An uncommitted record claimed position 1077, above the head 1059, on which it was blamed. It was counted
+  in the range 1040 to 1059, which named neither its key nor its position. Such a record now gets a finding of its own.

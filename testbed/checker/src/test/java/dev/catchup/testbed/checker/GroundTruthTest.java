@@ -63,6 +63,18 @@ final class GroundTruthTest {
   }
 
   @Test
+  void keepsPositionsThatTheWatermarkClaimedBeforeARewind() throws IOException {
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 20, 20);
+      assertThat(listFirstGapPositions()).containsExactly(10);
+
+      writeEntries(journal, 2, 30);
+      writeEntries(journal, 60, 20);
+      assertThat(listFirstGapPositions()).containsExactly(10, 30);
+    }
+  }
+
+  @Test
   void treatsSupersededEntryOfCompactedLogAsLag() throws IOException {
     try (StoreJournal journal = openJournal(0, 0)) {
       writeEntries(journal, 1, 20, 20);
@@ -186,6 +198,14 @@ final class GroundTruthTest {
     }
     write.addWatermark(0, watermark);
     return write;
+  }
+
+  private long[] listFirstGapPositions() throws IOException {
+    return deriveTruth(false, Map.of("b", List.of(READER)))
+        .gaps()
+        .getFirst()
+        .positions()
+        .toLongArray();
   }
 
   private ViewShardTruth deriveTruth(boolean isLogCompacted, Map<String, List<String>> finalRows) {

@@ -101,6 +101,8 @@ final class GapTracker {
     if (newClaimedEntry < previousClaimedEntry) {
       state.forEachKeyUnreflectedIn(
           newClaimedEntry, previousClaimedEntry, keyId -> endGap(keyId, moment));
+      // A gap that outlasts the rewind may already be a finding at one of the unclaimed entries.
+      openGaps.values().forEach(this::addClaimedEntries);
     }
     claimedEntry = newClaimedEntry;
     for (int keyId : changedKeys) {
@@ -177,17 +179,21 @@ final class GapTracker {
     }
     gap.end = moment;
     suspendedGaps.put(keyId, gap);
-    int firstEntry = gap.lowestEntry < 0 ? chains.getFirstEntry(keyId) : gap.lowestEntry;
+    addClaimedEntries(gap);
+    if (isContiguous
+        || !gap.faultIds.isEmpty()
+        || moment.latest() - gap.ageStartTime >= MIN_RETAINED_NANOS) {
+      endedGaps.add(gap);
+    }
+  }
+
+  private void addClaimedEntries(TrackedGap gap) {
+    int firstEntry = gap.lowestEntry < 0 ? chains.getFirstEntry(gap.keyId) : gap.lowestEntry;
     for (int entry = firstEntry; entry <= claimedEntry; entry = chains.getNextEntry(entry)) {
       gap.highestEntry = Math.max(gap.highestEntry, entry);
       if (faultIdBySkippedEntry.containsKey(entry) && gap.cause != Gap.Cause.ENGINE_DAMAGE) {
         gap.faultIds.add(faultIdBySkippedEntry.get(entry));
       }
-    }
-    if (isContiguous
-        || !gap.faultIds.isEmpty()
-        || moment.latest() - gap.ageStartTime >= MIN_RETAINED_NANOS) {
-      endedGaps.add(gap);
     }
   }
 
