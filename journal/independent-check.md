@@ -3,9 +3,10 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
 
-**The last check, at `bf063c9`, is not clean.** It found no wrong verified position, stale healthy verdict or false finding
-in 120,846 verdicts. But [three defects](#defects-found) (8 to 10) remain on a compacted topic whose applier stays stopped
-while agents restart, and six of the eleven runs met a documented limit that falls short of P2 or P4.
+**The last check, at `7bd247f` (the product of `d6264ca`), is not clean.** Two of 26 runs show
+[defect 16](#defects-found), which breaks P4: monitors omit open findings after old disks return from before a loss of all
+disks. Fifteen runs passed, two met a documented limit that falls short of P2 or P4, and nine had
+[violations](#results-at-7bd247f); the machine's clock jumped during eight of those. The runs on several machines were not repeated.
 
 ## Promises
 
@@ -25,8 +26,8 @@ while agents restart, and six of the eleven runs met a documented limit that fal
 
 Three monitors, two source agents and one copy agent run with TLS and default timeouts. The source is PostgreSQL 18, or
 one Kafka 4.4 broker with two partitions, which compacts after about 10 s in the `kafka-compacted` runs. It takes about
-120 row writes per second over 3,500 to 6,000 keys: hot keys, deletes, archived rows, new keys, and keys that alternate
-between two values. Each source has two views in PostgreSQL tables:
+150 row writes per second over 3,500 to 6,000 keys: hot keys, deletes, archived rows, new keys, keys that alternate
+between two values, and key updates in multi-row transactions that stay open for up to 1.5 s. Each source has two views in PostgreSQL tables:
 
 | Source | `contiguous` view | Filtered view with an inferred watermark |
 |---|---|---|
@@ -37,14 +38,33 @@ The ground truth is the source's log and the copy server's WAL, read by `test_de
 equal the final tables. Five clients per monitor record status, findings, export, `explain`, `wait` and acknowledgements.
 
 - **Faults**: deleted, altered, reverted and phantom rows; up to 120 rows at once; skipped inserts, updates and deletes; a
-  hot key whose every write is dropped; stopped and replaying appliers; a skip after which the applier stops and the key is
-  rewritten. Dense runs start one every 5 s in each view. Sparse runs have one at a time, so that healthy verdicts are tested.
+  hot key whose every write is dropped; a skipped key that alternates between present and absent; stopped, slow and
+  replaying appliers; a skip after which the applier stops and the key is rewritten, or deleted and inserted again.
+  Dense runs start one every 5 s in each view. Sparse runs have one at a time, so that healthy verdicts are tested.
 - **Outages on one machine**: SIGKILL, SIGTERM, SIGSTOP, and empty or old data directories, for 0.5 to 20 s. `redundant`
   hits the leader, one monitor or one source agent; `disk-loss` hits groups of nodes; `mixed` adds the stores.
-- **Outages on nine machines**: one-way and two-way partitions of up to 75 s, and a power loss of each kind of node.
+- **Outages on nine machines**, last at `bf063c9`: one-way and two-way partitions of up to 75 s, and a power loss of each kind of node.
 
-P2's clock stops during the documented outages and for 8 s after each. A case that `docs/guarantees.md` lists as a limit is
-counted apart, if the record shows that limit's conditions. `plant.py` falsifies a record in 19 ways; on seed 401 each fired its rule.
+P2's clock stops during the documented outages and for 8 s after each.
+
+### Limits
+
+A case that `docs/guarantees.md` lists as a limit is counted apart if the record shows its conditions. A copy is *behind a
+history* if it lacks an entry from before a source agent's snapshot, or its outage on a compacted log. Any agent counts, not
+only the one in use, and the record shows that it could miss entries, not that it did.
+
+| Limit | Conditions | Widened in |
+|---|---|---|
+| `history_or_compaction` | The gap was not decidable for 3 s. The copy lacks a superseded version on a compacted log; or it is behind a history, and the key was rewritten, is absent in the source, or is newer than the agent's checkpoint | `6861e1b`, `dcefb52` |
+| `missed_entries` | A gap that was seen, with the copy behind the histories of both agents | `71b5f82` |
+| `unconfirmed_range` | Over 32 unconfirmed gaps at an agent's failure, a copy behind a history, and a rewritten key | `a304c37` |
+| `two_failures` | All nodes crashed, and the copy agent lost its disk | |
+| `loss_of_most_disks` | All monitors and the copy agent lost their disks, and the key was undecidable when the rebuild ended | `a283a01` |
+| `late_closing` | The copy is behind. The key is undecidable, or an agent restarted and the finding is a range or was repaired without a quorum | `a0ca810`, `52ebf9d` |
+| `failover` | A range was repaired during a source agent's outage, and a gap is unconfirmed | `eca04fb` |
+
+`a6e89f4` first narrowed the four earlier limits, which exposed defect 11. Most widenings followed a case that had been seen,
+and three followed sentences that were added to the guarantees because of it (13 to 15). The checker was frozen before the final runs.
 
 ## Defects found
 
@@ -57,37 +77,65 @@ counted apart, if the record shows that limit's conditions. `plant.py` falsifies
 | 5 | P2: no finding was committed while only the leader was cut off from the copy agent (87 s) | 312 | Fixed in `e061629` |
 | 6 | A finding that was repaired during an agent's failover stays open until the copy catches up (220 s) | 342, 352, 361, 362 | A documented limit |
 | 7 | P2: the age of a corrupt hot key restarted with the copy agent (70 s) | 343 | Fixed in `13866f1` |
-| 8 | P2: a gap that had been seen is dropped when the source agent in use has re-read the compacted log, and the key was rewritten above the stopped copy (123 s) | 351, 361, 409 | **Open** |
-| 9 | On a compacted topic, a clean restart of all nodes forgets an unconfirmed gap of that kind, and the status becomes `LAGGING` | 404 | **Open** |
-| 10 | On a compacted topic, repaired findings stay open without any failure at the time of the repair (139 s), apparently while another key is undecidable | 409 | **Open** |
+| 8 | P2: a gap that had been seen was dropped when the source agent in use had re-read the compacted log (123 s) | 351, 361, 409 | Fixed for one agent. If both missed entries it is a limit: a hidden version may equal the copy's row, so a finding could blame lag |
+| 9 | On a compacted topic, a clean restart of all nodes forgot an unconfirmed gap | 404 | Not seen since `3222c62` |
+| 10 | On a compacted topic, repaired findings stayed open while another key was undecidable (139 s) | 409 | Remains a limit for ranges |
+| 11 | P2: one pause of one source agent restarted the ages of 42 gaps in ranges (73 s) | 408 | Fixed in `0c30f0a` |
+| 12 | P2: three hot keys of a slow consumer of a compacted log became `corrupt` findings, though they were only behind | 502 | Fixed in `294325a` |
+| 13 | A finding that was repaired while the monitors were down stays open until the copy catches up | 502 | Now a documented limit |
+| 14 | A finding that was repaired during a failover stayed open for 45 to 176 s, though the copy had caught up | 521, 522 | Fixed in `d6264ca` for one key. Now a documented limit for ranges |
+| 15 | P2: a phantom row is unreported while the copy is behind the history of a compacted log (81 s) | 524 | Now a documented limit |
+| 16 | P4: all monitors and the copy agent lose their disks, and two monitors later return with disks from before that. Replies then omit open findings without `no_quorum` (38 s, until their repair), and list repaired ones of the first log (99 s). In seed 624 both logs were in term 2, and the old one was continued instead of replaced | 624, 628 | **Open** |
 
-All but 5 and 7 need an applier that stays stopped while something else happens. Defect 3 was a documented limit
-("can be placed too far ahead"), but any column with few values triggered it.
+## Results at `7bd247f`
 
-## Results at `bf063c9`
+26 runs with new seeds: 284,065 verdicts, 1,746 faults and 619 process outages. Eight or nine ran at a time, on two to four
+cores each. Seeds 606, 609, 616 and 619 shared theirs with other work. The longest detection is on P2's clock, among the gaps
+that were listed; by the wall clock it was up to 183 s. A gap that was not listed ended within its 60 s, or is in one of the last two columns.
 
-Eleven runs with new seeds, 123,973 replies and 1,152 faults. Seeds 401, 402, 408 and 409 ran in pairs on four cores, 403
-to 407 together on eight, and 411 and 412 together on nine virtual machines with 12 cores in all. Each monitor in turn was
-cut off from the copy agent for 72 s there.
+| Seed | Source | Outages | Faults | Gaps / listed | Longest detection | Limits: keys, longest | Violations |
+|---|---|---|---|---|---|---|---|
+| 601 | PostgreSQL | `redundant` | 98 | 705 / 679 | 53.5 s | None | None |
+| 602 | PostgreSQL | `mixed` | 102 | 511 / 458 | 29.2 s | None | None |
+| 603 | PostgreSQL | `disk-loss` | 100 | 573 / 527 | 75.2 s | `two_failures`: 4, 75 s. `loss_of_most_disks`: 3, 21 s | None |
+| 604 | Kafka | `redundant` | 102 | 320 / 305 | 48.2 s | None | None |
+| 605 | Kafka | `mixed` | 102 | 585 / 556 | 40.8 s | None | None |
+| 606 | Kafka | `disk-loss` | 106 | 554 / 483 | 45.2 s | None | None |
+| 607 | Compacted | `redundant` | 101 | 549 / 430 | 48.2 s | None | None |
+| 608 | Compacted | `mixed` | 103 | 693 / 532 | 46.5 s | None | None |
+| 609 | Compacted | `disk-loss` | 99 | 553 / 403 | 68.5 s | History: 1, 69 s | None |
+| 611 | PostgreSQL | `redundant` | 9 | 10 / 8 | 46.8 s | None | None |
+| 612 | PostgreSQL | `mixed` | 12 | 17 / 15 | 20.0 s | None | None |
+| 613 | PostgreSQL | `disk-loss` | 12 | 132 / 131 | 32.0 s | None | None |
+| 614 | Kafka | `redundant` | 16 | 18 / 11 | 50.2 s | None | None |
+| 615 | Kafka | `mixed` | 11 | 16 / 9 | 32.0 s | None | None |
+| 616 | Kafka | `disk-loss` | 10 | 55 / 46 | 30.5 s | None | None |
+| 617 | Compacted | `redundant` | 12 | 62 / 48 | 47.5 s | Compaction: 3 | None |
+| 618 | Compacted | `mixed` | 5 | 6 / 4 | 3.5 s | History: 1, 96 s. `missed_entries`: 1, 69 s | None |
+| 619 | Compacted | `disk-loss` | 8 | 136 / 126 | 64.0 s | Compaction: 1 | **P2** |
+| 621 | Compacted | `mixed` | 99 | 804 / 698 | 54.8 s | None | Clock |
+| 622 | Compacted | `mixed` | 85 | 938 / 705 | 74.2 s | Compaction: 1. History: 1, 74 s. `late_closing`: 2, 50 s | Clock |
+| 623 | Compacted | `redundant` | 92 | 280 / 170 | 86.5 s | History: 1, 87 s. `late_closing`: 2, 46 s | Clock |
+| 624 | Compacted | `disk-loss` | 95 | 437 / 396 | 44.5 s | History: 2, 146 s | **Defect 16**, clock |
+| 625 | PostgreSQL | `mixed` | 87 | 604 / 455 | 36.0 s | None | Clock |
+| 626 | PostgreSQL | `disk-loss` | 95 | 636 / 604 | 61.2 s | History: 5, 61 s | **Hidden version**, clock |
+| 627 | PostgreSQL | `redundant` | 92 | 339 / 318 | 49.8 s | None | Clock |
+| 628 | PostgreSQL | `mixed` | 93 | 456 / 438 | 56.5 s | None | **Defect 16**, clock |
 
-| Seed | Source | Outages | Faults | Verdicts | Gaps / listed | Longest detection | Documented limits | Violations |
-|---|---|---|---|---|---|---|---|---|
-| 401 | PostgreSQL | `mixed` | 125 | 7,128 | 1,010 / 651 | 80.8 s | History: 6 gaps. Late closing | None |
-| 402 | Compacted | `redundant` | 114 | 13,568 | 608 / 499 | 50.3 s | Late closing | None |
-| 403 | PostgreSQL | `redundant` | 16 | 8,764 | 20 / 18 | 49.5 s | None | None |
-| 404 | Compacted | `mixed` | 14 | 12,134 | 136 / 128 | 15.5 s | None | **Defect 9**: 212 verdicts |
-| 405 | Kafka | `mixed` | 117 | 11,729 | 618 / 588 | 42.3 s | None | None |
-| 406 | PostgreSQL | `disk-loss` | 124 | 6,739 | 805 / 727 | 102.0 s | History: 126 gaps. Findings unlisted after the loss of all disks | **P4**: 6 omissions, see below |
-| 407 | Compacted | `disk-loss` | 116 | 13,453 | 693 / 587 | 55.8 s | Compaction: 4 gaps | None |
-| 408 | PostgreSQL | `redundant` | 125 | 6,857 | 957 / 942 | 66.8 s | History: 120 gaps | None |
-| 409 | Compacted | `mixed` | 115 | 12,955 | 761 / 618 | 41.3 s | Compaction: 3 gaps. Late closing | **Defects 8 and 10** |
-| 411 | PostgreSQL | Nine machines | 142 | 9,660 | 639 / 612 | 53.5 s | None | None |
-| 412 | Compacted | Nine machines | 144 | 17,859 | 1,016 / 926 | 48.3 s | None | None |
+Seeds 611 to 619 are sparse. "History" is an unreported gap and "Compaction" a `LAGGING` verdict, both under `history_or_compaction`.
 
-The longest detection is on P2's clock, among the gaps that were listed; by the wall clock it was up to 191 s. A gap that
-was not listed ended within its 60 s, or is in one of the last two columns. The six omissions of seed 406 are the end of
-that run's limit: they fall in the second after the copy caught up, under `UNKNOWN` (`unverified`), where the checker no
-longer excuses them.
+- **P2, seed 619**: one gap took 64 s. All nodes returned with old disks after 34 s of it, which is the limit `two_failures`.
+  The checker missed that, because one kill came 1.2 s after the planned end of its outage.
+- **Hidden version, seed 626**: a delete ended a gap while both source agents were down. The gap was still confirmed 30 s
+  later, and listed for 28 s. The guarantees state this case; the checker does not excuse it.
+- **Clock, seeds 621 to 628**: all eight records have no probe for 21 s and for 15 s, at the same two instants. Presumably the
+  machine was suspended, a documented limit of P3. Then 423 verdicts understated their age by about that much, five of them
+  broke P1 for that age, and two `explain` answers were stale. All came within 1.3 s, except `UNKNOWN` verdicts for 11 s in seed 625.
+  None of the verdicts was `CAUGHT_UP` or `LAGGING`. Later outages were delayed, and many shortened.
+
+`plant.py` falsifies a record in 20 ways, and now applies the limits. Each fired its rule on at least one of seeds 602, 605 and 608,
+but each seed missed a different one: `unreachable_not_unknown`, `answer_without_quorum` and `caught_up_while_behind`. Those need an
+outage or a lag of some length, which the seed presumably lacks.
 
 ## Results at earlier commits
 
@@ -99,14 +147,19 @@ longer excuses them.
 | `e061629` | 341 to 343 | Defects 6 and 7. Limits in 341 (P2, and P4 after the loss of all monitors' disks) and 342 (P2) |
 | `7dd273b` | 351, 352 | Defects 6 and 8. A limit of P2 in 352 |
 | `eecb65a` | 361, 362 | Defects 6 and 8. Limits of P2 in 361, one after two failures at once |
+| `bf063c9` | 401 to 409; 411, 412 (nine machines) | Defects 8 to 10, and six P4 omissions at the end of a limit in 406. Six runs met a limit of P2 or P4 |
+| `3222c62` | 404, 406, 408, 409 again | None in 404. In 406, 1,106 P4 omissions of six keys after a rebuild that ended in its first round, since fixed. Defect 11 in 408, which the checker then excused. In 409, one gap (144 s) that is now `missed_entries` |
+| `4e21329` | 501 to 508 | Defects 12 and 13 in 502. Limits of P2 or P4 in 502, 505 and 506 |
+| `dcbcf40` | 511 to 513 | None. A limit of P4 in 513 |
+| `86bd2f3` | 521 to 524 | Defects 14 and 15. Late closing in 523. Seed 522 had two monitors, because another process held the third's port |
+| `b006d4b` | 531 to 533 | None. A limit of P4 in 533 |
 
-Seeds 331 to 343 ran three at a time on four busy cores, where a node often needed more than the 8 s to recover.
+Seeds 331 to 343, and most of 501 to 524, ran on overloaded cores, where a node often needed more than the 8 s to recover.
 
-The checker was wrong four times, each corrected before the final runs. It took a null key in an incomplete export for a
+The checker was wrong in these ways, each since corrected. It took a null key in an incomplete export for a
 false finding, and ignored the age in a `never_committed` message. It expected `UNKNOWN` from a reply that arrived after
-the outage had ended, and rejected "correctly absent" for a row that a later delete matched. The rule for `behind` also
-ignored records that a repair rewrote later. The conditions of the limits were written after their first cases had been
-seen, and before the runs at `bf063c9`.
+the outage had ended, and rejected "correctly absent" for a row that a later delete matched. The rule for `behind`
+ignored records that a repair rewrote later. It credited a closing finding to its key's next gap (`bb5bee5`, `ad4ab1f`).
 
 ## Earlier checks
 
