@@ -54,6 +54,10 @@ Rejected:
 - A rebuild after every restart of a majority. It needs no witnesses, but each restart of a single monitor would
   withhold a dead host's view-shards.
 
+A new log used to start at term 1. When disks from before a total loss returned, both logs had entries of term 2, so Raft
+took them for one log and two monitors served the wrong findings. After a suspected loss the term now starts at the wall
+clock in milliseconds, which makes the later log outrank the earlier one unless the clocks were set back past it.
+
 The simulation covers the initial rebuild only; it never takes the disks of a majority.
 
 ## What Ratis needed

@@ -120,6 +120,30 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
+  void discardsDisksFromBeforeTheLossOfAllDisks() throws Exception {
+    startCluster(3);
+    for (int index = 1; index < 3; index++) {
+      openFinding(index, 2);
+      saveDisk(index);
+    }
+    cluster.stopMonitors(0, 1, 2);
+    cluster.getAgent().close();
+    cluster.getAgent().setGaps(2);
+    cluster.getAgent().start();
+    damageDisks(Disk.EMPTY, 0, 1, 2);
+    cluster.startMonitors(0, 1, 2);
+    JsonNode findings = openFinding(0, 1);
+    cluster.stopMonitors(1, 2);
+    damageDisks(Disk.OLD, 1, 2);
+
+    cluster.startMonitors(1, 2);
+
+    for (int index = 0; index < 3; index++) {
+      assertFindingsAfterRestart(index, 1, findings);
+    }
+  }
+
+  @Test
   void singleMonitorWithAnEmptyDiskWaitsForTheReport() throws Exception {
     startCluster(1);
     JsonNode lostFinding = openFinding(0, 1).get(0);

@@ -22,6 +22,14 @@ public record RecoveryFloor(long term, LogPosition position) implements Recovery
   }
 
   /**
+   * Raises the term to the wall clock. A lost log may have used any later term, and if one of its
+   * disks returns, Raft takes entries with an equal term and index to be the same.
+   */
+  public RecoveryFloor skipLostTerms(long wallMillis) {
+    return new RecoveryFloor(Math.max(term, wallMillis), position);
+  }
+
+  /**
    * Keeps the lower position, since both floors are valid. The only monitor that held the higher
    * one may have lost it.
    */

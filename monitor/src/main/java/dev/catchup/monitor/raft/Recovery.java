@@ -114,7 +114,14 @@ final class Recovery {
 
   private void applyFloor(RecoveryFloor learned, RecoveryRule rule) throws IOException {
     Optional<RecoveryFloor> previous = replica.gate.findFloor();
-    RecoveryFloor floor = previous.map(known -> known.lowerTo(learned)).orElse(learned);
+    RecoveryFloor floor =
+        previous
+            .map(known -> known.lowerTo(learned))
+            .orElseGet(
+                () ->
+                    rule.isLossSuspected()
+                        ? learned.skipLostTerms(System.currentTimeMillis())
+                        : learned);
     if (previous.equals(Optional.of(floor))) {
       return;
     }
