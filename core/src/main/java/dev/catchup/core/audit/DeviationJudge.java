@@ -154,7 +154,11 @@ final class DeviationJudge {
       long searchedPosition,
       boolean isUndecidable) {
     // Past the searched versions, the copy may have applied the entry and then one that undid it.
-    boolean isPresumed = isUndecidable && !earlier.isConfirmed() && watermark > searchedPosition;
+    // Any unsearched delete makes an absent record correct.
+    boolean mayHaveEnded =
+        watermark > searchedPosition
+            || (deviation.heldFingerprint == ABSENT && searchedPosition < source.getHistoryFloor());
+    boolean isPresumed = isUndecidable && !earlier.isConfirmed() && mayHaveEnded;
     return new GapEvidence(
         deviation.key,
         earlier.kind(),

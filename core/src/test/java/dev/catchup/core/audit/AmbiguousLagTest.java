@@ -96,6 +96,20 @@ class AmbiguousLagTest {
   }
 
   @Test
+  void confirmsNoAbsenceThatADeleteAboveTheWatermarkMayHaveEnded() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.skipWrite(500, 77);
+    AuditResult unconfirmed = fixture.runRounds(10);
+    fixture.commitEntry(fixture.head + 1, 500, null);
+    fixture.commitEntry(fixture.head + 1, 500, 78);
+    fixture.source.beginSnapshot(fixture.head, null);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession(unconfirmed);
+
+    assertThat(fixture.runRounds(60).gaps()).singleElement().matches(gap -> !gap.isConfirmed());
+  }
+
+  @Test
   void confirmsNoPresumedGapWhileALaterInsertIsInFlight() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77); // In flight; the copy then applies it and the delete.

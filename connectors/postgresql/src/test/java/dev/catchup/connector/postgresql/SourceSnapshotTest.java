@@ -55,6 +55,8 @@ class SourceSnapshotTest extends PipelineTestBase {
 
     cluster.close();
     cluster.startNodes();
+    // Only a write after both agents' snapshots moves the inferred watermark past them.
+    cluster.waitForVerdict(VIEW, verdict -> verdict.path("status").asString("").equals("MISSING"));
     assertFindingsContinue(findings);
     assertThat(explainAbsentKey().path("status").asString()).isEqualTo("CAUGHT_UP");
 
