@@ -70,6 +70,39 @@ When the source agent was starved of CPU, each failed round started a new sessio
 positions above the watermark: 10% of the first run. The index now keeps an upper bound of its positions, and skips that
 scan if the watermark has reached it. This was not measured alone.
 
+With 10M records of 1 KB and 150,000 applies/s, one run of `3f38ecf` took 0.77 / 0.79 cores (uniform / Zipf), which
+extrapolates to 4 to 5 at 1M applies/s.
+
+## 1M applies per second
+
+The first run on 14 vCPUs stayed under 800,000 applies/s. The writer then got five flush threads instead of two, and its
+stores moved to memory; the two were not tried apart. That run also showed 55 bytes per record. A hot shard's undo log was a `long[]`
+of 2 MiB, which with its header is humongous and takes a 4 MiB region, and a long round doubles it.
+
+33 shards of 200,000 records at 550,000 uniform applies/s, on five saturated vCPUs; three alternating runs. Each row includes
+those above it.
+
+| | Resident (MB) | Cores |
+|---|---|---|
+| `9774530` | 807, 873, 726 | 1.14, 1.21, 1.38 |
+| [Faster projection, and a lower bound for the young generation](hot-paths.md#a-second-pass-over-the-source-agent) | 812, 795, 671 | 1.31, 0.90, 0.97 |
+| The undo log off the heap, shrunk after each shorter round | 661, 661, 649 | 0.94, 1.08, 1.09 |
+| `TrimNativeHeapInterval`; a trim took up to 84 ms on its own thread | 600, 611, 613 | 1.08, 0.96, 0.98 |
+
+Earlier series showed no gain from trimming, because the launcher's option overrode the one that should have disabled it.
+
+At 67M records and 1M applies/s, `9774530` with the same writer alternated with the [runs in the manual](../docs/performance.md#one-copy-host):
+
+| `9774530` | Uniform keys | Zipf keys |
+|---|---|---|
+| Cores | 2.41, 2.24, 2.88 | 2.29, 2.16, 2.64 |
+| Bytes per record | 54.7, 52.9, 57.3 | 54.7, 53.0, 57.6 |
+| Reports that failed as `source_agent_behind`; now none | 72%, 0, 42% | 0, 0, 79% |
+
+Memory fell by 6 to 10 bytes per record. **These runs show no gain in CPU time:** the later commit was better in the first pair and
+worse in the other two. The host's contention varied, and a failed round is cheaper than a judged one. In `index`, 66M uniform keys fell
+from 54-58% of the roofline to 52-53%, probably through the off-heap undo log; Zipf keys did not change.
+
 ## Lucene merges
 
 A merged segment is hashed in the read that first sees it, and only its text was hashed in parallel. Keys, shards and
@@ -91,7 +124,7 @@ position before the merge. A record that was damaged just before the merge would
 - **The first scan was blamed for the heap.** It left 490 MB at 1.6M records; three seconds of load made that 11 GB.
 - **`G1PeriodicGCInterval` and the heap free ratios** were not tried: the periodic cycle starts only after an interval
   without any collection, and the ratios apply only to such a cycle or a full collection.
-- **`TrimNativeHeapInterval`** left 300 MB in the arenas at 67M records.
+- **`TrimNativeHeapInterval`** alone left 300 MB in the arenas at 67M records. It was added later, beside the mmap threshold.
 - **Reaching 1M applies/s on six vCPUs.** The writer and its flushes take over 3 µs per apply, even with unsorted memtables
   and compactions at the lowest priority. Memtables of 16 MiB did not help. From 500,000 applies/s the source agent fell
   behind, and the verdicts were `UNKNOWN`.

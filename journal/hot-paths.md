@@ -48,6 +48,8 @@ Alignment and the new batches were not measured apart; they are the rest of the 
 side by side (uniform / Zipf): 25-32% / 36-44% became 53-60% / 62-64% at 2M keys, and 28-29% / 35-37% became 45-52% /
 51-56% at 66M.
 
+With 1 KB documents, it then reached 67-71% / 67-85% at 2M keys, and 55-64% / 57-73% at 66M.
+
 A wrong guess: that the TLB was the main cost. Huge pages alone left 2M uniform keys at 30%.
 
 Now hashing takes 6.4, the roofline's table 5.2, and the index 15: the update 5.6, the prefetch 4.6, the round 2.9 and
@@ -74,7 +76,7 @@ The first three together gain little. In three pairs of runs side by side, unifo
 thousand to 195, 168 and 164, and Zipf keys from 183, 191 and 178 to 194, 197 and 183. With text, uniform keys did not
 change (116, 114 and 106; then 112, 113 and 108), and Zipf keys went from 120, 126 and 112 to 134, 124 and 135.
 
-| Share of the process now | Jackson | Fields | Lucene | GC | Rounds | Kafka | Index | Checkpoints | JIT |
+| Share of the process then | Jackson | Fields | Lucene | GC | Rounds | Kafka | Index | Checkpoints | JIT |
 |---|---|---|---|---|---|---|---|---|---|
 | Four views | 23% | 23% | | 19% | 13% | 10% | 5% | 5% | 2% |
 | With text | 16% | 22% | 20% | 15% | 11% | 7% | 4% | 4% | 2% |
@@ -85,6 +87,63 @@ these two, and a second implementation could disagree with the one that the audi
 
 Each fetch response is a humongous object to G1, and in a heap of 200 MB these start a marking cycle about once a second.
 Fetches under 2 MB would avoid that, but multiply the requests to the brokers; that was not tried.
+
+## A second pass over the source agent
+
+Commits `9774530` and `eca04fb` ran alternately, with the [method and the later figures](../docs/performance.md#components)
+of the manual. In thousands of entries per CPU second, uniform / Zipf:
+
+| | `9774530` | Median of `eca04fb` over that |
+|---|---|---|
+| 256 bytes, four views | 202, 200, 177 / 164, 201, 167 | 1.27 / 1.58 |
+| With text | 127, 153, 122 / 133, 152, 125 | 1.24 / 1.41 |
+| 1 KB, four views | 132, 141, 126 / 128, 120, 128 | 1.40 / 1.31 |
+| With text | 61, 52, 46 / 45, 57, 50; one run refused 120 rounds | 0.88 / 1.04; no gain |
+
+The single changes below were measured on five vCPUs of a busy machine.
+
+**The heap.** Marking cost more than the collector's own threads: each cycle also re-armed the entry barriers of all compiled
+methods. The default had two modes, and one run of five happened to keep a large heap and gave 367,000. `-XX:NewSize` is a
+lower bound that, unlike `-Xms` and `MinHeapSize`, the JVM reconciles with a smaller `-Xmx`. With 500,000 records per shard:
+
+| | Thousand entries per CPU second | Marking cycles |
+|---|---|---|
+| Before | 229, 212, 196 | 53, 49, 38 |
+| `-XX:NewSize=128m`, kept; 200 MB more are resident | 261, 304, 247 | 2, 2, 2 |
+
+Two other runs each gave 312 and 312 for that option, 375 and 347 for 256m, 321 and 367 with a static marking threshold, and
+340 and 336 for the parallel collector with 256m. 256m caused evacuation failures in a synthetic load under `-Xmx320m`, and
+would cost a copy host 2 of its 48 bytes per record.
+
+**Projection.** Nanoseconds per document of 256 bytes. The variants ran time-sliced on one vCPU, so a column has one
+machine load. Each row includes those above it, and no hash changed.
+
+| | Stored row | Three views |
+|---|---|---|
+| Before | 887, 1250, 921 | 1114, 1115, 2278 |
+| One non-blocking Jackson parser for successive objects | 816, 1048, 827 | 957, 1010, 2068 |
+| A string's hash is shared by the projections | 763, 1064, 809 | 922, 954, 1986 |
+| A string is copied once instead of twice | 714, 1014, 784 | 886, 876, 2003 |
+| A filter finds its members by name hash | 694, 966, 795 | 801, 860, 1930 |
+| A node keeps an unchanged name and kind, which avoids G1's write barrier | 672, 953, 791 | 796, 877, 1865 |
+
+At 1 KB, documents that are mostly Cyrillic or have many escapes became 2-5% slower. Jackson's two parsers agreed on 1.5M mutated
+documents, and `JsonParsersTest` repeats 15,000. It caught a bug of the first version: when the input ends early, the
+current token stays the inner `END_OBJECT`, so `{"a":{}` was accepted.
+
+**Why 1 KB with text fell behind.** Projection was 87% of the process and needed 1.8 cores, but had threads for only half of
+the cores, two of five. It now has all but one, up to eight. Of 300 rounds, 0, 0 and 300 were refused before, and none after.
+
+| Rejected | Result |
+|---|---|
+| fastjson2 | Walks a document in 237 ns, against 460 for Jackson's blocking parser and 336 for its non-blocking one. But it accepted 2,801 of 35,766 mutations that Jackson rejects, such as a missing comma, so a corrupt row could hash as intact |
+| simdjson-java | 481 ns through its tree API |
+| One blocking parser on a refilled stream, or a parser on characters | 460 and 488 ns |
+| Compact object headers | No change for a stored row |
+| Lucene's tokenizer and lower-case filter without the `Analyzer` | 2463, 2533, 2270 ns against 2457, 2594, 2272 |
+| Caching the analysis per text or per word; not built | The first would gain only from the benchmark's 1,024 documents, and the second needs an own splitter |
+
+The rounds, now 15%, were not changed. Half of that is `CopyModel.passEntry`, once per view and entry.
 
 ## An idle round
 
