@@ -39,10 +39,8 @@ row compares the old check with the new one.
 | `eecb65a`, `1e1e299` | On two cores the runner uses C1 only, and the agents get CPU priority | **Weaker; the priority has since been [removed](two-cores.md).** The freshness check was not wrong: `data-faults.yaml` missed it on saturated cores. The conditions changed, not the product. Limits, workload and seeds are the same, and no check of a wrong verdict is affected |
 | `f455d13` | A test of closing under deferred keys gains a case | The earlier assertions stand |
 | `6b2ac2a` | Under a contiguous watermark, a finding may name a superseded entry of a compacted log at once, if a fault dropped it | The old check was wrong: an entry that the applier read and dropped is a gap, not lag. Such a finding must now also stay listed. **Slightly weaker than needed, and not restored:** a drop at any time during a gap waives the 45 s from the gap's start, even if compaction began it. As before, these gaps are exempt from the 60 s detection limit, which the same reasoning would apply to them |
-| "Do not tie a closing finding to the next gap of its key" | A finding no longer reports a later gap of its key if it was first read before that gap and closed in time after the key's repair | **Not yet reviewed.** The old check was wrong: P4 ends when the record is correct ([evidence](random-scenarios.md#a-key-that-is-damaged-again)). The later gap now needs its own finding within 60 s. A finding that outlasts the closing limit, or whose gap ended without a repair, is judged as before. Of the eight cases of `FindingRulesTest`, five expect a violation |
-| "Match no absent or stale finding to an uncommitted record" | Such a finding no longer names a record that the source never had, even at the same position | **Not yet reviewed.** The old check was wrong: in generated seed 108, a `stale` range of two keys shrank to one, and `finding_forgotten` blamed a third key at that position. Stricter for P2: that record needs its own finding, and no longer justifies a range's count |
-| `0b8a5c2` | Review of "Do not tie a closing finding to the next gap of its key" | The old check was wrong. The exception lasts only for the 10 s in which a repaired finding may close, and the later gap must be reported by itself. As strict |
-| `22161de` | Review of "Match no absent or stale finding to an uncommitted record" | The old check was wrong: such a record can only be `unexpected`. As strict. It still matches a finding of any kind that has it as `first_key` |
+| `0b8a5c2` | A finding no longer reports a later gap of its key if it was first read before that gap and closed in time after the key's repair | The old check was wrong: P4 ends when the record is correct ([evidence](random-scenarios.md#a-key-that-is-damaged-again)). As strict: the exception lasts only for the 10 s in which a repaired finding may close, and the later gap needs its own finding within 60 s. A finding that outlasts the closing limit, or whose gap ended without a repair, is judged as before. Of the eight cases of `FindingRulesTest`, five expect a violation |
+| `22161de` | Such a finding no longer names a record that the source never had, even at the same position | The old check was wrong, since such a record can only be `unexpected`: in generated seed 108, a `stale` range of two keys shrank to one, and `finding_forgotten` blamed a third key at that position. As strict, and stricter for P2: that record needs its own finding, and no longer justifies a range's count. It still matches a finding of any kind that has it as `first_key` |
 | `60e3104` | On two cores all nodes have equal priority. Small machines get larger initial heaps and earlier compilation; Kafka's cleaner gets a table sized by the record count | No check changed, and the agents lose the advantage of `1e1e299`. The JVM settings are the testbed's, so these runs do not test the launcher's |
 | `3931259` | Cheaper parsing of replies; the log is polled every 250 ms, and sockets are sampled every 10 s | As strict: a finding without an ID or a kind is an error, and no entry is dated by its poll. Traffic figures can miss more short connections |
 | `797e218` | Seeds above 100 draw wider scenarios | Stricter. Lower seeds draw the same numbers; a higher seed no longer reproduces its earlier scenario |
@@ -53,3 +51,21 @@ row compares the old check with the new one.
 | `bb5bee5` | It credits no finding to the next gap of its key | The old check was wrong, as in `0b8a5c2`. The next gap needs a finding with a later position |
 | `6861e1b` | It counts `LAGGING` over a compacted version as a limit, with exit code 0 | The old check was wrong: the design calls that lag. A gap that was decidable for over 3 s is still a violation |
 | `71b5f82`, `a0ca810`, `a283a01` | It counts more cases as limits: a seen gap that waits after missed entries, a late closing without an agent's failure at the repair, and a finding that is unlisted until it is confirmed again | **Weaker.** The old checks were not wrong, since each case falls short of P2 or P4. They give exit code 2 instead of 1, so such a run still does not pass |
+| `a2e39ea` | A gap that outlasts a rewind keeps the positions that the watermark claimed before it | The old check was wrong: a later rewind made a true finding false. As strict as without a rewind, since only positions that were claimed during the gap are added. The new test fails without the change |
+| `3276617` | `restoresNeitherAbortedNorDeletedRecordFromUncompactedFollower` writes one more record first, and expects it | The old setup was wrong: a follower is asked only about a hole at a segment edge, and the cleaner decided whether there was one. Both assertions remain exact prefixes, without the aborted record. The test no longer has an aborted batch at offset 0. Reviewed by reading only |
+| `e402dbd` | After restarting all nodes, `SourceSnapshotTest` waits for `MISSING` before its next write | The old test had a race: a write before a snapshot leaves the sink behind the history, a documented limit. Every assertion stands. The wait shows the snapshot of only the agent in use, not both as its comment implies; what remains of the race can fail the test, but not pass it. Reviewed by reading only |
+
+## The independent check's last changes
+
+The checker was run before and after these changes on the records of earlier runs. At `7bd247f` it still reports
+[defects](independent-check.md#defects-found) 11, 12 and 14 in seeds 408, 502 and 521, with the same counts.
+
+| Commit | Change | Outcome |
+|---|---|---|
+| `52ebf9d` | A late closing after a repair that no quorum saw is a limit | **Weaker.** The old check was not wrong: a correct record stays `MISSING`. The guarantees were changed after the failure. It excuses one violation of seed 502, with exit code 2 |
+| `a304c37` | A rewritten key among over 32 unconfirmed gaps may lose its age | **Weaker.** The old check was not wrong: this falls short of P2. Any agent's outage counts, even a pause of the one not in use, and the key need not be in a range. Exit code 2 |
+| `b006d4b` | `plant.py` applies the limits, and falsifies closings | Stricter. It was lenient: it counted a falsification as caught even if a limit excused it |
+| `ad4ab1f` | A finding does not report a later gap of its key at a higher position, even if the copy's row has changed | The old check was wrong: P4 ends when the key is correct through the finding's position. It removes 32 `finding_forgotten` from seed 522 and nothing else. Stricter for P2, since the later gap needs its own finding |
+| `dcefb52` | A record that the source lacks is undecidable behind a compacted history too | **Weaker, with exit code 0.** The old check was not wrong: a phantom row of seed 524 was unreported for 81 s, and the guarantees were changed after it. By mistake it also excused all 229 violations of seed 521 |
+| `eca04fb` | A range that was repaired during a failover may stay open | **Weaker.** The old check was not wrong. It excuses 91 violations of seed 522, with exit code 2. It is wider than the guarantees: any unconfirmed gap of the view-shard counts, as does an outage of the source or of the agent not in use |
+| `7bd247f` | A key that both stores lack is decidable | Stricter. It restores the 229 violations of seed 521 |
