@@ -75,6 +75,8 @@ The simulation covers the initial rebuild only; it never takes the disks of a ma
   in the same way. Both now run on their own thread, and a leader hands over before it is removed.
 - The gate first refused every leader below the floor's term. The simulation showed that such a leader then
   never learns the higher term, while the monitor, being behind, never starts an election.
+- Elections can be paused only after Ratis has started. On saturated cores that took over the first election timeout, and
+  the monitor exited in two of 13 scenarios. It now starts Ratis again.
 - The first restore wrote a snapshot into an unformatted directory, which Ratis formatted and so emptied.
 - Restarting Ratis inside the process first kept the applied state, which a log without a snapshot would have
   been applied to a second time. Found by reading the code.

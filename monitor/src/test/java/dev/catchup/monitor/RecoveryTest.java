@@ -3,7 +3,11 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -141,6 +145,24 @@ class RecoveryTest extends ClusterFixture {
     for (int index = 0; index < 3; index++) {
       assertFindingsAfterRestart(index, 1, findings);
     }
+  }
+
+  @Test
+  void startsAgainIfTheStartOutlastsTheFirstElectionTimeout() throws Exception {
+    AtomicBoolean hasDelayed = new AtomicBoolean();
+    CodeInjectionForTesting.put(
+        "RaftServerImpl.startComplete",
+        (_, _, _) -> {
+          if (!hasDelayed.getAndSet(true)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+          }
+          return true;
+        });
+
+    startCluster(3);
+
+    assertThat(hasDelayed).isTrue();
+    assertThat(openFinding(0, 1)).hasSize(1);
   }
 
   @Test

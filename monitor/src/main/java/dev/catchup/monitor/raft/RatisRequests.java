@@ -91,7 +91,7 @@ final class RatisRequests {
         LeaderElectionManagementRequest.newPause(
             clientId, server.getId(), groupId, lastCallId.incrementAndGet()));
     if (!division.getInfo().isFollower()) {
-      throw new IOException("an election began before the monitor had recovered");
+      throw new EarlyElectionException();
     }
   }
 

@@ -46,13 +46,19 @@ final class ReplicaSupervisor implements AutoCloseable {
     storageDirectory = RatisSettings.getStorageDirectory(context.node);
   }
 
-  /** Throws if the first replica cannot start for another cause than a full disk. */
+  /**
+   * Throws if the first replica cannot start for another cause than a full disk or a slow start.
+   */
   void start() throws IOException {
     DataDirectories.createDirectory(context.node.dataDirectory());
     Optional<Problem> diskProblem = findDiskProblem();
     diskProblem.ifPresent(this::setOutageCause);
     if (diskProblem.isEmpty()) {
-      startReplica();
+      try {
+        startReplica();
+      } catch (EarlyElectionException e) {
+        LOG.warn("Starting Raft again: {}", e.getMessage());
+      }
     }
     thread.start();
   }
