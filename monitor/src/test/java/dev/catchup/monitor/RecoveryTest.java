@@ -3,14 +3,14 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import tools.jackson.databind.JsonNode;
 
 /** Monitors that return with an intact, an empty or an old disk. */
@@ -148,13 +148,19 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  void startsAgainIfTheStartOutlastsTheFirstElectionTimeout() throws Exception {
+  void startsAgainIfAnElectionBeginsDuringTheStart() throws Exception {
     AtomicBoolean hasDelayed = new AtomicBoolean();
     CodeInjectionForTesting.put(
         "RaftServerImpl.startComplete",
-        (_, _, _) -> {
+        (_, _, arguments) -> {
           if (!hasDelayed.getAndSet(true)) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+            // Ratis has no hook between the start of its election timer and the end of its start.
+            Object role = arguments[0];
+            ReflectionSupport.invokeMethod(
+                ReflectionSupport.findMethod(role.getClass(), "transitionRole", RaftPeerRole.class)
+                    .orElseThrow(),
+                role,
+                RaftPeerRole.CANDIDATE);
           }
           return true;
         });
