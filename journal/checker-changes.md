@@ -57,7 +57,7 @@ row compares the old check with the new one.
 
 ## The independent check's last changes
 
-The checker was run before and after these changes on the records of earlier runs. At `7bd247f` it still reports
+The checker was run before and after its changes on the records of earlier runs. At `7bd247f` it still reports
 [defects](independent-check.md#defects-found) 11, 12 and 14 in seeds 408, 502 and 521, with the same counts.
 
 | Commit | Change | Outcome |

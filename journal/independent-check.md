@@ -3,10 +3,10 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
 
-**The last check, at `7bd247f` (the product of `d6264ca`), is not clean.** Two of 26 runs show
-[defect 16](#defects-found), which breaks P4: monitors omit open findings after old disks return from before a loss of all
-disks. Fifteen runs passed, two met a documented limit that falls short of P2 or P4, and nine had
-[violations](#results-at-7bd247f); the machine's clock jumped during eight of those. The runs on several machines were not repeated.
+**The last check, at `e402dbd`, is not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
+documented limit that falls short of P2 or P4, and three had [violations](#results-at-e402dbd): the open
+[defects 18 to 20](#defects-found), and a probable error of the checker. None broke P1 or P3's rules for verdicts, or had a false
+finding. The later change to Raft's start (`ac42da5`) is not covered, and the runs on several machines were not repeated.
 
 ## Promises
 
@@ -85,7 +85,43 @@ and three followed sentences that were added to the guarantees because of it (13
 | 13 | A finding that was repaired while the monitors were down stays open until the copy catches up | 502 | Now a documented limit |
 | 14 | A finding that was repaired during a failover stayed open for 45 to 176 s, though the copy had caught up | 521, 522 | Fixed in `d6264ca` for one key. Now a documented limit for ranges |
 | 15 | P2: a phantom row is unreported while the copy is behind the history of a compacted log (81 s) | 524 | Now a documented limit |
-| 16 | P4: all monitors and the copy agent lose their disks, and two monitors later return with disks from before that. Replies then omit open findings without `no_quorum` (38 s, until their repair), and list repaired ones of the first log (99 s). In seed 624 both logs were in term 2, and the old one was continued instead of replaced | 624, 628 | **Open** |
+| 16 | P4: all monitors and the copy agent lose their disks, and two monitors later return with disks from before that. Replies then omit open findings without `no_quorum` (38 s, until their repair), and list repaired ones of the first log (99 s). In seed 624 both logs were in term 2, and the old one was continued instead of replaced | 624, 628 | Fixed in `5caa389`, which relies on the wall clock. No run sets a clock back |
+| 17 | P2: a delete ended a gap while both source agents were down, and the gap still became a finding (28 s) | 626 | Fixed in `e402dbd` |
+| 18 | P2: a skipped insert stayed `gap_unconfirmed` at an age of 133 s, and was never a finding (148 s). The sink was stopped, the key was rewritten, and then both source agents lost their disks | 713 | **Open.** Presumably the cost of the fix for 17. "Behind the history" in the guarantees allows it; the checker does not for PostgreSQL |
+| 19 | P4: after all nodes returned with old disks, 18 replies omitted an open finding without `no_quorum` (1.6 s). The rebuild ended while the subscriber was catching up | 713 | **Open.** In substance the limit `loss_of_most_disks`. The checker requires 10 s of lag at the rebuild's end, and the lag had just fallen from 65 s to 9 s |
+| 20 | A range of 59 rows was repaired while the copy agent restarted, and stayed open for 34 s, until an unconfirmed gap outside it ended | 715 | **Open.** The guarantees state this only for a source agent's failover, a copy behind the history or a compacted log |
+
+## Results at `e402dbd`
+
+13 runs with the checker of `7bd247f`, unchanged: 162,012 verdicts, 1,068 faults and 290 process outages. Each seed ran once.
+Seeds 624, 626 and 628 repeat their earlier plans; the others are new, and 712, 714 and 717 are sparse. The first five ran
+together beside the test suite, and then the other eight, on 32 shared cores. No record lacks probes for more than 1 s.
+
+| Seed | Source | Outages | Faults | Gaps / listed | Longest detection | Limits: keys, longest | Violations |
+|---|---|---|---|---|---|---|---|
+| 624 | Compacted | `disk-loss` | 107 | 792 / 561 | 43.8 s | History: 1, 119 s | None |
+| 626 | PostgreSQL | `disk-loss` | 106 | 758 / 727 | 62.8 s | History: 5, 63 s | None |
+| 628 | PostgreSQL | `mixed` | 102 | 422 / 404 | 55.0 s | `loss_of_most_disks`: 3, 31 s | None |
+| 701 | Kafka | `disk-loss` | 100 | 541 / 414 | 44.0 s | None | None |
+| 702 | Compacted | `mixed` | 104 | 590 / 422 | 57.5 s | History: 1, 75 s. `missed_entries`: 1, 84 s. `loss_of_most_disks`: 2, 123 s | None |
+| 711 | PostgreSQL | `redundant` | 108 | 560 / 527 | 48.5 s | None | None |
+| 712 | PostgreSQL | `mixed` | 9 | 9 / 7 | 31.8 s | None | **`stale_answer`** |
+| 713 | PostgreSQL | `disk-loss` | 100 | 499 / 423 | 113.5 s | History: 89, 136 s. `two_failures`: 3, 105 s. `late_closing`: 1, 1 s | **Defects 18 and 19** |
+| 714 | Kafka | `redundant` | 12 | 21 / 19 | 47.5 s | None | None |
+| 715 | Kafka | `mixed` | 108 | 366 / 344 | 42.0 s | None | **Defect 20** (107 replies) |
+| 716 | Compacted | `redundant` | 103 | 680 / 455 | 87.5 s | Compaction: 1. History: 1, 88 s | None |
+| 717 | Compacted | `mixed` | 8 | 8 / 7 | 36.8 s | `missed_entries`: 1, 123 s | None |
+| 718 | Compacted | `disk-loss` | 101 | 731 / 640 | 58.2 s | `loss_of_most_disks`: 2, 14 s | None |
+
+The columns are as [below](#results-at-7bd247f).
+
+- **Defects 16 and 17**: their conditions did recur. In 624 and 628, both monitors with old disks recovered to the later log's
+  term. In 626, the same key was deleted and inserted at the start of the same outage, and became no finding.
+- **`stale_answer`, seed 712**: one `explain` reply said `CAUGHT_UP` for both views, with ages below 1 s. It was requested 0.15 s after
+  its monitor's pause of 12 s, and the record was correct. The checker rounds to ticks of 0.25 s, and so took the pause to last
+  until the reply. That is probably its error, but the record cannot prove those ages, and it is counted.
+- **`late_closing`, seed 713**: the old disks restored a finding that had been repaired 235 s earlier. Seven replies listed it
+  without `no_quorum`.
 
 ## Results at `7bd247f`
 
@@ -118,7 +154,7 @@ that were listed; by the wall clock it was up to 183 s. A gap that was not liste
 | 623 | Compacted | `redundant` | 92 | 280 / 170 | 86.5 s | History: 1, 87 s. `late_closing`: 2, 46 s | Clock |
 | 624 | Compacted | `disk-loss` | 95 | 437 / 396 | 44.5 s | History: 2, 146 s | **Defect 16**, clock |
 | 625 | PostgreSQL | `mixed` | 87 | 604 / 455 | 36.0 s | None | Clock |
-| 626 | PostgreSQL | `disk-loss` | 95 | 636 / 604 | 61.2 s | History: 5, 61 s | **Hidden version**, clock |
+| 626 | PostgreSQL | `disk-loss` | 95 | 636 / 604 | 61.2 s | History: 5, 61 s | **Defect 17**, clock |
 | 627 | PostgreSQL | `redundant` | 92 | 339 / 318 | 49.8 s | None | Clock |
 | 628 | PostgreSQL | `mixed` | 93 | 456 / 438 | 56.5 s | None | **Defect 16**, clock |
 
@@ -126,8 +162,8 @@ Seeds 611 to 619 are sparse. "History" is an unreported gap and "Compaction" a `
 
 - **P2, seed 619**: one gap took 64 s. All nodes returned with old disks after 34 s of it, which is the limit `two_failures`.
   The checker missed that, because one kill came 1.2 s after the planned end of its outage.
-- **Hidden version, seed 626**: a delete ended a gap while both source agents were down. The gap was still confirmed 30 s
-  later, and listed for 28 s. The guarantees state this case; the checker does not excuse it.
+- **Defect 17, seed 626**: a delete ended a gap while both source agents were down. The gap was still confirmed 30 s
+  later, and listed for 28 s. The guarantees then stated this case; the checker does not excuse it.
 - **Clock, seeds 621 to 628**: all eight records have no probe for 21 s and for 15 s, at the same two instants. Presumably the
   machine was suspended, a documented limit of P3. Then 423 verdicts understated their age by about that much, five of them
   broke P1 for that age, and two `explain` answers were stale. All came within 1.3 s, except `UNKNOWN` verdicts for 11 s in seed 625.
