@@ -89,3 +89,5 @@ A second run of seed 113, at `709e087` on saturated cores, had two other failure
   keeps every position that was claimed during the gap.
 - `gap_not_reported`. An uncommitted record claimed position 1077, above the head 1059, on which it was blamed. It was counted
   in the range 1040 to 1059, which named neither its key nor its position. Such a record now gets a finding of its own.
+
+Seeds 6, 113 and 117 passed at `51155c3`, together on twelve cores.
