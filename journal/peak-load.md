@@ -29,6 +29,30 @@ for 1.5 to 4.5 s.
 They recurred after that, 40 to 50 s into a load, too early for a snapshot. A read also waited for the sync of an entry in flight, on the disk
 that the brokers and copies saturate. A test reproduced the symptom in that way, and `d5ee9c8` [removed the wait](read-barrier.md#entries-in-flight).
 
+## `bf063c9` against the baseline
+
+`catchup testbed run` with `scenarios/ledgerfield.yaml`, shortened to half its duration and faults: 4,000 shards, 20,000
+view-shards, 8M records, 100,000 writes/s for 90 s and 1,515 faults. Commit `bf063c9` and the
+[baseline](baseline.md) ran alternately, three times each, alone on a 32-vCPU AMD EPYC virtual machine that also
+ran the brokers, the copies and the checker. Every run named every fault, and gave no wrong verdict.
+
+| | `bf063c9` | Baseline |
+|---|---|---|
+| Fresh verdicts (known, and at most 5 s old); the check needs 99.9% | 96.55, 99.71, 99.91 | 99.63, 95.21, 99.44 |
+| Engine damage: p50 (s) | 2.6, 2.9, 2.9 | 2.7, 2.8, 2.8 |
+| Engine damage: p99 | 5.6, 6.6, 5.2 | 4.9, 10.2, 5.7 |
+| Skip, `contiguous`: p99 | 5.4, 6.9, 4.5 | 5.0, 6.6, 6.0 |
+| Skip, `max_applied`: p99 | 50.1, 51.5, 49.6 | 49.4, 49.6, 50.5 |
+| CPU seconds: all agents and monitors | 768, 788, 790 | 839, 856, 851 |
+| Of that, source agents | 275, 298, 295 | 306, 311, 323 |
+| Copy agents | 295, 305, 308 | 311, 316, 313 |
+| Monitors | 197, 184, 187 | 222, 229, 215 |
+| Peak RSS of a source agent (GB) | 5.4, 5.7, 5.8 | 6.9, 6.9, 6.8 |
+
+**Five of the six runs fail the freshness check.** The load saturates the machine, and in the last four runs its host
+also withheld 670 to 1,130 s of processor time. In one run of each commit, the monitors answered `no_quorum` for a few
+seconds, 40 to 50 s into the load; that cause is not isolated. The baseline passed two of three runs at full length.
+
 ## Failures at peak load
 
 | Commit | Scenario, machines | Writes/s | Fresh | Violations |
@@ -47,3 +71,9 @@ Two changes to the product came before the passing run. The copy agent hashed a 
 every round, which was over half of the thread that audits a broker's logs. And a slow read waited for the previous rounds,
 so that both times added up in a verdict's age. Neither was timed alone, and the sets of machines differed in speed, so
 the pass cannot be attributed to them.
+
+**A second incomplete guess.** `d5ee9c8` stopped reads from waiting for a log entry's disk sync. One of three runs of `e402dbd`
+still had 38,890 `no_quorum` samples, 40 to 50 s into the load; the baseline's two had 176,377 and 78,268.
+
+The baseline's `verified_too_high` was `listing` shard 2189 at 39 s: `CAUGHT_UP` at 2140, where the truth was 2139. The run's
+files were not kept, so it is not known whether the product or the checker erred, or whether a later commit fixed it.
