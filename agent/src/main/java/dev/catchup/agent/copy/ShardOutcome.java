@@ -82,11 +82,7 @@ public final class ShardOutcome {
       lastingGaps =
           gaps.isEmpty()
               ? null
-              : new KnownGaps(
-                  result.historyId(),
-                  gaps,
-                  Positions.NONE,
-                  Math.min(result.watermark(), result.head()));
+              : new KnownGaps(result.historyId(), gaps, Positions.NONE, result.getJudgedPosition());
       restoredGaps = result.isComplete() ? null : restoredGaps;
     }
     if (!keyNames.isEmpty()) {

@@ -169,7 +169,6 @@ public final class AuditSession {
     if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
       tracker.acceptKnownGaps(
           snapshot.knownGaps(), source.getSnapshotPosition(), context.arrivalNanos());
-      tracker.acceptAppliedPosition(snapshot.knownGaps().appliedPosition());
     }
     current.applyFrontier(snapshot.frontier(), context.head());
     current.advanceCursor(Math.min(getWatermark(snapshot.watermark()), context.head()));

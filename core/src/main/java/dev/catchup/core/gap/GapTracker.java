@@ -150,20 +150,14 @@ public final class GapTracker {
    * @param snapshotPosition see {@code SourceShard.getSnapshotPosition}
    */
   public void acceptKnownGaps(KnownGaps known, long snapshotPosition, long nowNanos) {
+    // Without it, damage that the scrub finds just after a restart would wait for gap_timeout too.
+    inheritedAppliedPosition = known.appliedPosition();
     if (!known.gaps().isEmpty()) {
       if (inheritedGaps.size() == MAX_INHERITED_LIST_COUNT) {
         inheritedGaps.removeFirst();
       }
       inheritedGaps.addLast(new InheritedGaps(known, snapshotPosition, nowNanos));
     }
-  }
-
-  /**
-   * Takes over {@code KnownGaps.appliedPosition}, likewise. Without it, damage that the scrub finds
-   * just after a restart would wait for {@code gap_timeout} as well.
-   */
-  public void acceptAppliedPosition(long position) {
-    inheritedAppliedPosition = position;
   }
 
   /**

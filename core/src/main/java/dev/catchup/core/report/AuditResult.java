@@ -48,6 +48,11 @@ public record AuditResult(
     List<GapGroup> gaps,
     long transientGapCount,
     @Nullable Problem problem) {
+  /** Returns the position against which the gaps were judged. */
+  public long getJudgedPosition() {
+    return Math.min(watermark, head);
+  }
+
   public AuditResult withGaps(List<GapGroup> newGaps) {
     return new AuditResult(
         historyId,

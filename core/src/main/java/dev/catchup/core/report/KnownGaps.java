@@ -14,7 +14,7 @@ import java.util.List;
 public record KnownGaps(
     String historyId, List<GapGroup> gaps, long appliedPosition, long watermark) {
   public static KnownGaps createFrom(AuditResult result) {
-    long watermark = Math.min(result.watermark(), result.head());
+    long watermark = result.getJudgedPosition();
     long appliedPosition = watermark;
     for (GapGroup group : result.gaps()) {
       if (!group.isConfirmed()) {

@@ -45,7 +45,7 @@ final class RepairRule {
       return Optional.empty();
     }
     GapGroup recorded = finding.group();
-    long judgedThrough = Math.min(result.watermark(), result.head());
+    long judgedThrough = result.getJudgedPosition();
     if (!finding.historyId().equals(result.historyId())) {
       // Positions of different histories do not compare, so the whole copy must be correct.
       return resolveIf(
