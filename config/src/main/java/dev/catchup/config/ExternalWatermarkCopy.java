@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
@@ -48,11 +49,13 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     public void readChanges(CopySink sink) throws IOException {
       Map<Integer, Long> watermarks = Map.of();
       String absenceCause = "the watermark_source has no watermark for this shard";
+      boolean isMisconfigured = false;
       try {
         watermarks = readWatermarks();
       } catch (IOException e) {
         // Failing the read would discard the reader, and cost a rescan of the store.
         absenceCause = "cannot read the watermark_source: " + e.getMessage();
+        isMisconfigured = e instanceof ConfigurationMismatchException;
       }
       pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
@@ -61,7 +64,9 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
       for (int shard : shards) {
         Long watermark = watermarks.get(shard);
         Long visibleWatermark = visibleWatermarks.get(shard);
-        if (watermark == null) {
+        if (isMisconfigured) {
+          sink.markMisconfigured(shard, absenceCause);
+        } else if (watermark == null) {
           sink.markUnavailable(shard, absenceCause);
         } else if (visibleWatermark == null) {
           sink.markUnavailable(shard, "the store's acknowledged writes are not visible yet");

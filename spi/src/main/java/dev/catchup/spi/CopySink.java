@@ -32,6 +32,15 @@ public interface CopySink {
   }
 
   /**
+   * Like {@link #markUnavailable}, for a shard that cannot be audited with this configuration.
+   *
+   * @param detail the cause and the remedy
+   */
+  default void markMisconfigured(int shard, String detail) throws IOException {
+    throw new ConfigurationMismatchException("shard " + shard + ": " + detail);
+  }
+
+  /**
    * States that the scan since {@link #resetShard} omitted rows because their storage is damaged.
    * Otherwise a lost record could be taken for the replay of an earlier delete, and reported late.
    */

@@ -64,6 +64,15 @@ public interface SourceSink {
   /** States that a shard cannot be read, until its next {@link #markSynchronized}. */
   void markUnavailable(int shard, String detail);
 
+  /**
+   * Like {@link #markUnavailable}, for a shard that cannot be audited with this configuration.
+   *
+   * @param detail the cause and the remedy
+   */
+  default void markMisconfigured(int shard, String detail) {
+    markUnavailable(shard, detail);
+  }
+
   /** States that the store may drop an overwritten entry once it is {@code minAge} old. */
   void setCompactionAge(Duration minAge);
 }

@@ -49,6 +49,11 @@ final class IndexingSink implements CopySink {
   }
 
   @Override
+  public void markMisconfigured(int shard, String detail) {
+    shardsByNumber[shard].skipNextRound(new Problem(Reason.CONFIGURATION_MISMATCH, detail));
+  }
+
+  @Override
   public void markRowsUnreadable(int shard) {
     shardsByNumber[shard].markRowsUnreadable();
   }

@@ -15,6 +15,11 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
     sink.markUnavailable(shard, detail);
   }
 
+  @Override
+  public void markMisconfigured(int shard, String detail) throws IOException {
+    sink.markMisconfigured(shard, detail);
+  }
+
   /** Needs no record, because the scrub finds the damage again after a restart. */
   @Override
   public void markRowsUnreadable(int shard) {

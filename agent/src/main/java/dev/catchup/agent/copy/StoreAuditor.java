@@ -17,6 +17,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Hashers;
 import dev.catchup.protocol.v1.AuditRequest;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.net.URI;
@@ -229,6 +230,8 @@ final class StoreAuditor implements AutoCloseable {
       }
       nameKeys();
       reader.writeCheckpoint(false);
+    } catch (ConfigurationMismatchException e) {
+      failStore(Reason.CONFIGURATION_MISMATCH, String.valueOf(e.getMessage()), null);
     } catch (IOException e) {
       failStore(Reason.COPY_UNREADABLE, String.valueOf(e.getMessage()), null);
     } catch (RuntimeException e) {
@@ -281,7 +284,9 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private void failStore(Reason reason, String cause, @Nullable Exception exception) {
-    Problem problem = new Problem(reason, "the copy agent cannot read the store: " + cause);
+    String prefix =
+        reason == Reason.CONFIGURATION_MISMATCH ? "" : "the copy agent cannot read the store: ";
+    Problem problem = new Problem(reason, prefix + cause);
     Failure previous = readFailure;
     readFailure = Failure.continueFailure(previous, problem, System.nanoTime());
     if ((previous == null || !previous.problem().equals(problem)) && !thread.isClosed()) {

@@ -130,6 +130,12 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void markMisconfigured(int shard, String detail) {
+    Problem problem = new Problem(Reason.CONFIGURATION_MISMATCH, detail);
+    addCall(shard, target -> target.markUnavailable(problem));
+  }
+
+  @Override
   public void setCompactionAge(Duration minAge) {
     if (!minAge.equals(compactionAge)) {
       compactionAge = minAge;

@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
@@ -74,6 +75,8 @@ final class SourceFollower implements AutoCloseable {
         sink.awaitCalls();
       }
       lastFailure = null;
+    } catch (ConfigurationMismatchException e) {
+      failShards(new Problem(Reason.CONFIGURATION_MISMATCH, String.valueOf(e.getMessage())), null);
     } catch (IOException e) {
       failShards(new Problem(Reason.SOURCE_UNREACHABLE, String.valueOf(e.getMessage())), null);
     } catch (RuntimeException e) {

@@ -17,7 +17,7 @@ public enum Reason {
   SOURCE_AGENT_BEHIND,
   /** An agent is reading a store from the start. */
   REBUILDING,
-  /** The two agents disagree on the hash seed or on the view's projection. */
+  /** The configuration does not fit a store, or differs between two nodes. */
   CONFIGURATION_MISMATCH,
   DISK_FULL,
   /** An operator has paused auditing. */
