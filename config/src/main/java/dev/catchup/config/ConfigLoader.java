@@ -73,7 +73,7 @@ public final class ConfigLoader {
         Optional.ofNullable(root.entries().get("security")).map(SecurityParser::parseSecurity);
     NodeParser nodeParser = new NodeParser(parseDataDirectory(), security.isPresent());
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
-    CopyParser copyParser = new CopyParser(views, storeParser);
+    CopyParser copyParser = new CopyParser(views, shardCount, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
     return new ClusterConfig(
         name,

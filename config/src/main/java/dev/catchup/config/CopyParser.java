@@ -2,6 +2,7 @@ package dev.catchup.config;
 
 import dev.catchup.config.StoreParser.ConfiguredStore;
 import dev.catchup.spi.Copy;
+import dev.catchup.spi.ViewDefinition;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,10 +14,12 @@ final class CopyParser {
   private record Ownership(ShardSet shards, String agentName, int lineNumber) {}
 
   private final Map<String, ViewConfig> views;
+  private final int sourceShardCount;
   private final StoreParser storeParser;
   private final Map<String, List<Ownership>> ownershipsByView = new HashMap<>();
 
-  CopyParser(Map<String, ViewConfig> views, StoreParser storeParser) {
+  CopyParser(Map<String, ViewConfig> views, int sourceShardCount, StoreParser storeParser) {
+    this.sourceShardCount = sourceShardCount;
     this.views = views;
     this.storeParser = storeParser;
   }
@@ -33,8 +36,10 @@ final class CopyParser {
     ViewConfig view = copy.getValue("view").parseScalar(this::getView);
     ShardSet shards = ShardSetParser.parseShards(copy, view.shards(), "view '" + view.name() + "'");
     registerOwnership(copy, view.name(), new Ownership(shards, agentName, node.lineNumber()));
-    ConfiguredStore<Copy> configured =
-        storeParser.parseCopy(copy, view.projection().getFields(), requiresSecrets);
+    ViewDefinition definition =
+        new ViewDefinition(
+            view.projection().getFields(), view.projection().rows() != null, sourceShardCount);
+    ConfiguredStore<Copy> configured = storeParser.parseCopy(copy, definition, requiresSecrets);
     URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
     if (healthUrl == null && configured.store().needsLivenessSignal()) {
       throw node.createError(

@@ -4,15 +4,18 @@ import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.WatermarkSource;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A copy whose watermarks come from its {@code watermark_source}, not from its own store. */
@@ -20,6 +23,17 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
   @Override
   public boolean needsLivenessSignal() {
     return copy.needsLivenessSignal();
+  }
+
+  @Override
+  public List<String> listNotes() {
+    return Stream.concat(copy.listNotes().stream(), watermarkSource.listNotes().stream()).toList();
+  }
+
+  @Override
+  public List<String> checkStore() throws IOException {
+    return Stream.concat(copy.checkStore().stream(), watermarkSource.checkStore().stream())
+        .toList();
   }
 
   @Override
@@ -91,6 +105,11 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     @Override
     public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
       storeReader.listKeys(shard, consumer);
+    }
+
+    @Override
+    public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+      return storeReader.readRecord(shard, key);
     }
 
     @Override

@@ -3,13 +3,12 @@ package dev.catchup.config;
 import dev.catchup.config.SecretResolver.UnavailableSecretException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
-import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
+import dev.catchup.spi.ViewDefinition;
 import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -47,12 +46,12 @@ final class StoreParser {
   }
 
   ConfiguredStore<Copy> parseCopy(
-      YamlMapping mapping, List<Field> fields, boolean requiresSecrets) {
+      YamlMapping mapping, ViewDefinition view, boolean requiresSecrets) {
     ConfiguredStore<Copy> copy =
         parseStore(
             mapping,
             copyConnectors,
-            (connector, options) -> connector.configure(options, fields),
+            (connector, options) -> connector.configure(options, view),
             requiresSecrets,
             UnavailableStore::new);
     return mapping

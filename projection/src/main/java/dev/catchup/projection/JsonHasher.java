@@ -2,6 +2,8 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes any JSON value. Member order is irrelevant, and element order is relevant. */
@@ -35,6 +37,21 @@ final class JsonHasher {
       }
     }
     return hasher.hashObject(sum);
+  }
+
+  /** Returns the hash of each member that {@link #hashObject} covers. */
+  Map<String, Long> hashMembers(Node object) {
+    Map<String, Long> hashes = new HashMap<>();
+    for (Node member = object.firstChild; member != null; member = member.nextSibling) {
+      try {
+        if (!isAbsent(member)) {
+          hashes.put(member.name, hasher.hashPair(member.nameHash, hashValue(member)));
+        }
+      } catch (InvalidValueException e) {
+        hashes.put(member.name, hasher.hashMalformed());
+      }
+    }
+    return hashes;
   }
 
   boolean isAbsent(Node node) {

@@ -1,24 +1,19 @@
 package dev.catchup.projection;
 
-import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.StoredJsonHasher.StoredField;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
-import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Hashes the rows that a copy stores. */
 final class StoredRowHasher implements RowHasher {
   private final Projection projection;
   private final long seed;
   private final ValueHasher hasher;
-  private final JsonHasher jsonHasher;
-  private final JsonDocument document;
   private final List<Field> fields;
   private final FieldHasher[] fieldHashers;
   private final int contentShift;
@@ -27,8 +22,7 @@ final class StoredRowHasher implements RowHasher {
     this.projection = projection;
     this.seed = seed;
     hasher = new ValueHasher(seed);
-    jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
-    document = new JsonDocument(hasher);
+    JsonHasher jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
     fields = projection.getFields();
     contentShift = projection.getContentShift();
     fieldHashers =
@@ -79,28 +73,13 @@ final class StoredRowHasher implements RowHasher {
 
   @Override
   public JsonRowHasher createJsonRowHasher(String positionField, BitSet skippedFields) {
-    long positionNameHash = hasher.hashName(positionField);
-    FieldHasher[] storedFields =
+    List<StoredField> storedFields =
         IntStream.range(0, fieldHashers.length)
             .filter(index -> !skippedFields.get(index))
-            .mapToObj(index -> fieldHashers[index])
-            .filter(field -> field.getNameHash() != positionNameHash)
-            .toArray(FieldHasher[]::new);
-    return (json, offset, length) -> {
-      long position = Positions.NONE;
-      try {
-        Node row = document.parseObject(json, offset, length);
-        Node positionMember = row.findMember(positionNameHash);
-        position = parsePosition(positionMember);
-        return new JsonRow(
-            fields.isEmpty()
-                ? jsonHasher.hashObject(row, positionMember)
-                : sumFields(row, storedFields),
-            position);
-      } catch (InvalidValueException e) {
-        return new JsonRow(hasher.hashMalformed() << contentShift, position);
-      }
-    };
+            .filter(index -> !fields.get(index).name().equals(positionField))
+            .mapToObj(index -> new StoredField(fields.get(index).name(), fieldHashers[index]))
+            .toList();
+    return new StoredJsonHasher(projection, hasher, storedFields, positionField);
   }
 
   private long hashField(int fieldIndex, ToLongFunction<FieldHasher> hashFunction) {
@@ -110,29 +89,5 @@ final class StoredRowHasher implements RowHasher {
     } catch (InvalidValueException e) {
       return field.hashMalformed();
     }
-  }
-
-  private static long sumFields(Node row, FieldHasher[] storedFields) {
-    long sum = 0;
-    for (FieldHasher field : storedFields) {
-      sum += field.hashNode(row.findMember(field.getNameHash()));
-    }
-    return sum;
-  }
-
-  private static long parsePosition(@Nullable Node member) {
-    if (member == null) {
-      return Positions.NONE;
-    }
-    long position =
-        switch (member.kind) {
-          case LONG -> member.longValue;
-          case DECIMAL, STRING -> {
-            BigDecimal value = member.getDecimal();
-            yield ValueHasher.fitsLong(value) ? value.longValue() : Positions.NONE;
-          }
-          default -> Positions.NONE;
-        };
-    return position >= 0 && position <= Positions.MAX ? position : Positions.NONE;
   }
 }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.Set;
 
 /** A configured store that holds shards of one view. Thread-safe. */
-public interface Copy {
+public interface Copy extends Checkable {
   /** Returns whether the store stays readable when its server is dead, as files do. */
   boolean needsLivenessSignal();
 

@@ -14,4 +14,14 @@ public interface CopyConnector {
    * @throws InvalidOptionException if an option is missing or invalid
    */
   Copy configure(Options options, List<Field> fields);
+
+  /** Configures a copy that must know more of its view than the fields. */
+  default Copy configure(Options options, ViewDefinition view) {
+    return configure(options, view.fields());
+  }
+
+  /** Returns whether the connector writes {@link JsonNull#MARKER}. */
+  default boolean distinguishesJsonNull() {
+    return false;
+  }
 }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Follows the storage of one copy. Confined to one thread, except for {@link #scrubStorage}. */
@@ -57,6 +58,17 @@ public interface CopyReader extends Closeable {
 
   /** Passes the record key of each stored row of {@code shard} to {@code consumer}. */
   void listKeys(int shard, Consumer<byte[]> consumer) throws IOException;
+
+  /**
+   * Reads the rows that {@code shard} stores for one record, within a few seconds, at a state that
+   * is at least as new as the last {@link #readChanges}. A failure leaves the reader usable.
+   *
+   * @param key the bytes from which {@link RowHasher#hashKey} derives the record's ID
+   * @return an empty list if the shard has no such record
+   */
+  default List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    throw new IOException("the copy's connector cannot read single records");
+  }
 
   /**
    * Writes what {@link Copy#resumeReader} needs to continue after the last {@link #readChanges}.

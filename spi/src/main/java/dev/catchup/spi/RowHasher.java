@@ -21,6 +21,9 @@ public interface RowHasher {
   /** Hashes rows that are stored as JSON objects. */
   interface JsonRowHasher {
     JsonRow hashRow(byte[] json, int offset, int length);
+
+    /** Hashes each field of the row by itself, for {@link CopyReader#readRecord}. */
+    RowFields hashFields(byte[] json, int offset, int length);
   }
 
   /** Returns an equivalent hasher for another thread. */

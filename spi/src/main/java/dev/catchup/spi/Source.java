@@ -1,11 +1,13 @@
 package dev.catchup.spi;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A configured source store. Thread-safe. */
-public interface Source {
+public interface Source extends Checkable {
   /**
    * The point after which a reader continues.
    *
@@ -24,4 +26,25 @@ public interface Source {
   SourceReader openReader(
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints)
       throws IOException;
+
+  /**
+   * Reads one record for an operator, within a few seconds and without changing the store.
+   *
+   * @param key as {@link SourceSink#appendEntry} received it
+   * @param position of the key's latest entry. A store that reads by key may return a later version
+   * @return the document as {@link SourceSink#appendEntry} receives it; empty if there is none
+   */
+  default Optional<byte[]> readDocument(int shard, byte[] key, long position) throws IOException {
+    throw new IOException("the source's connector cannot read single records");
+  }
+
+  /**
+   * Converts a key that an operator typed to the bytes that {@link SourceSink#appendEntry} receives
+   * for it, such as a UUID to lower case. May contact the store for the types of the key.
+   *
+   * @throws InvalidKeyException if no record of this source can have that key
+   */
+  default byte[] normalizeKey(String typedKey) throws IOException {
+    return typedKey.getBytes(StandardCharsets.UTF_8);
+  }
 }

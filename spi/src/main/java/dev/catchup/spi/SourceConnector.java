@@ -24,4 +24,11 @@ public interface SourceConnector {
   default boolean hasCrossShardEntries(Options options) {
     return false;
   }
+
+  /**
+   * Returns whether the connector writes {@link JsonNull#MARKER}. It must read no secret option.
+   */
+  default boolean distinguishesJsonNull(Options options) {
+    return false;
+  }
 }

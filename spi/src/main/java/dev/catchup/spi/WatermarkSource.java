@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** A configured store of the watermarks of one copy. Thread-safe. */
-public interface WatermarkSource {
+public interface WatermarkSource extends Checkable {
   /** Confined to one thread. */
   interface Reader extends Closeable {
     /**

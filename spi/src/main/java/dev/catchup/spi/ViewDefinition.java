@@ -1,0 +1,13 @@
+package dev.catchup.spi;
+
+import java.util.List;
+
+/**
+ * What a copy connector must know of a view to refuse options that cannot work with it.
+ *
+ * @param fields the declared fields; empty if the view holds whole documents
+ * @param hasSeveralRowsPerRecord whether the projection declares {@code rows}
+ * @param sourceShardCount the value of {@code source.shards}
+ */
+public record ViewDefinition(
+    List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount) {}
