@@ -6,6 +6,9 @@ import java.time.Duration;
 
 /** Follows the committed log of some shards. Instances are confined to one thread. */
 public interface SourceReader extends Closeable {
+  /** Bounds the load and the duration of {@link #findRemovedPositions}. */
+  int MAX_PROBED_POSITION_COUNT = 256;
+
   /**
    * Reads each shard's head from the store, then passes the entries through that head to {@code
    * sink}. The caller paces the calls; a reader must not load the store between them.
@@ -17,4 +20,16 @@ public interface SourceReader extends Closeable {
    *     entry
    */
   void readEntries(SourceSink sink, Duration timeout) throws IOException;
+
+  /**
+   * Returns those of {@code ascendingPositions} whose entry some replica of the log lacks now, so
+   * that an applier may never have received it. Every replica that an applier may read is asked.
+   * Required if the reader calls {@link SourceSink#setCompactionAge}.
+   *
+   * @param ascendingPositions at most {@link #MAX_PROBED_POSITION_COUNT} delivered positions
+   * @throws IOException if a replica does not answer in time; nothing is known then
+   */
+  default long[] findRemovedPositions(int shard, long[] ascendingPositions) throws IOException {
+    return new long[0];
+  }
 }

@@ -61,6 +61,16 @@ public interface SourceSink {
    */
   void markSynchronized(int shard, long head, long headRequestedNanos, String resumeToken);
 
+  /**
+   * States that {@code key} has a write above the head, which an open transaction keeps from being
+   * delivered. An applier that reads uncommitted entries may hold it. The statement ends when a
+   * head reaches {@code position}.
+   */
+  default void appendPendingEntry(int shard, long position, byte[] key) {}
+
+  /** Describes what lies above the head of the next {@link #markSynchronized}, and of no other. */
+  default void markOpenTransaction(int shard, OpenTransaction transaction) {}
+
   /** States that a shard cannot be read, until its next {@link #markSynchronized}. */
   void markUnavailable(int shard, String detail);
 
