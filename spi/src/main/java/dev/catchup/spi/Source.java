@@ -17,7 +17,7 @@ public interface Source extends Checkable {
   record ResumePoint(String historyId, long position, String token) {}
 
   /**
-   * Opens a reader.
+   * Opens a reader that leaves nothing in the store once it is closed.
    *
    * @param readerName identifies the reader in the cluster, and is the same after a restart
    * @param resumePoints by shard. A shard without one, or whose point no longer fits the store,
@@ -46,5 +46,15 @@ public interface Source extends Checkable {
    */
   default byte[] normalizeKey(String typedKey) throws IOException {
     return typedKey.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Opens the reader of a source agent, with the parameters of {@link #openReader}. It may make the
+   * store retain its log above the last {@link SourceReader#acknowledge}, also while it is closed.
+   */
+  default SourceReader openDurableReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints)
+      throws IOException {
+    return openReader(readerName, shards, resumePoints);
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.spi;
 
+import dev.catchup.spi.Source.ResumePoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,4 +33,11 @@ public interface SourceReader extends Closeable {
   default long[] findRemovedPositions(int shard, long[] ascendingPositions) throws IOException {
     return new long[0];
   }
+
+  /**
+   * States that a checkpoint at {@code point} has been synced to disk, so that the store may drop
+   * its log through that point. Only a reader from {@link Source#openDurableReader} gets this call,
+   * between two reads. It ignores a point of another history, or below one that it has released.
+   */
+  default void acknowledge(int shard, ResumePoint point) throws IOException {}
 }

@@ -7,6 +7,19 @@ import org.jspecify.annotations.Nullable;
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceSink {
   /**
+   * Asks for another agent's state of a shard that has no resume point, or whose point no longer
+   * fits the store. A reader calls this before it begins a history, and repeats the call while the
+   * result is pending. It does not block.
+   *
+   * @param historyId the store's present history
+   * @param minPosition the reader can continue after any point at or above it, and keeps that true
+   *     while the result is pending, as far as the store allows
+   */
+  default TransferResult requestTransfer(int shard, String historyId, long minPosition) {
+    return new TransferResult.Unavailable();
+  }
+
+  /**
    * Discards all that is known of a shard. Its entries follow from the start of the log.
    *
    * @param firstPosition 0 if the entries that follow yield every live record; otherwise the
@@ -26,6 +39,18 @@ public interface SourceSink {
   }
 
   /**
+   * States the schema of a shard whose history continues: after a schema change that rewrote no
+   * data, and after each resumption. Precedes the first {@link #markSynchronized} whose head is at
+   * or above the change.
+   *
+   * @param memberNames the only top-level members that a document has from now on
+   * @param changedMemberNames the members whose values the change altered in existing records
+   *     without an entry, as by a drop, a rename (both names) or an addition with a default. The
+   *     sink reads the projections of these members again, with another reader
+   */
+  default void updateSchema(int shard, Set<String> memberNames, Set<String> changedMemberNames) {}
+
+  /**
    * States that the record which a snapshot has just delivered was last written at or below the
    * shard's previous resume point, so that the sink may keep the position that it knows.
    */
@@ -40,6 +65,17 @@ public interface SourceSink {
    */
   void appendEntry(
       int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis);
+
+  /**
+   * Adds a committed entry whose document cannot be read, in the order of {@link #appendEntry}.
+   * Only this version of this key becomes undecidable.
+   *
+   * @param reason for the operator; it must not quote the document
+   */
+  default void appendUndecodableEntry(
+      int shard, long position, byte[] key, String reason, long commitTimeMillis) {
+    appendEntry(shard, position, key, new byte[0], commitTimeMillis);
+  }
 
   /** Deletes every record of a shard at {@code position}. */
   void deleteAllRecords(int shard, long position, long commitTimeMillis);
@@ -70,6 +106,12 @@ public interface SourceSink {
 
   /** Describes what lies above the head of the next {@link #markSynchronized}, and of no other. */
   default void markOpenTransaction(int shard, OpenTransaction transaction) {}
+
+  /**
+   * Asks for an early checkpoint, and so for an early {@link SourceReader#acknowledge}, because the
+   * store retains much of its log for this reader. Repeated calls cost one checkpoint at a time.
+   */
+  default void requestCheckpoint(int shard) {}
 
   /** States that a shard cannot be read, until its next {@link #markSynchronized}. */
   void markUnavailable(int shard, String detail);

@@ -220,6 +220,11 @@ public final class SourceShard {
             getEntryIndex(slot));
   }
 
+  /** Returns why a version of {@code key} is undecodable in a projection. */
+  public String describeUndecodable(KeyId key, int projection) {
+    return "the source record cannot be decoded for the view's projection";
+  }
+
   /** Returns the version that a retained entry wrote. */
   public SourceVersion getEntryVersion(long entryIndex, int projection) {
     return new SourceVersion(

@@ -14,6 +14,11 @@ public record SourceVersion(long position, long fingerprint, long entryIndex) {
   public static final SourceVersion UNWRITTEN =
       new SourceVersion(Positions.BEFORE_FIRST, Fingerprints.ABSENT, ChangeHistory.NO_ENTRY);
 
+  /** Returns whether its content is unknown; {@link SourceShard#describeUndecodable} says why. */
+  public boolean isUndecodable() {
+    return fingerprint == Fingerprints.UNDECODABLE;
+  }
+
   public boolean isWritten() {
     return position != Positions.BEFORE_FIRST;
   }
