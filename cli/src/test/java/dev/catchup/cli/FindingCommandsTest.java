@@ -142,7 +142,12 @@ class FindingCommandsTest extends ClusterTestBase {
           .until(
               () ->
                   cluster.runCommandAt(
-                      monitorIndex, "findings", "ack", "f-1", "--note=note " + monitorIndex),
+                      monitorIndex,
+                      "findings",
+                      "ack",
+                      "f-1",
+                      "--note=note " + monitorIndex,
+                      "--author=ada"),
               result -> result.exitCode() == 0);
       assertThat(cluster.runCommand("findings", "show", "f-1").output()).contains("note " + index);
     }
@@ -151,7 +156,10 @@ class FindingCommandsTest extends ClusterTestBase {
       cluster.startNode("monitor-" + index);
     }
 
-    cluster.waitForOutput("note 2", "findings", "show", "f-1");
+    assertThat(cluster.waitForOutput("note 2", "findings", "show", "f-1").output())
+        .containsSubsequence("by ada: note 0", "by ada: note 1", "by ada: note 2");
+    assertThat(cluster.runCommand("findings", "ack", "f-1", "--note= \t\u00a0").errorOutput())
+        .contains("must not be blank");
     assertThat(cluster.waitForOutput("MISSING:", "status").exitCode()).isEqualTo(2);
   }
 

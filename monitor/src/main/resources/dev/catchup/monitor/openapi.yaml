@@ -446,10 +446,17 @@ components:
       properties:
         note: {type: string}
         time: {$ref: '#/components/schemas/Time'}
+    Note:
+      type: object
+      required: [time, author, text]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        author: {type: [string, 'null']}
+        text: {type: string}
     FindingEntry:
       type: object
       allOf: [{$ref: '#/components/schemas/ViewShard'}, {$ref: '#/components/schemas/Finding'}]
-      required: [state, resolution, closed_at, grew_at, growing, acknowledgement]
+      required: [state, resolution, closed_at, grew_at, growing, acknowledgement, notes]
       properties:
         state: {type: string, enum: [open, closed]}
         resolution: {type: [string, 'null'], enum: [repaired, merged, unresolved, null]}
@@ -457,6 +464,7 @@ components:
         grew_at: {$ref: '#/components/schemas/Time'}
         growing: {type: boolean}
         acknowledgement: {oneOf: [{$ref: '#/components/schemas/Acknowledgement'}, {type: 'null'}]}
+        notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
     FindingList:
       type: object
       required: [total_count, problem, findings]
@@ -500,6 +508,7 @@ components:
       required: [note]
       properties:
         note: {type: string, maxLength: 1000}
+        author: {type: string, maxLength: 100}
     RecheckRequest:
       type: object
       properties:

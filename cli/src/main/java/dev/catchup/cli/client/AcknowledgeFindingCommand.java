@@ -24,8 +24,14 @@ final class AcknowledgeFindingCommand implements Runnable {
       names = "--note",
       paramLabel = "TEXT",
       required = true,
-      description = "Replaces any earlier note.")
+      description = "Is added to the earlier notes.")
   String note = "";
+
+  @Option(
+      names = "--author",
+      paramLabel = "NAME",
+      description = "Is recorded with the note. Default: your user name.")
+  String author = System.getProperty("user.name");
 
   @Override
   public void run() {
@@ -34,7 +40,9 @@ final class AcknowledgeFindingCommand implements Runnable {
             .createClient()
             .postJson(
                 new MonitorClient.Request(
-                    MonitorClient.createFindingPath(id) + "/ack", Map.of("note", note), "id"));
+                    MonitorClient.createFindingPath(id) + "/ack",
+                    Map.of("note", note, "author", author),
+                    "id"));
     PrintWriter writer = spec.commandLine().getOut();
     options.printResponse(writer, finding, () -> ShowFindingCommand.printFinding(writer, finding));
   }

@@ -63,14 +63,15 @@ final class ShowFindingCommand implements Runnable {
             : "open, and " + (finding.path("growing").asBoolean(false) ? "growing" : "not growing");
     TerminalText.printLine(
         writer, "First seen at " + finding.path("first_seen").asString() + "; " + state + ".");
-    JsonNode acknowledgement = finding.path("acknowledgement");
-    if (acknowledgement.isObject()) {
+    for (JsonNode note : finding.path("notes")) {
+      String author = note.hasNonNull("author") ? " by " + note.path("author").asString() : "";
       TerminalText.printLine(
           writer,
           "Acknowledged at "
-              + acknowledgement.path("time").asString()
+              + note.path("time").asString()
+              + author
               + ": "
-              + acknowledgement.path("note").asString());
+              + note.path("text").asString());
     }
   }
 

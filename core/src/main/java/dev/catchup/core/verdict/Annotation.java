@@ -1,12 +1,33 @@
 package dev.catchup.core.verdict;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What is recorded about a finding besides its evidence. It has no effect on any verdict. Times are
- * of the leader's wall clock, and are -1 if the event has not happened.
+ * of the leader's wall clock.
  *
- * @param grewAtMillis when the finding's record count last rose
- * @param note of the last acknowledgement
+ * @param grewAtMillis when the finding's record count last rose, or -1
+ * @param notes one for each acknowledgement, from the oldest to the newest
  */
-public record Annotation(long grewAtMillis, long acknowledgedAtMillis, String note) {
-  public static final Annotation EMPTY = new Annotation(-1, -1, "");
+public record Annotation(long grewAtMillis, List<Note> notes) {
+  public static final Annotation EMPTY = new Annotation(-1, List.of());
+
+  /** The text of one acknowledgement. {@code author} is empty if it is unknown. */
+  public record Note(long timeMillis, String author, String text) {}
+
+  public Annotation {
+    notes = List.copyOf(notes);
+  }
+
+  /** Ignores a repetition of the newest note, so that a client may retry its request. */
+  public Annotation appendNote(Note note) {
+    boolean isRepeated =
+        !notes.isEmpty()
+            && notes.getLast().author().equals(note.author())
+            && notes.getLast().text().equals(note.text());
+    return isRepeated
+        ? this
+        : new Annotation(grewAtMillis, Stream.concat(notes.stream(), Stream.of(note)).toList());
+  }
 }

@@ -13,8 +13,9 @@ public sealed interface Command {
   /** Opens a finding, or replaces the open one with the same ID. */
   record PutFinding(Finding finding) implements Command {}
 
-  /** Records an operator's note on an open finding, in place of any earlier one. */
-  record AcknowledgeFinding(ViewShard viewShard, long findingId, String note) implements Command {}
+  /** Appends an operator's note to an open finding. */
+  record AcknowledgeFinding(ViewShard viewShard, long findingId, String author, String note)
+      implements Command {}
 
   /** Replaces the throttle that has the same view. */
   record SetThrottle(Throttle throttle) implements Command {}

@@ -66,8 +66,7 @@ final class FindingTable {
     Finding previous = findOpenFinding(finding.viewShard(), finding.id());
     if (previous != null && finding.group().recordCount() > previous.group().recordCount()) {
       Annotation old = getAnnotation(finding.id());
-      annotations.put(
-          finding.id(), new Annotation(timeMillis, old.acknowledgedAtMillis(), old.note()));
+      annotations.put(finding.id(), new Annotation(timeMillis, old.notes()));
     }
   }
 
@@ -75,7 +74,9 @@ final class FindingTable {
     long id = command.findingId();
     if (findOpenFinding(command.viewShard(), id) != null) {
       annotations.put(
-          id, new Annotation(getAnnotation(id).grewAtMillis(), timeMillis, command.note()));
+          id,
+          getAnnotation(id)
+              .appendNote(new Annotation.Note(timeMillis, command.author(), command.note())));
     }
   }
 

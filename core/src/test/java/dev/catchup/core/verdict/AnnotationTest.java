@@ -16,10 +16,12 @@ class AnnotationTest {
   private final ReplicatedState state = new ReplicatedState();
 
   @Test
-  void keepsNoteGrowthAndThrottleAcrossUpdatesAndSnapshot() {
+  void keepsNotesGrowthAndThrottleAcrossUpdatesAndSnapshot() {
     Throttle throttle = new Throttle("search", Throttle.PAUSED, "", 30, Throttle.NO_EXPIRY);
     applyCommand(10, createPut(2));
-    applyCommand(20, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "resync is running"));
+    applyCommand(20, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "ada", "resync is running"));
+    applyCommand(21, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "ada", "resync is running"));
+    applyCommand(22, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "bo", "half done"));
     applyCommand(30, new Command.SetThrottle(throttle));
     applyCommand(40, createPut(5));
     applyCommand(50, createPut(3));
@@ -27,13 +29,18 @@ class AnnotationTest {
     ReplicatedState restored = new ReplicatedState(state.createSnapshot(), 0);
 
     assertThat(restored.getFindings().getAnnotation(1))
-        .isEqualTo(new Annotation(40, 20, "resync is running"));
+        .isEqualTo(
+            new Annotation(
+                40,
+                List.of(
+                    new Annotation.Note(20, "ada", "resync is running"),
+                    new Annotation.Note(22, "bo", "half done"))));
     assertThat(restored.getThrottles().listThrottles()).containsExactly(throttle);
   }
 
   @Test
   void ignoresAcknowledgementOfFindingThatIsNotOpen() {
-    applyCommand(10, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "too early"));
+    applyCommand(10, new Command.AcknowledgeFinding(VIEW_SHARD, 1, "ada", "too early"));
     applyCommand(20, createPut(2));
 
     assertThat(state.getFindings().getAnnotation(1)).isEqualTo(Annotation.EMPTY);

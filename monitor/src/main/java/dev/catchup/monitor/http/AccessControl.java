@@ -14,7 +14,9 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.SecurityConfig;
 import dev.catchup.config.TokenConfig;
 import dev.catchup.config.TokenConfig.Role;
+import io.netty.util.AttributeKey;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -32,6 +34,9 @@ final class AccessControl implements DecoratingHttpServiceFunction {
   private static final Set<String> PUBLIC_ROUTES =
       Set.of("/healthz", "/readyz", "/", "/ui", "/ui/*");
   private static final Set<String> OPERATE_GET_ROUTES = Set.of("/api/v1/backup");
+
+  private static final AttributeKey<TokenConfig> TOKEN =
+      AttributeKey.valueOf(AccessControl.class, "token");
 
   private final Supplier<ClusterConfig> config;
   private final boolean isSecure;
@@ -61,12 +66,18 @@ final class AccessControl implements DecoratingHttpServiceFunction {
     return delegate.serve(context, request);
   }
 
+  /** Returns the token of an admitted request; empty without a security section. */
+  static Optional<TokenConfig> findToken(ServiceRequestContext context) {
+    return Optional.ofNullable(context.attr(TOKEN));
+  }
+
   private void admitRequest(ServiceRequestContext context, Role requiredRole) {
     if (!isSecure) {
       rateLimits.consumeRequest("", requiredRole);
       return;
     }
     TokenConfig token = authenticateClient(context);
+    context.setAttr(TOKEN, token);
     if (requiredRole == Role.OPERATE && token.role() != Role.OPERATE) {
       throw new ApiException(
           HttpStatus.FORBIDDEN,

@@ -82,7 +82,7 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     String id = query.findText("id").orElse(null);
     if (id != null) {
       return List.of(
-          Optional.of(FindingEndpoints.getOpenFinding(operator, id))
+          Optional.of(FindingEndpoints.getOpenEntry(operator, id).finding())
               .filter(finding -> filter.test(finding.viewShard()))
               .orElseThrow(query::createNoMatchError));
     }

@@ -21,6 +21,8 @@ import java.util.OptionalLong;
 /** The endpoints under {@code /api/v1/findings/{id}}. */
 record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
   private static final int SHOWN_KEY_COUNT = 20;
+  private static final int MAX_NOTE_COUNT = 100;
+  private static final int MAX_AUTHOR_LENGTH = 100;
   private static final Duration SHOW_CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DEFAULT_RECHECK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration MAX_RECHECK_TIMEOUT = Duration.ofHours(1);
@@ -39,7 +41,7 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
             () -> new ApiException(HttpStatus.NOT_FOUND, "there is no finding f-" + number));
   }
 
-  static Finding getOpenFinding(OperatorContext operator, String id) {
+  static FindingEntry getOpenEntry(OperatorContext operator, String id) {
     FindingEntry entry = getEntry(operator, id);
     if (entry.closure() != null) {
       throw new ApiException(
@@ -49,7 +51,7 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
                   FindingJson.formatId(entry.finding()),
                   Json.formatEnum(entry.closure().resolution())));
     }
-    return entry.finding();
+    return entry;
   }
 
   HttpResponse showFinding(ServiceRequestContext context, AggregatedHttpRequest request)
@@ -79,14 +81,22 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
 
   HttpResponse acknowledgeFinding(ServiceRequestContext context, AggregatedHttpRequest request)
       throws InterruptedException {
+    Query body = Query.parseBody(request, "note", "author");
     String note =
-        Query.parseBody(request, "note")
-            .findNote()
-            .orElseThrow(() -> Query.createMissingError("note"));
-    Finding finding = getOpenFinding(operator, getId(context));
+        body.findNote()
+            .orElseThrow(() -> Query.createError("note is required, and must not be blank"));
+    String author = formatAuthor(body.findStoredText("author", MAX_AUTHOR_LENGTH), context);
+    FindingEntry entry = getOpenEntry(operator, getId(context));
+    if (entry.annotation().notes().size() >= MAX_NOTE_COUNT) {
+      throw new ApiException(
+          HttpStatus.CONFLICT, "a finding has at most " + MAX_NOTE_COUNT + " notes");
+    }
+    Finding finding = entry.finding();
     return writer.commitCommands(
         request,
-        _ -> List.of(new Command.AcknowledgeFinding(finding.viewShard(), finding.id(), note)),
+        _ ->
+            List.of(
+                new Command.AcknowledgeFinding(finding.viewShard(), finding.id(), author, note)),
         () ->
             Json.createResponse(
                 HttpStatus.OK,
@@ -117,6 +127,15 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
               current -> VerdictJson.writeNestedVerdict(json, current),
               () -> json.writeNullProperty("verdict"));
         });
+  }
+
+  /** A client can state any name, so the name of its token is always recorded too. */
+  private static String formatAuthor(Optional<String> statedName, ServiceRequestContext context) {
+    return AccessControl.findToken(context)
+        .map(
+            token ->
+                statedName.map(name -> name + " (token " + token.name() + ")").orElse(token.name()))
+        .orElse(statedName.orElse(""));
   }
 
   private static String getId(ServiceRequestContext context) {

@@ -32,14 +32,23 @@ final class FindingJson {
         "growing",
         closure == null
             && System.currentTimeMillis() - annotation.grewAtMillis() < GROWTH_WINDOW_MILLIS);
-    if (annotation.acknowledgedAtMillis() < 0) {
+    if (annotation.notes().isEmpty()) {
       json.writeNullProperty("acknowledgement");
     } else {
       json.writeObjectPropertyStart("acknowledgement");
-      json.writeStringProperty("note", annotation.note());
-      Json.writeTime(json, "time", annotation.acknowledgedAtMillis());
+      json.writeStringProperty("note", annotation.notes().getLast().text());
+      Json.writeTime(json, "time", annotation.notes().getLast().timeMillis());
       json.writeEndObject();
     }
+    Json.writeObjects(
+        json,
+        "notes",
+        annotation.notes(),
+        note -> {
+          Json.writeTime(json, "time", note.timeMillis());
+          json.writeStringProperty("author", note.author().isEmpty() ? null : note.author());
+          json.writeStringProperty("text", note.text());
+        });
   }
 
   static void writeKey(JsonGenerator json, KeyExporter.Row row) {

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.http;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
@@ -18,6 +19,8 @@ import java.util.regex.Pattern;
 /** The validated parameters of one request. An empty value counts as absent. */
 final class Query {
   private static final int MAX_NOTE_LENGTH = 1_000;
+  private static final CharMatcher BLANK =
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF"));
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
   private final QueryParams parameters;
@@ -122,11 +125,18 @@ final class Query {
 
   /** Reads the parameter {@code note}, which is stored in the replicated state. */
   Optional<String> findNote() {
-    Optional<String> note = findText("note");
-    if (note.filter(text -> text.length() > MAX_NOTE_LENGTH).isPresent()) {
-      throw createError("note must have at most " + MAX_NOTE_LENGTH + " characters");
+    return findStoredText("note", MAX_NOTE_LENGTH);
+  }
+
+  /** Reads text for the replicated state, without surrounding spaces. A blank value is absent. */
+  Optional<String> findStoredText(String name, int maxLength) {
+    Optional<String> text = findText(name).map(BLANK::trimFrom).filter(value -> !value.isEmpty());
+    int length = text.map(value -> value.codePointCount(0, value.length())).orElse(0);
+    if (length > maxLength) {
+      throw createError(
+          name + " must have at most " + maxLength + " characters, but has " + length);
     }
-    return note;
+    return text;
   }
 
   /** Ignores letter case. */

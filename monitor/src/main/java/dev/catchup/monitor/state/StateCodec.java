@@ -2,7 +2,6 @@ package dev.catchup.monitor.state;
 
 import com.google.common.collect.Maps;
 import dev.catchup.core.recovery.LogPosition;
-import dev.catchup.core.verdict.Annotation;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.ClosedFinding;
@@ -17,7 +16,6 @@ import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.AcknowledgeFindingProto;
-import dev.catchup.protocol.v1.AnnotationProto;
 import dev.catchup.protocol.v1.AssignmentProto;
 import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.ClosedFindingProto;
@@ -81,7 +79,9 @@ final class StateCodec {
                         .setRound(encodeRound(round))));
     snapshot
         .annotations()
-        .forEach((id, annotation) -> proto.putAnnotations(id, encodeAnnotation(annotation)));
+        .forEach(
+            (id, annotation) ->
+                proto.putAnnotations(id, AnnotationCodec.encodeAnnotation(annotation)));
     snapshot
         .throttles()
         .forEach(throttle -> proto.addThrottles(OperatorCodec.encodeThrottle(throttle)));
@@ -115,7 +115,8 @@ final class StateCodec {
         lastChanges,
         proto.getOpenFindingsList().stream().map(StateCodec::decodeFinding).toList(),
         proto.getClosedFindingsList().stream().map(StateCodec::decodeClosedFinding).toList(),
-        Map.copyOf(Maps.transformValues(proto.getAnnotationsMap(), StateCodec::decodeAnnotation)),
+        Map.copyOf(
+            Maps.transformValues(proto.getAnnotationsMap(), AnnotationCodec::decodeAnnotation)),
         proto.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList(),
         proto.getPendingRebuildsList().stream().map(StateCodec::decodeViewShard).toList(),
         proto.hasLossPosition()
@@ -138,11 +139,16 @@ final class StateCodec {
       case Command.RemoveViewShard(ViewShard viewShard) ->
           proto.setRemoveViewShard(encodeViewShard(viewShard));
       case Command.PutFinding(Finding finding) -> proto.setPutFinding(encodeFinding(finding));
-      case Command.AcknowledgeFinding(ViewShard viewShard, long findingId, String note) ->
+      case Command.AcknowledgeFinding(
+              ViewShard viewShard,
+              long findingId,
+              String author,
+              String note) ->
           proto.setAcknowledgeFinding(
               AcknowledgeFindingProto.newBuilder()
                   .setViewShard(encodeViewShard(viewShard))
                   .setFindingId(findingId)
+                  .setAuthor(author)
                   .setNote(note));
       case Command.SetThrottle(Throttle throttle) ->
           proto.setSetThrottle(OperatorCodec.encodeThrottle(throttle));
@@ -182,7 +188,10 @@ final class StateCodec {
       case ACKNOWLEDGE_FINDING -> {
         AcknowledgeFindingProto command = proto.getAcknowledgeFinding();
         yield new Command.AcknowledgeFinding(
-            decodeViewShard(command.getViewShard()), command.getFindingId(), command.getNote());
+            decodeViewShard(command.getViewShard()),
+            command.getFindingId(),
+            command.getAuthor(),
+            command.getNote());
       }
       case SET_THROTTLE ->
           new Command.SetThrottle(OperatorCodec.decodeThrottle(proto.getSetThrottle()));
@@ -220,19 +229,6 @@ final class StateCodec {
         decodeFinding(proto.getFinding()),
         Resolution.valueOf(proto.getResolution()),
         proto.getClosedAtMillis());
-  }
-
-  private static AnnotationProto encodeAnnotation(Annotation annotation) {
-    return AnnotationProto.newBuilder()
-        .setGrewAtMillis(annotation.grewAtMillis())
-        .setAcknowledgedAtMillis(annotation.acknowledgedAtMillis())
-        .setNote(annotation.note())
-        .build();
-  }
-
-  private static Annotation decodeAnnotation(AnnotationProto proto) {
-    return new Annotation(
-        proto.getGrewAtMillis(), proto.getAcknowledgedAtMillis(), proto.getNote());
   }
 
   private static AssignmentProto.Builder encodeOwner(ViewShard viewShard, String owner) {
