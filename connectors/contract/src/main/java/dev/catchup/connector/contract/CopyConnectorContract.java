@@ -14,12 +14,14 @@ import dev.catchup.projection.Projection;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The tests that every copy connector passes. A subclass supplies the store. */
 @SuppressWarnings("NullAway.Init") // JUnit calls openStore before each test.
-public abstract class CopyConnectorContract {
+public abstract class CopyConnectorContract implements StoreSafetyContract {
   private static final Projection PROJECTION =
       new Projection(
           null, null, List.of(new FieldDeclaration(CopyFixture.FIELD_NAME, FieldType.STRING)));
@@ -68,6 +70,13 @@ public abstract class CopyConnectorContract {
     } finally {
       fixture.close();
     }
+  }
+
+  @Override
+  public final AuditedStore createAuditedStore() {
+    // As in the agent, an unavailable shard does not close the reader.
+    follower.getSink().setUnavailableShardConsumer(_ -> {});
+    return new AuditedCopy();
   }
 
   @Test
@@ -351,5 +360,46 @@ public abstract class CopyConnectorContract {
 
   private void assumeCapability(Capability capability) {
     assumeTrue(hasCapability(capability), () -> "the fixture lacks " + capability);
+  }
+
+  private final class AuditedCopy implements AuditedStore {
+    @Override
+    public Optional<ServerProbe> findServerProbe() throws Exception {
+      return fixture.findServerProbe();
+    }
+
+    @Override
+    public void writeRecords(int recordCount, int byteCount) throws Exception {
+      String title = "title" + " padding".repeat(byteCount / 8);
+      putRecords(
+          IntStream.range(expectedRecords.size(), expectedRecords.size() + recordCount)
+              .mapToObj(i -> new StoredRecord(0, "key-" + i, i, title))
+              .toList());
+    }
+
+    @Override
+    public void attemptRead() {
+      try {
+        follower.readChanges();
+      } catch (IOException _) {
+        // The follower has closed the reader, and opens another for the next read.
+      }
+    }
+
+    @Override
+    public void readAllRecords() throws IOException {
+      readUntilRowsMatch();
+      follower.completeScrubPass();
+    }
+
+    @Override
+    public long countFullReads() {
+      return follower.getSink().getResetCount();
+    }
+
+    @Override
+    public void close() throws IOException {
+      follower.close();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.contract;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -45,6 +46,11 @@ public interface CopyFixture {
   /** Replaces a record by the least visible means that the engine has, such as file ingestion. */
   default void putRecordOutsideApplyPath(StoredRecord record) throws Exception {
     putRecords(List.of(record));
+  }
+
+  /** Returns empty for a store that is read from files. */
+  default Optional<ServerProbe> findServerProbe() throws Exception {
+    return Optional.empty();
   }
 
   /** Stops the server or removes the files, for the rest of the test. */

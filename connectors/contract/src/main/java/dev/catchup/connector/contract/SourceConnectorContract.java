@@ -7,13 +7,15 @@ import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The tests that every source connector passes. Each starts with two empty shards, 0 and 1. */
-public abstract class SourceConnectorContract {
+public abstract class SourceConnectorContract implements StoreSafetyContract {
   protected static final String DOCUMENT = "{\"v\":1}";
 
   protected final RecordingSourceSink sink = new RecordingSourceSink();
@@ -40,6 +42,19 @@ public abstract class SourceConnectorContract {
   /** Returns how the sink records a commit of {@link #DOCUMENT}; a store may add the key to it. */
   protected String formatEntry(String key) {
     return key + "=" + DOCUMENT;
+  }
+
+  /**
+   * Returns empty for a store that is read from files. If the probe measures responses, {@link
+   * #commitEntry} must also accept a document whose member {@code v} is a string of 512 KiB.
+   */
+  protected Optional<ServerProbe> findServerProbe() throws Exception {
+    return Optional.empty();
+  }
+
+  @Override
+  public final AuditedStore createAuditedStore() {
+    return new AuditedSource();
   }
 
   protected SourceReader openReader(Map<Integer, ResumePoint> resumePoints) throws IOException {
@@ -110,6 +125,62 @@ public abstract class SourceConnectorContract {
   protected ShardState readAndClose(Map<Integer, ResumePoint> resumePoints) throws IOException {
     try (SourceReader reader = openReader(resumePoints)) {
       return sink.readToHead(reader, 0);
+    }
+  }
+
+  private final class AuditedSource implements AuditedStore {
+    private @Nullable SourceReader reader;
+    private @Nullable ShardState lastHistory;
+    private long historyCount;
+    private int entryCount;
+
+    @Override
+    public Optional<ServerProbe> findServerProbe() throws Exception {
+      return SourceConnectorContract.this.findServerProbe();
+    }
+
+    @Override
+    public void writeRecords(int recordCount, int byteCount) throws Exception {
+      String document = byteCount == 0 ? DOCUMENT : "{\"v\":\"" + "x".repeat(byteCount) + "\"}";
+      for (int i = 0; i < recordCount; i++) {
+        commitEntry(0, "key-" + entryCount++, document);
+      }
+    }
+
+    @Override
+    public void attemptRead() {
+      try {
+        getReader().readEntries(sink, Duration.ofSeconds(1));
+      } catch (IOException _) {
+        // The next call continues after the last delivered entry.
+      }
+    }
+
+    @Override
+    public void readAllRecords() throws IOException {
+      ShardState history = sink.readToHead(getReader(), 0);
+      assertThat(history.entries.size()).isEqualTo(entryCount);
+      historyCount += history.equals(lastHistory) ? 0 : 1;
+      lastHistory = history;
+    }
+
+    @Override
+    public long countFullReads() {
+      return historyCount;
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (SourceReader _ = reader) {
+        reader = null;
+      }
+    }
+
+    private SourceReader getReader() throws IOException {
+      if (reader == null) {
+        reader = openReader(Map.of());
+      }
+      return reader;
     }
   }
 }
