@@ -1,5 +1,8 @@
 package dev.catchup.connector.kafka;
 
+import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.source.KafkaSourceReader;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;

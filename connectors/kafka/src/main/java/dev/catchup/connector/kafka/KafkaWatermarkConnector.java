@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka;
 
+import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;

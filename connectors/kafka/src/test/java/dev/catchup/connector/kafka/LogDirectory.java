@@ -7,6 +7,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.log.BrokerLog;
+import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.Copy;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -21,35 +24,35 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 
 /** Writes a broker's log directory directly, for states that a broker does not reach on demand. */
-final class LogDirectory {
+public final class LogDirectory {
   private static final String TOPIC = "documents";
 
   private final Path directory;
   private final Map<Integer, Long> highWatermarks = new TreeMap<>();
   private long checkpointSeconds;
 
-  LogDirectory(Path directory) {
+  public LogDirectory(Path directory) {
     this.directory = directory;
   }
 
-  static SimpleRecord createRecord(String key, String title) {
+  public static SimpleRecord createRecord(String key, String title) {
     return new SimpleRecord(
         key.getBytes(UTF_8), title == null ? null : createDocument(title).getBytes(UTF_8));
   }
 
-  static String createDocument(String title) {
+  public static String createDocument(String title) {
     return "{\"title\":\"" + title + "\"}";
   }
 
   /** Flips a bit of the first occurrence of {@code text} in {@code file}. */
-  static void flipBit(Path file, String text) throws IOException {
+  public static void flipBit(Path file, String text) throws IOException {
     int index = Files.readString(file, ISO_8859_1).indexOf(text);
     assertThat(index).as("index of '%s'", text).isNotNegative();
     flipBit(file, index + text.length() / 2, 0);
   }
 
   /** Keeps the size and the modification time of {@code file}. */
-  static void flipBit(Path file, long byteIndex, int bitIndex) throws IOException {
+  public static void flipBit(Path file, long byteIndex, int bitIndex) throws IOException {
     FileTime time = Files.getLastModifiedTime(file);
     try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
       content.seek(byteIndex);
@@ -60,22 +63,23 @@ final class LogDirectory {
     Files.setLastModifiedTime(file, time);
   }
 
-  Copy configureCopy() {
-    return new KafkaLogConnector.BrokerLog(
+  public Copy configureCopy() {
+    return new BrokerLog(
         directory, TOPIC, RecordFormat.parseOptions(new MapOptions(Map.of())), null);
   }
 
-  Copy configureCopy(String bootstrapServers) {
+  public Copy configureCopy(String bootstrapServers) {
     Map<String, Object> options =
         Map.of("path", directory, "topic", TOPIC, "bootstrap_servers", bootstrapServers);
     return new KafkaLogConnector().configure(new MapOptions(options), List.of());
   }
 
-  Path getSegment(int shard, long baseOffset) {
+  public Path getSegment(int shard, long baseOffset) {
     return new SegmentFiles(directory.resolve(TOPIC + "-" + shard)).getFile(baseOffset);
   }
 
-  void appendBatches(int shard, long baseOffset, MemoryRecords... batches) throws IOException {
+  public void appendBatches(int shard, long baseOffset, MemoryRecords... batches)
+      throws IOException {
     Path segment = getSegment(shard, baseOffset);
     Files.createDirectories(segment.getParent());
     Files.write(segment, new byte[0], CREATE, APPEND);
@@ -84,7 +88,7 @@ final class LogDirectory {
     }
   }
 
-  void setHighWatermark(int shard, long offset) throws IOException {
+  public void setHighWatermark(int shard, long offset) throws IOException {
     highWatermarks.put(shard, offset);
     StringBuilder text = new StringBuilder("0\n" + highWatermarks.size() + "\n");
     highWatermarks.forEach((key, value) -> text.append(TOPIC + " " + key + " " + value + "\n"));

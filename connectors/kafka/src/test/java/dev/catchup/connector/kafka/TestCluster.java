@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.kafka.log.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,11 +48,11 @@ public final class TestCluster implements AutoCloseable {
     return ports.stream().map(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
   }
 
-  String getSecureServer() {
+  public String getSecureServer() {
     return "127.0.0.1:" + securePort;
   }
 
-  Map<String, String> createSecureProperties() {
+  public Map<String, String> createSecureProperties() {
     return Map.of(
         "security.protocol",
         "SASL_SSL",
@@ -65,30 +66,30 @@ public final class TestCluster implements AutoCloseable {
         PASSWORD);
   }
 
-  Path getLogDirectory(int id) {
+  public Path getLogDirectory(int id) {
     return directory.resolve("data-" + id);
   }
 
-  Path getFirstSegment(int id, String topic, int partition) {
+  public Path getFirstSegment(int id, String topic, int partition) {
     return new SegmentFiles(getLogDirectory(id).resolve(topic + "-" + partition)).getFile(0);
   }
 
-  KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
+  public KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
     Map<String, Object> properties = new HashMap<>(overrides);
     properties.put("bootstrap.servers", getBootstrapServers());
     properties.put("request.timeout.ms", 3000);
     return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
   }
 
-  void startBroker(int id) throws IOException {
+  public void startBroker(int id) throws IOException {
     processes[id] = startJava(id, "kafka.Kafka", getConfigFile(id).toString());
   }
 
-  void killBroker(int id) {
+  public void killBroker(int id) {
     processes[id].destroyForcibly().onExit().join();
   }
 
-  void signalBroker(int id, String signal) throws Exception {
+  public void signalBroker(int id, String signal) throws Exception {
     String command = "kill -" + signal + " " + processes[id].pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }

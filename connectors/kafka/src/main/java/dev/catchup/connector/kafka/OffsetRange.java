@@ -1,8 +1,0 @@
-package dev.catchup.connector.kafka;
-
-/** Offsets of one partition; {@code endOffset} is exclusive. */
-record OffsetRange(long startOffset, long endOffset) {
-  boolean containsOffset(long offset) {
-    return startOffset <= offset && offset < endOffset;
-  }
-}

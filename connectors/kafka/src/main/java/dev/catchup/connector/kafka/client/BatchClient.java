@@ -1,0 +1,154 @@
+package dev.catchup.connector.kafka.client;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/** Fetches whole batches, with the headers and markers that a consumer hides, from any replica. */
+public final class BatchClient implements AutoCloseable {
+  /** The last version that names topics, and so also works on brokers without topic IDs. */
+  private static final short MAX_FETCH_VERSION = 12;
+
+  private final ConsumerConfig config;
+  private final int timeoutMillis;
+  private final Metrics metrics = new Metrics();
+  private final NetworkClient client;
+
+  @SuppressWarnings("NullAway") // Kafka accepts null for the metadata, the sensor and telemetry.
+  public BatchClient(ConsumerConfig config, String clientId) {
+    this.config = config;
+    timeoutMillis = config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    client =
+        ClientUtils.createNetworkClient(
+            config,
+            config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG),
+            clientId,
+            metrics,
+            "batches",
+            new LogContext(),
+            new ApiVersions(),
+            Time.SYSTEM,
+            1,
+            timeoutMillis,
+            null,
+            new ManualMetadataUpdater(),
+            new DefaultHostResolver(),
+            null,
+            null);
+  }
+
+  /** Returns the batches from each of {@code offsets} on, by partition index. */
+  public Map<Integer, PartitionData> fetchPages(
+      Node broker, Map<TopicPartition, Long> offsets, int maxByteCount) throws IOException {
+    return sendFetch(broker, offsets, maxByteCount, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Returns batches below the last stable offset, with their aborted transactions. */
+  public PartitionData fetchCommittedPage(Node broker, TopicPartition partition, long offset)
+      throws IOException {
+    int maxByteCount = getMaxPageByteCount();
+    PartitionData page =
+        sendFetch(broker, Map.of(partition, offset), maxByteCount, IsolationLevel.READ_COMMITTED)
+            .get(partition.partition());
+    if (page == null) {
+      throw new IOException("broker " + broker.id() + " omitted " + partition);
+    }
+    return page;
+  }
+
+  /** Returns the first offset at or after each of {@code timestamps}, by partition index. */
+  public Map<Integer, ListOffsetsPartitionResponse> lookUpTimestamps(
+      Node leader, Map<TopicPartition, Long> timestamps) throws IOException {
+    Map<TopicPartition, ListOffsetsPartition> targets = new HashMap<>();
+    timestamps.forEach(
+        (partition, timestamp) ->
+            targets.put(
+                partition,
+                new ListOffsetsPartition()
+                    .setPartitionIndex(partition.partition())
+                    .setTimestamp(timestamp)));
+    ListOffsetsResponse response =
+        (ListOffsetsResponse)
+            sendRequest(
+                leader,
+                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(targets))
+                    .setTimeoutMs(timeoutMillis));
+    Map<Integer, ListOffsetsPartitionResponse> lookups = new HashMap<>();
+    for (var topic : response.topics()) {
+      topic.partitions().forEach(lookup -> lookups.put(lookup.partitionIndex(), lookup));
+    }
+    return lookups;
+  }
+
+  /** Returns the most that one response holds for one partition. */
+  public int getMaxPageByteCount() {
+    return config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  private Map<Integer, PartitionData> sendFetch(
+      Node broker, Map<TopicPartition, Long> offsets, int maxByteCount, IsolationLevel isolation)
+      throws IOException {
+    Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
+    offsets.forEach(
+        (partition, offset) ->
+            partitions.put(
+                partition,
+                new FetchRequest.PartitionData(
+                    Uuid.ZERO_UUID, offset, -1, maxByteCount, Optional.empty())));
+    FetchResponse response =
+        (FetchResponse)
+            sendRequest(
+                broker,
+                FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 1, partitions)
+                    .isolationLevel(isolation)
+                    .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
+    Map<Integer, PartitionData> pages = new HashMap<>();
+    for (var topic : response.data().responses()) {
+      topic.partitions().forEach(page -> pages.put(page.partitionIndex(), page));
+    }
+    return pages;
+  }
+
+  private AbstractResponse sendRequest(Node broker, AbstractRequest.Builder<?> builder)
+      throws IOException {
+    if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, timeoutMillis)) {
+      throw new IOException("broker " + broker.id() + " accepted no connection");
+    }
+    ClientRequest request =
+        client.newClientRequest(broker.idString(), builder, Time.SYSTEM.milliseconds(), true);
+    return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
+  }
+}

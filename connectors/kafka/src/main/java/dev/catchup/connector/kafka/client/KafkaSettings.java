@@ -1,0 +1,116 @@
+package dev.catchup.connector.kafka.client;
+
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** The connector's options, and the clients that they configure. */
+public final class KafkaSettings {
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "request.timeout.ms", "3000",
+          "default.api.timeout.ms", "4000",
+          "socket.connection.setup.timeout.ms", "2000",
+          "socket.connection.setup.timeout.max.ms", "4000",
+          "enable.metrics.push", "false",
+          "receive.buffer.bytes", "-1",
+          "fetch.max.bytes", "16777216",
+          "max.partition.fetch.bytes", "8388608",
+          "max.poll.records", "5000");
+
+  /** Verdicts, or the load on the brokers, depend on these; {@code properties} cannot set them. */
+  private static final Map<String, String> FIXED_PROPERTIES =
+      Map.of(
+          "isolation.level", "read_committed",
+          "auto.offset.reset", "none",
+          "allow.auto.create.topics", "false",
+          "enable.auto.commit", "false",
+          "check.crcs", "true",
+          "fetch.min.bytes", "1",
+          "fetch.max.wait.ms", "0",
+          "group.protocol", "classic",
+          "key.deserializer", ByteArrayDeserializer.class.getName(),
+          "value.deserializer", ByteArrayDeserializer.class.getName());
+
+  private static final Set<String> RESERVED_PROPERTY_NAMES =
+      Set.of("bootstrap.servers", "client.id", "client.rack", "group.id", "interceptor.classes");
+
+  private final String bootstrapServers;
+  private final String topic;
+  private final Map<String, Object> properties = new HashMap<>(DEFAULT_PROPERTIES);
+
+  public KafkaSettings(Options options) {
+    bootstrapServers = options.getString("bootstrap_servers");
+    if (!bootstrapServers.matches("[^,]+:\\d+ *(,[^,]+:\\d+ *)*")) {
+      throw new InvalidOptionException(
+          "bootstrap_servers",
+          "bootstrap_servers must be host:port[,host:port...], but is '" + bootstrapServers + "'");
+    }
+    topic = parseTopic(options);
+    options.getStringMap("properties").forEach(this::putProperty);
+    properties.putAll(FIXED_PROPERTIES);
+    properties.put("bootstrap.servers", bootstrapServers);
+    try {
+      ConsumerConfig.configDef().parse(properties);
+    } catch (ConfigException e) {
+      throw new InvalidOptionException("properties", String.valueOf(e.getMessage()));
+    }
+  }
+
+  public static String parseTopic(Options options) {
+    String topic = options.getString("topic");
+    if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
+      throw new InvalidOptionException("topic", "'" + topic + "' is not a valid topic name");
+    }
+    return topic;
+  }
+
+  public String getTopic() {
+    return topic;
+  }
+
+  public Admin createAdmin(String clientId) {
+    return createAdmin(clientId, bootstrapServers);
+  }
+
+  public Admin createAdmin(String clientId, String servers) {
+    Map<String, Object> adminProperties = new HashMap<>(properties);
+    // The client logs each consumer property that it does not use.
+    adminProperties
+        .keySet()
+        .removeIf(
+            name ->
+                ConsumerConfig.configNames().contains(name)
+                    && !AdminClientConfig.configNames().contains(name));
+    adminProperties.put("client.id", clientId);
+    adminProperties.put("bootstrap.servers", servers);
+    return Admin.create(adminProperties);
+  }
+
+  public Consumer<byte[], byte[]> createConsumer(String clientId) {
+    Map<String, Object> consumerProperties = new HashMap<>(properties);
+    consumerProperties.put("client.id", clientId);
+    return new KafkaConsumer<>(consumerProperties);
+  }
+
+  public BatchClient createBatchClient(String clientId) {
+    return new BatchClient(new ConsumerConfig(properties), clientId + "-batches");
+  }
+
+  private void putProperty(String name, String value) {
+    if (FIXED_PROPERTIES.containsKey(name) || RESERVED_PROPERTY_NAMES.contains(name)) {
+      throw new InvalidOptionException(
+          "properties", "property '" + name + "' is controlled by the connector; remove it");
+    }
+    properties.put(name, value);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.catchup.connector.kafka.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the replicas in one log directory. It keeps no file open between calls. */
+final class BrokerLogReader implements CopyReader {
+  private static final int CHECKPOINT_VERSION = 1;
+
+  private final BrokerLog log;
+  private final DecoderPool decoders;
+  private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
+  private final @Nullable LeaderHeads leaderHeads;
+  private final LogScrubber scrubber;
+  private HighWatermarkCheckpoint checkpoint = HighWatermarkCheckpoint.EMPTY;
+
+  BrokerLogReader(BrokerLog log, Set<Integer> shards, RowHasher hasher) {
+    this.log = log;
+    decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
+    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard)));
+    leaderHeads = log.cluster() == null ? null : new LeaderHeads(log.cluster());
+    scrubber = new LogScrubber(List.copyOf(replicas.values()));
+  }
+
+  /** Bytes that changed since the checkpoint are found as in a running reader, or by the scrub. */
+  void readCheckpoint(DataInput input) throws IOException {
+    int version = input.readInt();
+    if (version != CHECKPOINT_VERSION) {
+      throw new IOException("the kafka-log checkpoint has the unknown version " + version);
+    }
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      int shard = input.readInt();
+      replicas.getOrDefault(shard, new ReplicaFollower(log, shard)).readCheckpoint(input);
+    }
+  }
+
+  @Override
+  public void writeCheckpoint(DataOutput output) throws IOException {
+    output.writeInt(CHECKPOINT_VERSION);
+    output.writeInt(replicas.size());
+    for (ReplicaFollower replica : replicas.values()) {
+      output.writeInt(replica.getShard());
+      replica.writeCheckpoint(output);
+    }
+  }
+
+  @Override
+  public void readChanges(CopySink sink) throws IOException {
+    if (!Files.isDirectory(log.directory())) {
+      throw new IOException("the log directory " + log.directory() + " does not exist");
+    }
+    long startNanos = System.nanoTime();
+    // Both proofs of commitment precede the reads, so that they hold for the bytes that are read.
+    checkpoint = checkpoint.readIfChanged(log.directory(), log.topic());
+    List<Integer> changedShards =
+        replicas.keySet().stream().filter(shard -> getReplica(shard).detectChange()).toList();
+    Map<Integer, Head> heads =
+        leaderHeads == null ? Map.of() : leaderHeads.fetchHeads(changedShards);
+    boolean keepsLiveRecords = leaderHeads != null && leaderHeads.keepsLiveRecords();
+    Map<Integer, IOException> failures =
+        decoders.readReplicas(
+            replicas.values(),
+            sink,
+            (replica, writer, mustYield) ->
+                replica.readChanges(checkpoint, heads.get(replica.getShard()), writer, mustYield));
+    for (ReplicaFollower replica : replicas.values()) {
+      int shard = replica.getShard();
+      if (failures.containsKey(shard)) {
+        sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
+      } else if (replica.hasBacklog()) {
+        sink.markUnavailable(shard, "the agent has yet to reach the end of the replica's log");
+      } else if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
+        sink.markUnavailable(
+            shard,
+            "the replica starts at offset %d, and retention may have removed the older records"
+                .formatted(replica.getStartOffset()));
+      } else if (leaderHeads != null && replica.detectOutdatedProof(heads.get(shard), startNanos)) {
+        sink.markUnavailable(
+            shard, "no leader has said which of the replica's newest records are committed");
+      }
+    }
+  }
+
+  @Override
+  public ScrubStep scrubStorage(long maxByteCount) {
+    return scrubber.scrubFiles(maxByteCount);
+  }
+
+  @Override
+  public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+    getReplica(shard).listKeys(consumer);
+  }
+
+  @Override
+  public void close() {
+    if (leaderHeads != null) {
+      leaderHeads.close();
+    }
+  }
+
+  private ReplicaFollower getReplica(int shard) {
+    return requireNonNull(replicas.get(shard));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.catchup.connector.kafka.log;
+
+import dev.catchup.connector.kafka.format.Change;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import java.io.DataInput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a replica, which yields what a {@code read_committed} consumer would get from it. A
+ * second cursor reads ahead for transaction markers, so that no record is buffered.
+ */
+final class CommittedLog {
+  interface ChangeConsumer {
+    void acceptChange(long offset, Change change, boolean isDamaged);
+  }
+
+  private record Marker(long offset, boolean isCommit) {}
+
+  /** Reading ahead stops at this count, unless the marker that is needed lies further on. */
+  private static final int MARKER_COUNT_TARGET = 10_000;
+
+  /** A read covers at least this many offsets before it yields. */
+  static final int MIN_READ_OFFSET_COUNT = 16_384;
+
+  private final RecordFormat format;
+  private final LogCursor cursor;
+  private final Map<Long, Deque<Marker>> markersByProducer = new HashMap<>();
+  private int markerCount;
+  private @Nullable LogCursor markerCursor;
+  private long endOffset;
+  private boolean isAwaitingMarker;
+  private boolean hasYielded;
+  private volatile List<SegmentChecksum> checksums = List.of();
+  private volatile boolean isOutdated;
+
+  CommittedLog(Path directory, RecordFormat format) {
+    this.format = format;
+    cursor = new LogCursor(directory);
+  }
+
+  /** Continues the pass whose cursor was saved. Markers above the cursor are read again. */
+  void readCheckpoint(DataInput input) throws IOException {
+    cursor.readCheckpoint(input);
+    endOffset = cursor.getNextOffset();
+    checksums = cursor.listChecksums();
+  }
+
+  LogCursor getCursor() {
+    return cursor;
+  }
+
+  /** Returns the highest {@code committedOffset} so far. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns whether the cursor has stopped at the first batch of an open transaction. */
+  boolean isAwaitingMarker() {
+    return isAwaitingMarker;
+  }
+
+  /** Returns whether the last read stopped early because of its {@code mustYield}. */
+  boolean hasYielded() {
+    return hasYielded;
+  }
+
+  /** Describes every byte on which the delivered changes rest. Thread-safe. */
+  List<SegmentChecksum> getChecksums() {
+    return checksums;
+  }
+
+  /** States that the files no longer match {@link #getChecksums}. Thread-safe. */
+  void markOutdated() {
+    isOutdated = true;
+  }
+
+  boolean isOutdated() {
+    return isOutdated;
+  }
+
+  /** Continues to {@code committedOffset}. After an exception this object must be discarded. */
+  void readChanges(long committedOffset, ChangeConsumer consumer, BooleanSupplier mustYield)
+      throws IOException {
+    endOffset = Math.max(endOffset, committedOffset);
+    isAwaitingMarker = false;
+    hasYielded = false;
+    long minOffset = cursor.getNextOffset() + MIN_READ_OFFSET_COUNT;
+    cursor.readBatches(
+        endOffset,
+        batch -> {
+          hasYielded = cursor.getNextOffset() >= minOffset && mustYield.getAsBoolean();
+          return !hasYielded && deliverBatch(batch, consumer);
+        });
+    checksums = cursor.listChecksums();
+  }
+
+  private boolean deliverBatch(StoredBatch batch, ChangeConsumer consumer) throws IOException {
+    if (batch.isControlBatch()) {
+      removeMarker(batch);
+      return true;
+    }
+    if (batch.needsMarker()) {
+      Marker marker = findMarker(batch.getProducerId());
+      isAwaitingMarker = marker == null;
+      if (marker == null || !marker.isCommit()) {
+        return !isAwaitingMarker;
+      }
+    }
+    batch.readRecords(
+        (record, isDamaged) ->
+            consumer.acceptChange(
+                record.offset(),
+                format.decodeRecord(
+                    Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value())),
+                isDamaged));
+    return true;
+  }
+
+  private @Nullable Marker findMarker(long producerId) throws IOException {
+    if (!markersByProducer.containsKey(producerId)) {
+      if (markerCursor == null || markerCursor.getNextOffset() < cursor.getNextOffset()) {
+        markerCursor = cursor.copyPosition();
+      }
+      markerCursor.readBatches(
+          endOffset,
+          batch -> {
+            if (markerCount >= MARKER_COUNT_TARGET && markersByProducer.containsKey(producerId)) {
+              return false;
+            }
+            addMarker(batch);
+            return true;
+          });
+    }
+    Deque<Marker> markers = markersByProducer.get(producerId);
+    return markers == null ? null : markers.getFirst();
+  }
+
+  private void addMarker(StoredBatch batch) throws IOException {
+    if (batch.isControlBatch()) {
+      batch.readRecords(
+          (record, _) -> {
+            ControlRecordType type = ControlRecordType.parse(record.key());
+            if (type == ControlRecordType.COMMIT || type == ControlRecordType.ABORT) {
+              markersByProducer
+                  .computeIfAbsent(batch.getProducerId(), _ -> new ArrayDeque<>())
+                  .add(new Marker(record.offset(), type == ControlRecordType.COMMIT));
+              markerCount++;
+            }
+          });
+    }
+  }
+
+  private void removeMarker(StoredBatch batch) {
+    Deque<Marker> markers = markersByProducer.get(batch.getProducerId());
+    if (markers != null && markers.getFirst().offset() < batch.getNextOffset()) {
+      markers.removeFirst();
+      markerCount--;
+      if (markers.isEmpty()) {
+        markersByProducer.remove(batch.getProducerId());
+      }
+    }
+  }
+}

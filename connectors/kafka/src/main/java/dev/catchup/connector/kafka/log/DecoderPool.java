@@ -1,0 +1,92 @@
+package dev.catchup.connector.kafka.log;
+
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Decodes the replicas of one read on up to half of the cores; the broker needs the others. */
+final class DecoderPool {
+  interface ReplicaRead {
+    /**
+     * {@code mustYield} is true once this replica is all that delays the verdicts of the others.
+     */
+    void readReplica(ReplicaFollower replica, RowWriter writer, BooleanSupplier mustYield)
+        throws IOException;
+  }
+
+  private static final int MAX_THREAD_COUNT = 8;
+  private static final Duration YIELD_DELAY = Duration.ofMillis(700);
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("log-decoder").daemon().factory();
+
+  private final List<RowHasher> hashers;
+
+  DecoderPool(RowHasher hasher, int coreCount) {
+    int threadCount = Math.clamp(coreCount / 2, 1, MAX_THREAD_COUNT);
+    hashers = Stream.generate(hasher::createCopy).limit(threadCount).toList();
+  }
+
+  /** Returns the failures by shard. No thread outlives the call, even after an exception. */
+  Map<Integer, IOException> readReplicas(
+      Collection<ReplicaFollower> replicas, CopySink sink, ReplicaRead read)
+      throws InterruptedIOException {
+    Queue<ReplicaFollower> queue = new ConcurrentLinkedQueue<>(replicas);
+    Map<Integer, IOException> failures = new ConcurrentHashMap<>();
+    long yieldNanos = System.nanoTime() + YIELD_DELAY.toNanos();
+    BooleanSupplier mustYield =
+        () -> replicas.size() > 1 && queue.isEmpty() && System.nanoTime() - yieldNanos > 0;
+    List<Callable<Object>> tasks =
+        hashers.stream()
+            .map(hasher -> new RowWriter(hasher, sink))
+            .map(
+                writer ->
+                    Executors.callable(() -> drainQueue(queue, read, writer, mustYield, failures)))
+            .toList();
+    try (ExecutorService executor = Executors.newThreadPerTaskExecutor(THREADS)) {
+      for (Future<Object> task : executor.invokeAll(tasks)) {
+        task.get();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while decoding the log");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw new IllegalStateException("decoding the log failed: " + e.getCause(), e);
+    }
+    return failures;
+  }
+
+  private static void drainQueue(
+      Queue<ReplicaFollower> queue,
+      ReplicaRead read,
+      RowWriter writer,
+      BooleanSupplier mustYield,
+      Map<Integer, IOException> failures) {
+    for (ReplicaFollower replica; (replica = queue.poll()) != null; ) {
+      try {
+        read.readReplica(replica, writer, mustYield);
+      } catch (IOException e) {
+        failures.put(replica.getShard(), e);
+      }
+    }
+    writer.flushCalls();
+  }
+}

@@ -1,0 +1,249 @@
+package dev.catchup.connector.kafka.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.kafka.log.SegmentFiles.Version;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A position in the segment files of a partition, and checksums of the bytes before it. */
+final class LogCursor {
+  /** Bytes that the cursor has passed were truncated, compacted or replaced. */
+  static final class LogReplacedException extends IOException {
+    LogReplacedException(String message) {
+      super(message);
+    }
+  }
+
+  interface BatchVisitor {
+    /** Returns false to stop the cursor before {@code batch}. */
+    boolean visitBatch(StoredBatch batch) throws IOException;
+  }
+
+  private static final long NO_SEGMENT = Long.MAX_VALUE;
+
+  private final SegmentFiles files;
+  private final List<SegmentChecksum> passedRanges = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
+  private long startOffset;
+  private long baseOffset = NO_SEGMENT;
+  private long filePosition;
+  private long nextOffset;
+
+  /**
+   * Where {@code checksum} begins. A CRC32C cannot be restored, so a resumed cursor starts anew.
+   */
+  private long checksumPosition;
+
+  /** The version of the present segment before its last read. */
+  private @Nullable Version version;
+
+  /** Identifies the last batch, so that a log that was truncated and refilled is noticed. */
+  private final ByteBuffer lastBatchIdentity = ByteBuffer.allocate(SegmentReader.IDENTITY_SIZE);
+
+  private long lastBatchPosition = -1;
+
+  LogCursor(Path directory) {
+    files = new SegmentFiles(directory);
+  }
+
+  /** Restores the state that {@link #writeCheckpoint} saved into this new cursor. */
+  void readCheckpoint(DataInput input) throws IOException {
+    startOffset = input.readLong();
+    baseOffset = input.readLong();
+    filePosition = input.readLong();
+    checksumPosition = filePosition;
+    nextOffset = input.readLong();
+    version = Version.readFrom(input);
+    lastBatchPosition = input.readLong();
+    input.readFully(lastBatchIdentity.array());
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      passedRanges.add(SegmentChecksum.readFrom(input));
+    }
+  }
+
+  /** Must follow a successful {@link #readBatches}. */
+  void writeCheckpoint(DataOutput output) throws IOException {
+    output.writeLong(startOffset);
+    output.writeLong(baseOffset);
+    output.writeLong(filePosition);
+    output.writeLong(nextOffset);
+    requireNonNull(version).writeTo(output);
+    output.writeLong(lastBatchPosition);
+    output.write(lastBatchIdentity.array());
+    List<SegmentChecksum> ranges =
+        listChecksums().stream().filter(range -> range.byteCount() > 0).toList();
+    output.writeInt(ranges.size());
+    for (SegmentChecksum range : ranges) {
+      range.writeTo(output);
+    }
+  }
+
+  /** Returns a cursor at the same position, without valid checksums. */
+  LogCursor copyPosition() {
+    LogCursor copy = new LogCursor(files.directory());
+    copy.enterSegment(baseOffset);
+    copy.filePosition = filePosition;
+    copy.nextOffset = nextOffset;
+    copy.version = version;
+    return copy;
+  }
+
+  SegmentFiles getFiles() {
+    return files;
+  }
+
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  List<SegmentChecksum> listChecksums() {
+    List<SegmentChecksum> checksums = new ArrayList<>(passedRanges);
+    checksums.add(getSegmentChecksum());
+    return checksums;
+  }
+
+  /** Returns whether there is nothing to read, at the cost of two {@code stat} calls. */
+  boolean isAtEnd() {
+    try {
+      return version != null
+          && version.size() == filePosition
+          && version.equals(files.readVersion(baseOffset))
+          && (nextOffset == baseOffset || !Files.exists(files.getFile(nextOffset)));
+    } catch (IOException _) {
+      return false; // The read reports the cause.
+    }
+  }
+
+  /** Visits the batches below {@code endOffset}, which must be committed. */
+  void readBatches(long endOffset, BatchVisitor visitor) throws IOException {
+    // A segment whose successor was listed before it is read has all its batches.
+    NavigableSet<Long> baseOffsets = files.listBaseOffsets();
+    boolean isFirstRead = baseOffset == NO_SEGMENT;
+    if (isFirstRead) {
+      startOffset = baseOffsets.first();
+      enterSegment(startOffset);
+    }
+    long firstBaseOffset = isFirstRead ? 0 : baseOffset;
+    Map<Long, String> readFileKeys = new HashMap<>();
+    while (true) {
+      Long successor = baseOffsets.higher(baseOffset);
+      long segmentEndOffset = successor != null && successor <= endOffset ? successor : NO_SEGMENT;
+      Version segmentVersion = checkVersion();
+      readFileKeys.put(baseOffset, segmentVersion.fileKey());
+      if (!readSegment(segmentVersion.size(), endOffset, segmentEndOffset, visitor)) {
+        break;
+      }
+      passedRanges.add(getSegmentChecksum());
+      enterSegment(segmentEndOffset);
+    }
+    if ((isFirstRead || readFileKeys.size() > 1)
+        && !readFileKeys
+            .keySet()
+            .equals(files.listBaseOffsets().subSet(firstBaseOffset, true, baseOffset, true))) {
+      throw createReplacedException();
+    }
+    for (var entry : readFileKeys.entrySet()) {
+      if (!files.readVersion(entry.getKey()).fileKey().equals(entry.getValue())) {
+        throw createReplacedException();
+      }
+    }
+  }
+
+  private Version checkVersion() throws IOException {
+    Version newVersion = files.readVersion(baseOffset);
+    if (version != null
+        && (!newVersion.fileKey().equals(version.fileKey()) || newVersion.size() < filePosition)) {
+      throw createReplacedException();
+    }
+    version = newVersion;
+    return newVersion;
+  }
+
+  /**
+   * Returns whether the cursor may enter the next segment.
+   *
+   * @param segmentEndOffset the next base offset, if all of this segment is committed
+   */
+  private boolean readSegment(
+      long size, long endOffset, long segmentEndOffset, BatchVisitor visitor) throws IOException {
+    boolean isComplete = segmentEndOffset != NO_SEGMENT;
+    checkLastBatch();
+    try (SegmentReader reader = new SegmentReader(files.getFile(baseOffset), size)) {
+      for (ByteBuffer bytes; (bytes = reader.readBatch(filePosition)) != null; ) {
+        long batchOffset = bytes.getLong(0);
+        if (batchOffset >= endOffset && !isComplete) {
+          return false;
+        }
+        // The CRC does not cover the base offset; a batch with an impossible one is lost.
+        if (batchOffset >= nextOffset && batchOffset < segmentEndOffset) {
+          StoredBatch batch = StoredBatch.parseBatch(bytes);
+          if (batch != null && !visitor.visitBatch(batch)) {
+            return false;
+          }
+          nextOffset = batch == null ? batchOffset + 1 : batch.getNextOffset();
+        }
+        lastBatchIdentity.put(0, bytes, 0, SegmentReader.IDENTITY_SIZE);
+        lastBatchPosition = filePosition;
+        passBytes(bytes);
+      }
+      // Bytes that form no batch are lost too, but their repair must change the checksum.
+      while (isComplete && filePosition < size) {
+        int length = (int) Math.min(size - filePosition, SegmentReader.BUFFER_SIZE);
+        passBytes(reader.readBytes(filePosition, length));
+      }
+    }
+    return isComplete;
+  }
+
+  private void checkLastBatch() throws IOException {
+    if (lastBatchPosition >= 0) {
+      int length = SegmentReader.IDENTITY_SIZE;
+      try (var reader = new SegmentReader(files.getFile(baseOffset), lastBatchPosition + length)) {
+        if (!reader.readBytes(lastBatchPosition, length).equals(lastBatchIdentity)) {
+          throw createReplacedException();
+        }
+      }
+    }
+  }
+
+  private void passBytes(ByteBuffer bytes) {
+    filePosition += bytes.remaining();
+    checksum.update(bytes);
+  }
+
+  private void enterSegment(long newBaseOffset) {
+    baseOffset = newBaseOffset;
+    nextOffset = newBaseOffset;
+    filePosition = 0;
+    checksumPosition = 0;
+    lastBatchPosition = -1;
+    version = null;
+    checksum.reset();
+  }
+
+  private SegmentChecksum getSegmentChecksum() {
+    return new SegmentChecksum(
+        baseOffset, checksumPosition, filePosition - checksumPosition, checksum.getValue());
+  }
+
+  private LogReplacedException createReplacedException() {
+    return new LogReplacedException(
+        "segments in " + files.directory() + " changed during the read");
+  }
+}

@@ -1,0 +1,79 @@
+package dev.catchup.connector.kafka.source;
+
+import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.connector.kafka.client.KafkaSettings;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionStage;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads heads with one admin client per leader, so that the leader lookups and the leader cache of
+ * a client are never held up by another broker that does not respond.
+ */
+final class HeadClient implements AutoCloseable {
+  private final KafkaSettings settings;
+  private final String clientId;
+  private final Map<Node, Admin> adminsByLeader = new HashMap<>();
+
+  HeadClient(KafkaSettings settings, String clientId) {
+    this.settings = settings;
+    this.clientId = clientId;
+  }
+
+  Map<PartitionLog, CompletionStage<Head>> requestHeads(
+      Node leader, Collection<PartitionLog> logs) {
+    Admin admin =
+        adminsByLeader.computeIfAbsent(
+            leader,
+            _ ->
+                settings.createAdmin(
+                    clientId + "-broker-" + leader.id(), leader.host() + ":" + leader.port()));
+    Map<TopicPartition, OffsetSpec> endSpecs = new HashMap<>();
+    Map<TopicPartition, OffsetSpec> startSpecs = new HashMap<>();
+    for (PartitionLog log : logs) {
+      endSpecs.put(log.getPartition(), OffsetSpec.latest());
+      if (log.needsStartOffset()) {
+        startSpecs.put(log.getPartition(), OffsetSpec.earliest());
+      }
+    }
+    long requestedNanos = System.nanoTime();
+    ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    ListOffsetsResult starts = admin.listOffsets(startSpecs, options);
+    ListOffsetsResult ends = admin.listOffsets(endSpecs, options);
+    Map<PartitionLog, CompletionStage<Head>> heads = new HashMap<>();
+    for (PartitionLog log : logs) {
+      var end = ends.partitionResult(log.getPartition()).toCompletionStage();
+      heads.put(
+          log,
+          log.needsStartOffset()
+              ? end.thenCombine(
+                  starts.partitionResult(log.getPartition()).toCompletionStage(),
+                  (endInfo, startInfo) ->
+                      Head.createHead(endInfo, startInfo.offset(), requestedNanos))
+              : end.thenApply(endInfo -> Head.createHead(endInfo, 0, requestedNanos)));
+    }
+    return heads;
+  }
+
+  /** Discards a client whose leader cache may name a broker that no longer responds. */
+  void disconnectLeader(Node leader) {
+    Admin admin = adminsByLeader.remove(leader);
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  @Override
+  public void close() {
+    adminsByLeader.values().forEach(admin -> admin.close(Duration.ZERO));
+  }
+}

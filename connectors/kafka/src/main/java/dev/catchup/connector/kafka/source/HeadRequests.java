@@ -1,0 +1,122 @@
+package dev.catchup.connector.kafka.source;
+
+import dev.catchup.connector.kafka.client.CleanupPolicy;
+import dev.catchup.connector.kafka.client.Completions;
+import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.spi.SourceSink;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one head request per partition outstanding, and tracks which ones a read waits for. */
+final class HeadRequests implements AutoCloseable {
+  private record Request(Node leader, long offset, boolean hasStartOffset, long sequenceNumber) {}
+
+  private record Response(
+      PartitionLog log, Request request, @Nullable Head head, @Nullable Throwable failure) {}
+
+  private final HeadClient client;
+  private final Completions completions;
+  private final Map<PartitionLog, Request> pendingRequests = new HashMap<>();
+  private final List<Response> responses = new ArrayList<>();
+  private final Set<PartitionLog> awaitedLogs = new HashSet<>();
+
+  /** A read does not wait for these, so that a dead broker does not slow the caller's cycle. */
+  private final Set<PartitionLog> failedLogs = new HashSet<>();
+
+  private long requestCount;
+
+  HeadRequests(HeadClient client, Completions completions) {
+    this.client = client;
+    this.completions = completions;
+  }
+
+  boolean isAwaitingResponses() {
+    return !awaitedLogs.isEmpty();
+  }
+
+  boolean hasFailures() {
+    return !failedLogs.isEmpty();
+  }
+
+  void sendRequests(Collection<PartitionLog> logs, TopicDescription topic, SourceSink sink) {
+    failedLogs.addAll(awaitedLogs);
+    awaitedLogs.clear();
+    Map<Node, List<PartitionLog>> logsByLeader = new HashMap<>();
+    int partitionCount = topic.partitions().size();
+    for (PartitionLog log : logs) {
+      int shard = log.getPartition().partition();
+      Node leader = shard < partitionCount ? topic.partitions().get(shard).leader() : null;
+      Request pending = pendingRequests.get(log);
+      if (shard >= partitionCount) {
+        reportFailure(
+            log, "the topic has only " + partitionCount + " partitions; check source.shards", sink);
+      } else if (leader == null || leader.isEmpty()) {
+        reportFailure(log, "no broker is its leader", sink);
+      } else if (pending == null || !pending.leader().equals(leader)) {
+        logsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(log);
+      }
+    }
+    logsByLeader.forEach(this::sendToLeader);
+  }
+
+  void applyResponses(CleanupPolicy policy, SourceSink sink) {
+    for (Response response : responses) {
+      PartitionLog log = response.log();
+      Request request = response.request();
+      if (!pendingRequests.remove(log, request)) {
+        continue;
+      }
+      awaitedLogs.remove(log);
+      if (response.head() == null) {
+        if (response.failure() instanceof TimeoutException) {
+          client.disconnectLeader(request.leader());
+        }
+        reportFailure(
+            log, "broker " + request.leader().id() + " gave no head: " + response.failure(), sink);
+      } else if (request.hasStartOffset() || !log.needsStartOffset()) {
+        failedLogs.remove(log);
+        log.acceptHead(response.head(), request.offset(), policy, sink);
+      }
+    }
+    responses.clear();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void sendToLeader(Node leader, List<PartitionLog> logs) {
+    client
+        .requestHeads(leader, logs)
+        .forEach(
+            (log, head) -> {
+              Request request =
+                  new Request(leader, log.getNextOffset(), log.needsStartOffset(), requestCount++);
+              pendingRequests.put(log, request);
+              if (!failedLogs.contains(log)) {
+                awaitedLogs.add(log);
+              }
+              completions.addRequest(
+                  head,
+                  result -> responses.add(new Response(log, request, result, null)),
+                  failure -> responses.add(new Response(log, request, null, failure)));
+            });
+  }
+
+  private void reportFailure(PartitionLog log, String cause, SourceSink sink) {
+    failedLogs.add(log);
+    log.clearTarget();
+    sink.markUnavailable(
+        log.getPartition().partition(), "partition " + log.getPartition() + ": " + cause);
+  }
+}

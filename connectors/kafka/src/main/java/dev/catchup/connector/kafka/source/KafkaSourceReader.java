@@ -1,0 +1,138 @@
+package dev.catchup.connector.kafka.source;
+
+import dev.catchup.connector.kafka.client.Completions;
+import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a topic by name, and starts new histories when it is re-created. */
+public final class KafkaSourceReader implements SourceReader {
+  private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
+
+  private final KafkaSettings settings;
+  private final RecordFormat format;
+  private final int shardCount;
+  private final String clientId;
+  private final Set<Integer> shards;
+  private final Completions completions = new Completions();
+  private final TopicWatcher watcher;
+  private Map<Integer, ResumePoint> resumePoints;
+  private @Nullable TopicReader topicReader;
+
+  public KafkaSourceReader(
+      KafkaSettings settings,
+      RecordFormat format,
+      int shardCount,
+      String clientId,
+      Set<Integer> shards,
+      Map<Integer, ResumePoint> resumePoints)
+      throws IOException {
+    this.settings = settings;
+    this.format = format;
+    this.shardCount = shardCount;
+    this.clientId = clientId;
+    this.shards = Set.copyOf(shards);
+    this.resumePoints = Map.copyOf(resumePoints);
+    try {
+      watcher = new TopicWatcher(settings.createAdmin(clientId), settings.getTopic(), completions);
+    } catch (KafkaException e) {
+      throw createReadException(e);
+    }
+  }
+
+  @Override
+  public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      Snapshot snapshot = awaitSnapshot(deadlineNanos);
+      if (snapshot != null) {
+        checkPartitionCount(snapshot);
+        if (snapshot.policy().isCompacted()) {
+          sink.setCompactionAge(snapshot.policy().minCompactionLag());
+        }
+        selectTopicReader(snapshot).readToHeads(snapshot, deadlineNanos, sink);
+      }
+    } catch (KafkaException e) {
+      throw createReadException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading topic " + settings.getTopic());
+    }
+    String failure = watcher.getFailure();
+    if (failure != null) {
+      throw new IOException(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeTopicReader();
+    watcher.close();
+  }
+
+  private @Nullable Snapshot awaitSnapshot(long deadlineNanos) throws InterruptedException {
+    completions.runCallbacks(Duration.ZERO);
+    if (watcher.getFailure() != null) {
+      watcher.requestSnapshot();
+    }
+    while (watcher.getSnapshot() == null
+        && watcher.getFailure() == null
+        && deadlineNanos - System.nanoTime() > 0) {
+      watcher.requestSnapshot();
+      completions.runCallbacks(SNAPSHOT_POLL_TIMEOUT);
+    }
+    return watcher.getSnapshot();
+  }
+
+  /** Added partitions take over keys of the others, so no shard can be judged without them. */
+  private void checkPartitionCount(Snapshot snapshot) throws IOException {
+    int partitionCount = snapshot.description().partitions().size();
+    if (partitionCount > shardCount) {
+      watcher.requestSnapshot();
+      throw new IOException(
+          "topic '%s' has %d partitions, but source.shards is %d"
+              .formatted(settings.getTopic(), partitionCount, shardCount));
+    }
+  }
+
+  private TopicReader selectTopicReader(Snapshot snapshot) {
+    if (topicReader == null || !topicReader.isReaderOf(snapshot)) {
+      closeTopicReader();
+      topicReader =
+          new TopicReader(
+              settings,
+              format,
+              clientId,
+              snapshot.description().topicId(),
+              shards,
+              watcher,
+              completions);
+      topicReader.resumeFrom(resumePoints);
+      resumePoints = Map.of();
+    }
+    return topicReader;
+  }
+
+  private void closeTopicReader() {
+    if (topicReader != null) {
+      topicReader.close();
+      topicReader = null;
+    }
+  }
+
+  private IOException createReadException(KafkaException cause) {
+    String detail = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+    return new IOException(
+        "cannot read topic '" + settings.getTopic() + "': " + cause.getMessage() + detail, cause);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.catchup.connector.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.kafka.client.BatchClient;
+import dev.catchup.connector.kafka.client.CleanupPolicy;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
+import dev.catchup.spi.SourceSink;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the partitions that are behind their head; all others stay paused. */
+final class PartitionFetcher implements AutoCloseable {
+  private final Consumer<byte[], byte[]> consumer;
+  private final BatchClient batchClient;
+  private final HoleInspector holeInspector;
+  private final FollowerReader followerReader;
+  private final String topic;
+  private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
+  private final Set<TopicPartition> resumedPartitions = new HashSet<>();
+
+  /** Other fills had used up their poll's limit. One resumes per poll, to avoid repeated reads. */
+  private final SequencedSet<TopicPartition> deferredPartitions = new LinkedHashSet<>();
+
+  /**
+   * One of these has failed a poll with a negative offset. Each is checked before its next fetch.
+   */
+  private final Set<TopicPartition> suspectPartitions = new HashSet<>();
+
+  PartitionFetcher(
+      Consumer<byte[], byte[]> consumer,
+      BatchClient batchClient,
+      RecordFormat format,
+      String topic,
+      String topicId,
+      Set<Integer> shards) {
+    this.consumer = consumer;
+    this.batchClient = batchClient;
+    holeInspector = new HoleInspector(batchClient);
+    followerReader = new FollowerReader(batchClient);
+    this.topic = topic;
+    for (int shard : shards) {
+      TopicPartition partition = new TopicPartition(topic, shard);
+      logs.put(partition, new PartitionLog(partition, topicId, consumer, format));
+    }
+    consumer.assign(logs.keySet());
+    consumer.pause(logs.keySet());
+    // A poll fails while any partition has no position, even a paused one.
+    logs.keySet().forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  Collection<PartitionLog> getLogs() {
+    return logs.values();
+  }
+
+  /** Polls once. Returns false, without any request, if no partition needs records. */
+  boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
+    TopicDescription description = snapshot.description();
+    checkSuspectPartitions(description, sink);
+    updatePausedPartitions();
+    if (resumedPartitions.isEmpty()) {
+      return !deferredPartitions.isEmpty();
+    }
+    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, sink);
+    CleanupPolicy policy = snapshot.policy();
+    Map<PartitionLog, HoleInspection> holes = new HashMap<>();
+    for (var next : records.nextOffsets().entrySet()) {
+      PartitionLog log = getLog(next.getKey());
+      holes.put(log, log.findHoles(records.records(next.getKey()), next.getValue(), policy));
+    }
+    var holesByLeader = groupByLeader(holes, description);
+    holesByLeader.forEach(holeInspector::inspectHoles);
+    Map<PartitionLog, HoleFill> fills = followerReader.readFills(holes, description);
+    holesByLeader.forEach(holeInspector::searchHiddenBatches);
+    for (var next : records.nextOffsets().entrySet()) {
+      TopicPartition partition = next.getKey();
+      PartitionLog log = getLog(partition);
+      HoleInspection inspection = requireNonNull(holes.get(log));
+      HoleFill fill = fills.get(log);
+      if (inspection.getFailure() != null) {
+        log.rejectRecords(inspection.isCorrupt());
+        reportFailure(partition, inspection.getFailure(), description, sink);
+        continue;
+      }
+      log.acceptRecords(
+          records.records(partition), next.getValue(), inspection, fill, policy, sink);
+      if (fill != null && !fill.coversRange() && fill.getByteCount() == 0) {
+        deferredPartitions.add(partition);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    batchClient.close();
+  }
+
+  private static Map<Node, Map<TopicPartition, HoleInspection>> groupByLeader(
+      Map<PartitionLog, HoleInspection> holes, TopicDescription description) {
+    Map<Node, Map<TopicPartition, HoleInspection>> holesByLeader = new HashMap<>();
+    for (var entry : holes.entrySet()) {
+      if (entry.getValue().isComplete()) {
+        continue;
+      }
+      TopicPartition partition = entry.getKey().getPartition();
+      Node leader = findLeader(partition, description);
+      if (leader == null) {
+        entry.getValue().recordFailure("no broker is the leader");
+      } else {
+        holesByLeader
+            .computeIfAbsent(leader, _ -> new HashMap<>())
+            .put(partition, entry.getValue());
+      }
+    }
+    return holesByLeader;
+  }
+
+  private void updatePausedPartitions() {
+    if (!deferredPartitions.isEmpty()) {
+      deferredPartitions.removeFirst();
+    }
+    logs.forEach(
+        (partition, log) -> {
+          boolean needsFetch = log.needsRecords() && !deferredPartitions.contains(partition);
+          if (needsFetch && resumedPartitions.add(partition)) {
+            consumer.resume(List.of(partition));
+          } else if (!needsFetch && resumedPartitions.remove(partition)) {
+            consumer.pause(List.of(partition));
+          }
+        });
+  }
+
+  private ConsumerRecords<byte[], byte[]> pollRecords(
+      Duration timeout, TopicDescription description, SourceSink sink) {
+    try {
+      return consumer.poll(timeout);
+    } catch (OffsetOutOfRangeException e) {
+      for (TopicPartition partition : e.partitions()) {
+        if (e instanceof LogTruncationException) {
+          getLog(partition).recordTruncation();
+        }
+        failPartition(
+            partition, "the log was trimmed or truncated at the read offset", description, sink);
+      }
+    } catch (KafkaException e) {
+      // For a corrupt batch, only the cause states the offset and the checksums.
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), description, sink);
+    } catch (IllegalArgumentException _) {
+      // The client names no partition, and loses the records that the poll had already collected.
+      suspectPartitions.addAll(resumedPartitions);
+      resetPartitions(Set.copyOf(resumedPartitions));
+    }
+    return ConsumerRecords.empty();
+  }
+
+  private void checkSuspectPartitions(TopicDescription description, SourceSink sink) {
+    Map<Node, Map<TopicPartition, Long>> offsetsByLeader = new HashMap<>();
+    for (TopicPartition partition : suspectPartitions) {
+      Node leader = findLeader(partition, description);
+      if (leader != null && getLog(partition).needsRecords()) {
+        offsetsByLeader
+            .computeIfAbsent(leader, _ -> new HashMap<>())
+            .put(partition, getLog(partition).getNextOffset());
+      }
+    }
+    offsetsByLeader.forEach(
+        (leader, offsets) -> {
+          suspectPartitions.removeAll(offsets.keySet());
+          for (TopicPartition partition : holeInspector.findNegativeOffsets(leader, offsets)) {
+            suspectPartitions.add(partition);
+            getLog(partition).resetPosition();
+            reportFailure(
+                partition,
+                "a base offset is corrupt: it is negative in a batch at or after offset "
+                    + offsets.get(partition),
+                description,
+                sink);
+          }
+        });
+  }
+
+  /** The client names the partition of a corrupt batch only in its message. */
+  private TopicPartition findPartition(KafkaException failure) {
+    Matcher matcher =
+        Pattern.compile("(?:partition|record from) " + Pattern.quote(topic) + "-(\\d+)")
+            .matcher(String.valueOf(failure.getMessage()));
+    if (!matcher.find()) {
+      throw failure;
+    }
+    return new TopicPartition(topic, Integer.parseInt(matcher.group(1)));
+  }
+
+  private void failPartition(
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
+    resetPartitions(Set.of(partition));
+    reportFailure(partition, cause, description, sink);
+  }
+
+  private void resetPartitions(Set<TopicPartition> partitions) {
+    // Only an unassignment drops the buffered response, which would fail every later poll.
+    Set<TopicPartition> otherPartitions = new HashSet<>(logs.keySet());
+    otherPartitions.removeAll(partitions);
+    consumer.assign(otherPartitions);
+    consumer.assign(logs.keySet());
+    consumer.pause(partitions);
+    for (TopicPartition partition : partitions) {
+      getLog(partition).resetPosition();
+      consumer.seek(partition, 0);
+      resumedPartitions.remove(partition);
+    }
+  }
+
+  private static @Nullable Node findLeader(TopicPartition partition, TopicDescription description) {
+    Node node = description.partitions().get(partition.partition()).leader();
+    return node == null || node.isEmpty() ? null : node;
+  }
+
+  private static void reportFailure(
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
+    Node leader = findLeader(partition, description);
+    String location = leader == null ? "" : " on broker " + leader.id();
+    sink.markUnavailable(partition.partition(), "partition " + partition + location + ": " + cause);
+  }
+
+  private PartitionLog getLog(TopicPartition partition) {
+    return requireNonNull(logs.get(partition));
+  }
+}

@@ -1,0 +1,315 @@
+package dev.catchup.connector.kafka.source;
+
+import static dev.catchup.connector.kafka.client.Head.NO_EPOCH;
+
+import dev.catchup.connector.kafka.client.CleanupPolicy;
+import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.connector.kafka.format.Change;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The reader's progress in one partition of one incarnation of the topic. */
+final class PartitionLog {
+  private final TopicPartition partition;
+  private final String topicId;
+  private final Consumer<byte[], byte[]> consumer;
+  private final RecordFormat format;
+  private final FollowerSelection followers = new FollowerSelection();
+  private CompactionTracker compaction = new CompactionTracker();
+  private String historyId;
+  private boolean hasHistory;
+  private boolean isTruncated;
+
+  /** Whether the consumer is positioned; if not, the next head includes the log start offset. */
+  private boolean isPositioned;
+
+  /** Every offset below it has been delivered. */
+  private long nextOffset;
+
+  /** The leader epoch of the batch that ends at {@code nextOffset}. */
+  private int lastEpoch = NO_EPOCH;
+
+  /** Whether a corrupt base offset was found, so that delivered records may have wrong offsets. */
+  private boolean hasSeenCorruption;
+
+  private long logStartOffset;
+  private int headEpoch = NO_EPOCH;
+  private boolean hasTableTruncation;
+  private boolean isRereadingLastEntry;
+  private @Nullable Head target;
+  private long lastReadNanos;
+
+  PartitionLog(
+      TopicPartition partition,
+      String topicId,
+      Consumer<byte[], byte[]> consumer,
+      RecordFormat format) {
+    this.partition = partition;
+    this.topicId = topicId;
+    this.consumer = consumer;
+    this.format = format;
+    historyId = topicId;
+  }
+
+  TopicPartition getPartition() {
+    return partition;
+  }
+
+  FollowerSelection getFollowers() {
+    return followers;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns whether an entry that deletes every record has been delivered. */
+  boolean hasTableTruncation() {
+    return hasTableTruncation;
+  }
+
+  boolean needsStartOffset() {
+    return !isPositioned;
+  }
+
+  boolean needsRecords() {
+    return target != null && (isRereadingLastEntry || nextOffset < target.endOffset());
+  }
+
+  boolean isAtHead() {
+    return target != null && !needsRecords();
+  }
+
+  /** Continues from {@code point}, unless it belongs to another topic or token format. */
+  void resumeFrom(ResumePoint point) {
+    Optional<ResumeToken> token = ResumeToken.parseToken(point.token());
+    if (token.isEmpty() || !point.historyId().startsWith(topicId)) {
+      return;
+    }
+    historyId = point.historyId();
+    hasHistory = true;
+    nextOffset = point.position() + 1;
+    lastEpoch = token.get().nextOffset() == nextOffset ? token.get().leaderEpoch() : NO_EPOCH;
+    long ageMillis = Math.max(0, System.currentTimeMillis() - token.get().timeMillis());
+    compaction.recordHeadReached(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+  }
+
+  /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
+  void acceptHead(Head head, long offsetAtRequest, CleanupPolicy policy, SourceSink sink) {
+    if (hasHistory && head.endOffset() < offsetAtRequest) {
+      recordTruncation();
+      return;
+    }
+    boolean hasUnreadEntries = head.endOffset() > nextOffset;
+    if (head.startOffset() > nextOffset || compaction.canRebuildLackTombstones(head, policy)) {
+      hasHistory = false;
+    }
+    if (!hasHistory && isPositioned) {
+      resetPosition();
+      return;
+    }
+    if (!isPositioned) {
+      logStartOffset = head.startOffset();
+    }
+    if (!hasHistory) {
+      beginHistory(head, policy, sink);
+    }
+    if (!isPositioned || (head.leaderEpoch() != headEpoch && !hasUnreadEntries)) {
+      seekConsumer(head);
+    }
+    headEpoch = head.leaderEpoch();
+    // A shard that is still reading keeps its target, so that a busy one is synchronized too.
+    if (target == null || (isAtHead() && !hasUnreadEntries)) {
+      target = head;
+      lastReadNanos = System.nanoTime();
+    }
+  }
+
+  /** Lists the offsets that a poll skipped. {@code next} lies past any trailing markers. */
+  HoleInspection findHoles(
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, CleanupPolicy policy) {
+    HoleInspection inspection = new HoleInspection(logStartOffset, policy.isCompacted());
+    long expectedOffset = nextOffset;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      inspection.addHole(expectedOffset, record.offset());
+      expectedOffset = Math.max(expectedOffset, record.offset() + 1);
+    }
+    inspection.addHole(expectedOffset, next.offset());
+    // The last entry may be read again; see seekConsumer.
+    if (next.offset() < expectedOffset - 1) {
+      inspection.recordRewind(next.offset());
+    }
+    return inspection;
+  }
+
+  /** Drops a poll whose holes have no explanation. */
+  void rejectRecords(boolean isCorrupt) {
+    hasSeenCorruption |= isCorrupt;
+    resetPosition();
+  }
+
+  /** Delivers one poll's records, with those that a follower has in its {@code holes}. */
+  void acceptRecords(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      OffsetAndMetadata next,
+      HoleInspection holes,
+      @Nullable HoleFill fill,
+      CleanupPolicy policy,
+      SourceSink sink) {
+    if (hasSeenCorruption
+        || (holes.hasCompaction() && compaction.canTombstonesHaveExpired(policy))) {
+      discardHistory();
+      return;
+    }
+    if (holes.hasCompaction()) {
+      compaction.recordHole();
+    }
+    OffsetRange edge = holes.findEdgeBeforeAbort();
+    if (fill == null && edge != null) {
+      deliverPrefix(records, edge.endOffset(), sink);
+    } else if (fill == null) {
+      deliverRecords(records, next, sink);
+    } else if (fill.coversRange() && !holes.hasEdge()) {
+      deliverRecords(fill.mergeRecords(records), next, sink);
+    } else {
+      deliverPrefix(fill.mergeRecords(records), fill.getNextOffset(), sink);
+    }
+  }
+
+  /** Returns whether the log is at its head, and the topic ID was confirmed after the last read. */
+  boolean canReportHead(long topicConfirmedNanos) {
+    return isAtHead() && topicConfirmedNanos - lastReadNanos >= 0;
+  }
+
+  void reportHead(long topicConfirmedNanos, SourceSink sink) {
+    Head head = target;
+    if (head == null || !canReportHead(topicConfirmedNanos)) {
+      return;
+    }
+    target = null;
+    compaction.recordHeadReached(head.requestedNanos());
+    if (compaction.hasHoleNewerThan(head)) {
+      return;
+    }
+    // Entries past the target are committed too; including them keeps the token exact.
+    long position = nextOffset - 1;
+    if (compaction.recordSynchronization()) {
+      sink.markCompacted(partition.partition(), position);
+    }
+    followers.resetSelection();
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - head.requestedNanos());
+    ResumeToken token =
+        new ResumeToken(nextOffset, lastEpoch, System.currentTimeMillis() - ageMillis);
+    sink.markSynchronized(
+        partition.partition(), position, head.requestedNanos(), token.formatToken());
+  }
+
+  /** Stops reading until the next head arrives. */
+  void clearTarget() {
+    compaction.recordInterruption();
+    target = null;
+  }
+
+  /** Stops reading until the next head, with its log start offset, positions the consumer. */
+  void resetPosition() {
+    isPositioned = false;
+    clearTarget();
+  }
+
+  void recordTruncation() {
+    isTruncated = true;
+    discardHistory();
+  }
+
+  /** Rebuilds the shard from the log start, after the next head. */
+  void discardHistory() {
+    hasHistory = false;
+    resetPosition();
+  }
+
+  private void beginHistory(Head head, CleanupPolicy policy, SourceSink sink) {
+    if (isTruncated) {
+      // Every reader that sees this truncation under the same leader derives the same ID.
+      String epochId = topicId + "." + head.leaderEpoch();
+      historyId = historyId.startsWith(epochId) ? historyId + "+" : epochId;
+    }
+    isTruncated = false;
+    hasSeenCorruption = false;
+    hasHistory = true;
+    nextOffset = head.startOffset();
+    lastEpoch = NO_EPOCH;
+    followers.unpinFollower();
+    compaction = new CompactionTracker();
+    compaction.recordRebuildStart(head);
+    if (head.startOffset() > 0 && policy.isCompacted()) {
+      compaction.recordHole();
+    }
+    sink.beginHistory(
+        partition.partition(), historyId, policy.getFirstPosition(head.startOffset()));
+  }
+
+  /**
+   * The consumer compares leader epochs only when it fetches. A log that was truncated and refilled
+   * to the same length would cause no fetch, so its last entry is read again.
+   */
+  private void seekConsumer(Head head) {
+    isRereadingLastEntry =
+        lastEpoch != NO_EPOCH && nextOffset == head.endOffset() && nextOffset > head.startOffset();
+    Optional<Integer> epoch = Optional.of(lastEpoch).filter(value -> value != NO_EPOCH);
+    long offset = isRereadingLastEntry ? nextOffset - 1 : nextOffset;
+    consumer.seek(partition, new OffsetAndMetadata(offset, epoch, ""));
+    isPositioned = true;
+  }
+
+  /**
+   * Drops the poll from {@code endOffset} on, and fetches it again. An edge may hide an abort
+   * marker, without which a fetch from below it drops committed batches.
+   */
+  private void deliverPrefix(
+      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceSink sink) {
+    OffsetAndMetadata end = new OffsetAndMetadata(endOffset);
+    deliverRecords(
+        records.stream().filter(record -> record.offset() < endOffset).toList(), end, sink);
+    lastEpoch = NO_EPOCH;
+    consumer.seek(partition, end);
+  }
+
+  private void deliverRecords(
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, SourceSink sink) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.offset() >= nextOffset) {
+        deliverRecord(record, sink);
+      } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
+        recordTruncation();
+        return;
+      }
+    }
+    if (next.offset() >= nextOffset) {
+      nextOffset = next.offset();
+      lastEpoch = next.leaderEpoch().orElse(lastEpoch);
+      isRereadingLastEntry = false;
+    }
+    lastReadNanos = System.nanoTime();
+  }
+
+  private void deliverRecord(ConsumerRecord<byte[], byte[]> record, SourceSink sink) {
+    Change change = format.decodeRecord(record.key(), record.value());
+    if (change.isTruncation()) {
+      hasTableTruncation = true;
+      sink.deleteAllRecords(partition.partition(), record.offset(), record.timestamp());
+    } else {
+      sink.appendEntry(
+          partition.partition(), record.offset(), change.key, change.document, record.timestamp());
+    }
+    nextOffset = record.offset() + 1;
+  }
+}

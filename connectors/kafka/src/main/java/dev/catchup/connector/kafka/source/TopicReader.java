@@ -1,0 +1,138 @@
+package dev.catchup.connector.kafka.source;
+
+import dev.catchup.connector.kafka.client.Completions;
+import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+
+/** Reads one incarnation of the topic. A re-created topic gets new clients and new state. */
+final class TopicReader implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
+
+  /** How long shards at their head wait for the others, to share one check of the topic ID. */
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
+
+  private final Uuid topicId;
+  private final boolean hasTruncations;
+  private final TopicWatcher watcher;
+  private final Completions completions;
+  private final PartitionFetcher fetcher;
+  private final HeadRequests headRequests;
+  private final Collection<PartitionLog> logs;
+
+  TopicReader(
+      KafkaSettings settings,
+      RecordFormat format,
+      String clientId,
+      Uuid topicId,
+      Set<Integer> shards,
+      TopicWatcher watcher,
+      Completions completions) {
+    this.topicId = topicId;
+    hasTruncations = format.hasTruncations();
+    this.watcher = watcher;
+    this.completions = completions;
+    fetcher =
+        new PartitionFetcher(
+            settings.createConsumer(clientId),
+            settings.createBatchClient(clientId),
+            format,
+            settings.getTopic(),
+            topicId.toString(),
+            shards);
+    headRequests = new HeadRequests(new HeadClient(settings, clientId), completions);
+    logs = fetcher.getLogs();
+  }
+
+  boolean isReaderOf(Snapshot snapshot) {
+    return snapshot.description().topicId().equals(topicId);
+  }
+
+  void resumeFrom(Map<Integer, ResumePoint> resumePoints) {
+    for (PartitionLog log : logs) {
+      ResumePoint point = resumePoints.get(log.getPartition().partition());
+      if (point != null) {
+        log.resumeFrom(point);
+      }
+    }
+  }
+
+  /** Returns once each responsive shard is synchronized, at the deadline, or if the ID changes. */
+  void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceSink sink)
+      throws IOException, InterruptedException {
+    headRequests.sendRequests(logs, initialSnapshot.description(), sink);
+    long nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
+    Snapshot snapshot = initialSnapshot;
+    while (snapshot != null && isReaderOf(snapshot)) {
+      headRequests.applyResponses(snapshot.policy(), sink);
+      boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot, sink);
+      checkTableTruncations(snapshot);
+      boolean isReading = isFetching || headRequests.isAwaitingResponses();
+      boolean needsCheck = reportHeads(snapshot, sink);
+      long nowNanos = System.nanoTime();
+      if (needsCheck && (!isReading || nowNanos - nextCheckNanos >= 0)) {
+        watcher.requestSnapshot();
+        nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      }
+      if ((!isReading && !needsCheck) || nowNanos - deadlineNanos >= 0) {
+        break;
+      }
+      completions.runCallbacks(isFetching ? Duration.ZERO : POLL_TIMEOUT);
+      snapshot = watcher.getSnapshot();
+    }
+    if (headRequests.hasFailures()) {
+      // A failed shard may have a new leader.
+      watcher.requestSnapshot();
+    }
+  }
+
+  @Override
+  public void close() {
+    headRequests.close();
+    fetcher.close();
+  }
+
+  /**
+   * A table's truncation is in one partition only, and has no position in the others. No head is
+   * reported after it, so that a restarted reader reads it again.
+   */
+  private void checkTableTruncations(Snapshot snapshot) throws IOException {
+    int partitionCount = snapshot.description().partitions().size();
+    for (PartitionLog log : logs) {
+      if (partitionCount > 1 && log.hasTableTruncation()) {
+        watcher.requestSnapshot();
+        throw new IOException(
+            "partition %s truncates the table, which has no order among %d partitions; re-create the topic"
+                .formatted(log.getPartition(), partitionCount));
+      }
+    }
+  }
+
+  /** Returns whether a shard is at its head, but needs a newer check of the topic ID. */
+  private boolean reportHeads(Snapshot snapshot, SourceSink sink) {
+    if (hasTruncations) {
+      // An unread part of any partition may hold a truncation of the whole table.
+      int partitionCount = snapshot.description().partitions().size();
+      List<PartitionLog> presentLogs =
+          logs.stream().filter(log -> log.getPartition().partition() < partitionCount).toList();
+      if (!presentLogs.stream().allMatch(log -> log.canReportHead(snapshot.requestedNanos()))) {
+        return presentLogs.stream().allMatch(PartitionLog::isAtHead);
+      }
+    }
+    boolean needsCheck = false;
+    for (PartitionLog log : logs) {
+      log.reportHead(snapshot.requestedNanos(), sink);
+      needsCheck |= log.isAtHead();
+    }
+    return needsCheck;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.catchup.connector.kafka.log;
+
+import static dev.catchup.connector.kafka.LogDirectory.createDocument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.RecordingCopySink;
+import dev.catchup.connector.kafka.LogDirectory;
+import dev.catchup.connector.kafka.format.Change;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DecoderPoolTest {
+  private static final int SHARD_COUNT = 16;
+  private static final int RECORD_COUNT = 3_000;
+
+  @Test
+  void deliversTheRowsOfOneThreadAndFailsOnlyOneShard(@TempDir Path directory) throws IOException {
+    RecordingCopySink expected = readShards(directory, 1);
+    RecordingCopySink actual = readShards(directory, 16);
+
+    for (int shard = 1; shard < SHARD_COUNT; shard++) {
+      assertThat(actual.getRows(shard)).hasSize(RECORD_COUNT).isEqualTo(expected.getRows(shard));
+    }
+  }
+
+  @Test
+  void continuesAReadThatYieldedAndClaimsNoWatermarkMeanwhile(@TempDir Path directory)
+      throws IOException {
+    LogDirectory logs = new LogDirectory(directory);
+    int recordCount = CommittedLog.MIN_READ_OFFSET_COUNT + 10;
+    logs.appendBatches(
+        0,
+        0,
+        IntStream.range(0, recordCount)
+            .mapToObj(
+                offset ->
+                    MemoryRecords.withRecords(
+                        offset, Compression.NONE, LogDirectory.createRecord("k" + offset, "title")))
+            .toArray(MemoryRecords[]::new));
+    logs.setHighWatermark(0, recordCount);
+    BrokerLog log = (BrokerLog) logs.configureCopy();
+    var checkpoint = HighWatermarkCheckpoint.EMPTY.readIfChanged(log.directory(), log.topic());
+    ReplicaFollower replica = new ReplicaFollower(log, 0);
+    RecordingCopySink sink = new RecordingCopySink();
+    RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), sink);
+
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
+    assertThat(replica.hasBacklog()).isTrue();
+    assertThat(sink.getWatermark(0)).isEqualTo(Positions.NONE);
+
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
+    assertThat(replica.hasBacklog()).isFalse();
+    assertThat(sink.getWatermark(0)).isEqualTo(recordCount - 1);
+    assertThat(sink.getRowCallCount()).isEqualTo(recordCount);
+  }
+
+  private static RecordingCopySink readShards(Path directory, int coreCount) throws IOException {
+    BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
+    List<ReplicaFollower> replicas =
+        IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new ReplicaFollower(log, shard)).toList();
+    RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
+    RecordingCopySink sink = new RecordingCopySink();
+    Map<Integer, IOException> failures =
+        new DecoderPool(hasher, coreCount)
+            .readReplicas(replicas, sink, (replica, writer, _) -> writeRecords(replica, writer));
+    assertThat(failures).containsOnlyKeys(0);
+    return sink;
+  }
+
+  private static void writeRecords(ReplicaFollower replica, RowWriter writer) throws IOException {
+    if (replica.getShard() == 0) {
+      throw new IOException("shard 0 is unreadable");
+    }
+    writer.resetShard(replica.getShard());
+    for (int offset = 0; offset < RECORD_COUNT; offset++) {
+      String key = replica.getShard() + "-" + offset;
+      Change change = new Change(key.getBytes(UTF_8), createDocument(key).getBytes(UTF_8));
+      writer.writeChange(replica.getShard(), offset, change, false);
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package dev.catchup.connector.kafka.log;
+
+import static dev.catchup.connector.kafka.LogDirectory.createRecord;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.Fuzzer;
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.connector.kafka.KafkaLogConnector;
+import dev.catchup.connector.kafka.LogDirectory;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each record's title equals its key. */
+class KafkaLogFilesTest {
+  private final RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
+  private LogDirectory logs;
+  private CopyFollower follower;
+
+  @BeforeEach
+  void createLog(@TempDir Path directory) throws IOException {
+    logs = new LogDirectory(directory);
+    logs.appendBatches(0, 0);
+    follower = new CopyFollower(logs.configureCopy(), Set.of(0), hasher);
+  }
+
+  @AfterEach
+  void closeReader() throws IOException {
+    follower.close();
+  }
+
+  @Test
+  void ignoresUncommittedRecordsThatAreTruncatedLater() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "a"), createBatch(1, "uncommitted"));
+    logs.setHighWatermark(0, 1);
+    assertState(0, createRow("a", 0));
+    Files.write(logs.getSegment(0, 0), new byte[0]);
+    logs.appendBatches(0, 0, createBatch(0, "a"), createBatch(1, "b"));
+    logs.setHighWatermark(0, 2);
+    assertState(1, createRow("a", 0), createRow("b", 1));
+    assertThat(follower.getSink().getResetCount()).isOne();
+  }
+
+  @Test
+  void statesNoLagForRecordsThatNoLeaderConfirms() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "a"), createBatch(1, "b"));
+    logs.setHighWatermark(0, 1);
+    try (ServerSocket silentBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Copy copy = logs.configureCopy("127.0.0.1:" + silentBroker.getLocalPort());
+      follower = new CopyFollower(copy, Set.of(0), hasher);
+      List<Integer> unavailableShards = new ArrayList<>();
+      follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
+      follower.readUntil(() -> assertThat(unavailableShards).contains(0));
+
+      unavailableShards.clear();
+      logs.setHighWatermark(0, 2);
+      assertState(1, createRow("a", 0), createRow("b", 1));
+      assertThat(unavailableShards).isEmpty();
+    }
+  }
+
+  @Test
+  void requiresBootstrapServers() {
+    MapOptions options = new MapOptions(Map.of("path", Path.of("logs"), "topic", "documents"));
+
+    assertThatThrownBy(() -> new KafkaLogConnector().configure(options, List.of()))
+        .hasMessageContaining("bootstrap_servers");
+  }
+
+  @Test
+  void ignoresCheckpointThatIsOlderThanReplica() throws IOException {
+    logs.setHighWatermark(0, 100);
+    logs.appendBatches(0, 0, createBatch(0, "uncommitted"));
+    Files.writeString(logs.getSegment(0, 0).resolveSibling("partition.metadata"), "version: 0");
+    assertState(-1);
+  }
+
+  @Test
+  void deliversOnlyCommittedTransactionsAcrossSegments() throws IOException {
+    logs.appendBatches(
+        0,
+        0,
+        createTransaction(0, 1, "aborted"),
+        createTransaction(1, 2, "a"),
+        createBatch(2, "b"));
+    logs.appendBatches(
+        0,
+        3,
+        createMarker(3, 1, ControlRecordType.ABORT),
+        createTransaction(4, 1, "c"),
+        createMarker(5, 2, ControlRecordType.COMMIT),
+        createMarker(6, 1, ControlRecordType.COMMIT));
+    for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
+      logs.setHighWatermark(0, 5);
+      assertState(0);
+    }
+    logs.setHighWatermark(0, 7);
+    assertState(6, createRow("a", 1), createRow("b", 2), createRow("c", 4));
+  }
+
+  @Test
+  void namesExactlyTheRecordOfEveryFlippedBit() throws IOException {
+    MemoryRecords batch = createBatch(0, "a", "b", "c");
+    logs.appendBatches(0, 0, batch, createBatch(3, "d"));
+    logs.setHighWatermark(0, 4);
+    List<Row> rows = List.of(createRow("a", 0), createRow("b", 1), createRow("c", 2));
+    int headerSize = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    int recordSize = (batch.sizeInBytes() - headerSize) / rows.size();
+    for (int index = DefaultRecordBatch.CRC_OFFSET - 1; index < batch.sizeInBytes(); index++) {
+      List<Row> expectedRows =
+          index < headerSize ? rows : List.of(rows.get((index - headerSize) / recordSize));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        LogDirectory.flipBit(logs.getSegment(0, 0), index, bit);
+        assertThat(findDamagedRows(rows)).as("byte %d, bit %d", index, bit).isEqualTo(expectedRows);
+        assertThat(follower.getSink().getRows(0)).hasSize(4).contains(createRow("d", 3));
+        LogDirectory.flipBit(logs.getSegment(0, 0), index, bit);
+      }
+    }
+    assertThat(findDamagedRows(rows)).isEmpty();
+  }
+
+  @Test
+  void namesWholeBatchIfItIsCompressedOrHasSeveralErrors() throws IOException {
+    MemoryRecords compressed =
+        MemoryRecords.withRecords(
+            0L, Compression.gzip().build(), createRecord("a", "a"), createRecord("b", "b"));
+    logs.appendBatches(0, 0, compressed, createBatch(2, "first", "second"), createBatch(4, "e"));
+    logs.setHighWatermark(0, 5);
+    List<Row> rows =
+        List.of(
+            createRow("a", 0), createRow("b", 1), createRow("first", 2), createRow("second", 3));
+    assertThat(findDamagedRows(rows)).isEmpty();
+    LogDirectory.flipBit(logs.getSegment(0, 0), compressed.sizeInBytes() - 12, 3);
+    LogDirectory.flipBit(logs.getSegment(0, 0), "first");
+    LogDirectory.flipBit(logs.getSegment(0, 0), "second");
+    assertThat(findDamagedRows(rows)).isEqualTo(rows);
+    assertThat(follower.getSink().getRows(0)).contains(createRow("e", 4));
+  }
+
+  @Test
+  void healsDamagedKeyOnNewerWrite() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "key"));
+    logs.setHighWatermark(0, 1);
+    LogDirectory.flipBit(logs.getSegment(0, 0), "title");
+    assertThat(findDamagedRows(List.of(createRow("key", 0)))).hasSize(1);
+    logs.appendBatches(0, 0, createBatch(1, "key"));
+    logs.setHighWatermark(0, 2);
+    assertState(1, createRow("key", 1));
+  }
+
+  @Test
+  void dropsRecordsOfDeletedSegment() throws IOException {
+    for (int offset = 0; offset < 3; offset++) {
+      logs.appendBatches(0, offset, createBatch(offset, "key-" + offset));
+    }
+    logs.setHighWatermark(0, 3);
+    follower.readChanges();
+    Files.delete(logs.getSegment(0, 1));
+    follower.completeScrubPass();
+    assertState(2, createRow("key-0", 0), createRow("key-2", 2));
+    Files.delete(logs.getSegment(0, 0));
+    follower.completeScrubPass();
+    assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("retention");
+  }
+
+  @Test
+  void claimsLostTailOnlyAfterSecondCheckpoint() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "a"));
+    logs.setHighWatermark(0, 5);
+    assertState(0, createRow("a", 0));
+    assertState(0, createRow("a", 0));
+    logs.setHighWatermark(0, 5);
+    assertState(4, createRow("a", 0));
+  }
+
+  @Test
+  void resumesInsideTransactionAndScrubsBytesFromBeforeEachCheckpoint() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "first"));
+    logs.appendBatches(0, 1, createBatch(1, "second"), createTransaction(2, 1, "third"));
+    logs.setHighWatermark(0, 3);
+    follower.readChanges();
+    follower.resumeReader(follower.suspendReader());
+    logs.appendBatches(0, 1, createMarker(3, 1, ControlRecordType.COMMIT));
+    logs.setHighWatermark(0, 4);
+    follower.readChanges();
+    byte[] checkpoint = follower.suspendReader();
+    follower.resumeReader(checkpoint);
+    List<Row> rows = List.of(createRow("first", 0), createRow("second", 1), createRow("third", 2));
+    assertThat(findDamagedRows(rows)).isEmpty();
+    assertThat(follower.getSink().getResetCount()).isOne();
+
+    for (int offset = 0; offset < rows.size(); offset++) {
+      String key = List.of("first", "second", "third").get(offset);
+      Path segment = logs.getSegment(0, Math.min(offset, 1));
+      int byteIndex = Files.readString(segment, ISO_8859_1).indexOf(key);
+      LogDirectory.flipBit(segment, byteIndex, 0);
+      follower.close();
+      follower.resumeReader(checkpoint);
+      assertThat(findDamagedRows(rows)).containsExactly(rows.get(offset));
+      LogDirectory.flipBit(segment, byteIndex, 0);
+    }
+  }
+
+  @Test
+  void refusesToScanDuringSegmentSwap() throws IOException {
+    Files.createFile(Path.of(logs.getSegment(0, 0) + ".swap"));
+    assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("cleaner");
+  }
+
+  @Test
+  void survivesMutatedSegment() throws IOException {
+    logs.appendBatches(
+        0,
+        0,
+        createBatch(0, "a", "b"),
+        createTransaction(2, 1, "c"),
+        createMarker(3, 1, ControlRecordType.COMMIT),
+        MemoryRecords.withRecords(4L, Compression.gzip().build(), createRecord("d", "d")),
+        createBatch(5, "e"));
+    logs.setHighWatermark(0, 6);
+    Path segment = logs.getSegment(0, 0);
+
+    Fuzzer.fuzzDecoder(
+        Files.readAllBytes(segment),
+        5_000,
+        input -> {
+          Files.write(segment, input);
+          follower.close();
+          follower.readChanges();
+          follower.completeScrubPass();
+        });
+  }
+
+  private void assertState(long expectedWatermark, Row... expectedRows) throws IOException {
+    follower.readChanges();
+    assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(expectedRows);
+    assertThat(follower.getSink().getWatermark(0)).isEqualTo(expectedWatermark);
+  }
+
+  private List<Row> findDamagedRows(List<Row> expectedRows) throws IOException {
+    follower.completeScrubPass();
+    follower.readChanges();
+    List<Row> rows = follower.getSink().getRows(0);
+    return expectedRows.stream().filter(row -> !rows.contains(row)).toList();
+  }
+
+  private Row createRow(String key, long offset) {
+    byte[] json = LogDirectory.createDocument(key).getBytes(UTF_8);
+    long hash =
+        hasher.createJsonRowHasher("_position", new BitSet()).hashRow(json, 0, json.length).hash();
+    return new Row(hasher.hashKey(key.getBytes(UTF_8), 0, key.length()), offset, hash);
+  }
+
+  private static MemoryRecords createBatch(long offset, String... keys) {
+    return MemoryRecords.withRecords(
+        offset,
+        Compression.NONE,
+        Stream.of(keys).map(key -> createRecord(key, key)).toArray(SimpleRecord[]::new));
+  }
+
+  private static MemoryRecords createTransaction(long offset, long producerId, String key) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, Compression.NONE, producerId, (short) 0, 0, 0, createRecord(key, key));
+  }
+
+  private static MemoryRecords createMarker(long offset, long producerId, ControlRecordType type) {
+    return MemoryRecords.withEndTransactionMarker(
+        offset, 0, 0, producerId, (short) 0, new EndTransactionMarker(type, 0));
+  }
+}

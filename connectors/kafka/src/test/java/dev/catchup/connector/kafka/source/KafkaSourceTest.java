@@ -1,0 +1,449 @@
+package dev.catchup.connector.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.SourceConnectorContract;
+import dev.catchup.connector.kafka.KafkaSourceConnector;
+import dev.catchup.connector.kafka.LogDirectory;
+import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.connector.kafka.log.SegmentFiles;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaSourceTest extends SourceConnectorContract {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
+  private static final Map<String, String> SOON_COMPACTED =
+      Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+
+  /** Rolls a segment once its timestamps span a minute, and never compacts one. */
+  private static final Map<String, String> UNCLEANED_SEGMENTS =
+      Map.of(
+          "cleanup.policy", "compact", "segment.ms", "60000", "min.compaction.lag.ms", "86400000");
+
+  private static TestCluster cluster;
+  private static Admin admin;
+
+  private String topic;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 3);
+    admin =
+        Admin.create(
+            Map.of("bootstrap.servers", cluster.getBootstrapServers(), "request.timeout.ms", 3000));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close(Duration.ZERO);
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createDefaultTopic() throws Exception {
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 3);
+    useNewTopic(List.of(0), COMPACTED);
+  }
+
+  @Override
+  protected Source getSource() {
+    return configureSource(Map.of());
+  }
+
+  @Override
+  protected void commitEntry(int shard, String key, String document) throws Exception {
+    try (KafkaProducer<String, String> producer = cluster.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, shard, key, document)).get();
+    }
+  }
+
+  @Override
+  protected void recreateStore() throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(List.of(0), COMPACTED);
+  }
+
+  @Test
+  void deliversOnlyCommittedTransactionsAndPassesMarkers() throws Exception {
+    useNewTopic(List.of(0), Map.of("cleanup.policy", "compact", "segment.ms", "300000"));
+    try (SourceReader reader = openReader(Map.of());
+        var producer = cluster.createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "aborted", DOCUMENT)).get();
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.head).isEqualTo(Positions.BEFORE_FIRST);
+      producer.abortTransaction();
+      sink.readUntil(reader, () -> shard.head == 1);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "committed", DOCUMENT)).get();
+      producer.commitTransaction();
+      sink.readUntil(reader, () -> shard.head == 3);
+      assertThat(shard.entries).containsExactly("committed=" + DOCUMENT);
+      assertThat(shard.compactedPosition).isEqualTo(Positions.NONE);
+    }
+  }
+
+  @Test
+  void marksCompactedLogThroughItsHead() throws Exception {
+    useNewTopic(List.of(0), SOON_COMPACTED);
+    waitForCompaction();
+    assertThat(sink.getShard(0).compactedPosition).isEqualTo(sink.getShard(0).head);
+    assertThat(sink.getShard(0).firstPosition).isZero();
+    assertThat(sink.getCompactionAge()).isZero();
+  }
+
+  @Test
+  void rebuildsFromLogStartWhenUnreadEntriesWereTrimmed() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      commitEntry(0, "a", DOCUMENT);
+      commitEntry(0, "b", DOCUMENT);
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.firstPosition).isEqualTo(1);
+      assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
+    }
+  }
+
+  @Test
+  void rebuildsWhenResumePointIsOlderThanTombstoneRetention() throws Exception {
+    useNewTopic(List.of(0), SOON_COMPACTED);
+    commitEntry(0, "a", DOCUMENT);
+    String historyId = readAndClose(Map.of()).historyId;
+    waitForCompaction();
+    ShardState oldShard = sink.getShard(0);
+    long timeMillis = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    String token = new ResumeToken(1, 0, timeMillis).formatToken();
+    ShardState shard = readAndClose(Map.of(0, new ResumePoint(historyId, 0, token)));
+    assertThat(shard).isNotSameAs(oldShard);
+    assertThat(shard.entries).startsWith("a=" + DOCUMENT).endsWith("key=" + DOCUMENT);
+  }
+
+  @Test
+  void deliversNullKeyAsUndecodableRecord() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, null, DOCUMENT);
+    assertThat(readAndClose(Map.of()).entries).containsExactly("<kafka record without a key>=");
+  }
+
+  @Test
+  void marksShardWithoutPartitionUnavailable() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+    try (SourceReader reader = getSource().openReader("reader", Set.of(0, 2), Map.of())) {
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(1);
+      assertThat(sink.getShard(2).unavailableDetail).contains("only 2 partitions");
+    }
+  }
+
+  @Test
+  void reportsAbsentTopicWithoutCreatingIt() throws Exception {
+    topic = "absent";
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+    }
+    assertThat(sink.getLastFailure()).hasMessageContaining("topic 'absent'");
+    assertThat(admin.listTopics().names().get()).doesNotContain(topic);
+  }
+
+  @Test
+  void stopsOnlyTheShardWhoseLeaderHasFlippedBit() throws Exception {
+    commitEntry(0, "damaged-key", DOCUMENT);
+    commitEntry(0, "b", DOCUMENT);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    LogDirectory.flipBit(segment, "damaged-key");
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      commitEntry(1, "a", DOCUMENT);
+      assertThat(sink.readToHead(reader, 1).entries).containsExactly("a=" + DOCUMENT);
+      assertThat(sink.getShard(0).unavailableDetail).contains("at offset 0", "corrupt");
+      assertThat(sink.getShard(0).entries).isEmpty();
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+
+      LogDirectory.flipBit(segment, "damagdd-key");
+      assertThat(sink.readToHead(reader, 0).entries)
+          .containsExactly("damaged-key=" + DOCUMENT, "b=" + DOCUMENT);
+    }
+  }
+
+  /** Batch N has the offsets 4N to 4N + 3. Each bit moves one down, up, or past the head. */
+  @ParameterizedTest
+  @CsvSource({
+    "compact, 0, 6",
+    "compact, 3, 2",
+    "compact, 3, 3",
+    "compact, 1, 0",
+    "compact, 1, 3",
+    "compact, 2, 4",
+    "delete, 3, 3",
+    "delete, 1, 3"
+  })
+  void stopsAtBatchWithFlippedBaseOffset(String cleanupPolicy, int batchIndex, int bitIndex)
+      throws Exception {
+    useNewTopic(List.of(0), Map.of("cleanup.policy", cleanupPolicy));
+    List<String> expectedEntries = commitBatches(0, 1, 2, 3, 4, 5, 6, 7);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    checkFlippedBaseOffset(
+        segment, batchIndex * Files.size(segment) / 8, bitIndex, expectedEntries);
+  }
+
+  /** Each segment has two batches. The first moves below its segment, or the last out of it. */
+  @ParameterizedTest
+  @CsvSource({"2, 3", "4, 4", "6, 3", "6, 4", "1, 3", "1, 4", "3, 4", "3, 3"})
+  void stopsAtFlippedBaseOffsetAtSegmentEdge(int batchIndex, int bitIndex) throws Exception {
+    useNewTopic(List.of(0), UNCLEANED_SEGMENTS);
+    List<String> expectedEntries = commitBatches(0, 1, 100, 101, 200, 201, 300, 301);
+    Path segment =
+        new SegmentFiles(cluster.getFirstSegment(0, topic, 0).getParent())
+            .getFile(batchIndex / 2 * 8L);
+    checkFlippedBaseOffset(
+        segment, batchIndex % 2 * Files.size(segment) / 2, bitIndex, expectedEntries);
+  }
+
+  @Test
+  void findsHiddenBatchAfterUnorderedTimestamps() throws Exception {
+    useNewTopic(List.of(0), UNCLEANED_SEGMENTS);
+    List<String> expectedEntries = commitBatches(0, 30, 20, 10, 100, 101);
+    Path segment = new SegmentFiles(cluster.getFirstSegment(0, topic, 0).getParent()).getFile(16);
+    checkFlippedBaseOffset(segment, 0, 4, expectedEntries);
+  }
+
+  @Test
+  void reportsNoDebeziumHeadWhileAnotherPartitionIsUnread() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, "damaged-key", DOCUMENT);
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    LogDirectory.flipBit(segment, "damaged-key");
+    Source source = configureDebeziumSource();
+    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
+      reader.readEntries(sink, Duration.ofSeconds(1));
+      assertThat(sink.getShard(1).head).isEqualTo(Positions.NONE);
+
+      LogDirectory.flipBit(segment, "damagdd-key");
+      assertThat(sink.readToHead(reader, 1).head).isEqualTo(Positions.BEFORE_FIRST);
+    }
+  }
+
+  @Test
+  void failsEveryShardAfterTableTruncationInOneOfSeveralPartitions() throws Exception {
+    useNewTopic(List.of(0), Map.of());
+    commitEntry(0, null, "{\"op\":\"t\"}");
+    Source source = configureDebeziumSource();
+    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+      assertThatThrownBy(() -> reader.readEntries(sink, TIMEOUT))
+          .hasMessageContaining("truncates the table");
+    }
+    assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+  }
+
+  @Test
+  void reportsRejectedPassword() throws Exception {
+    Map<String, String> properties = new HashMap<>(cluster.createSecureProperties());
+    properties.compute("sasl.jaas.config", (_, login) -> login.replace("test-", "wrong-"));
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getSecureServer(),
+            "topic",
+            topic,
+            "properties",
+            properties);
+    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    try (SourceReader reader = source.openReader("reader", Set.of(0), Map.of())) {
+      sink.readUntil(reader, () -> sink.getLastFailure() != null);
+    }
+    assertThat(sink.getLastFailure())
+        .hasMessageContaining("Authentication failed")
+        .hasMessageNotContaining("wrong-");
+  }
+
+  @Test
+  void rejectsOverrideOfIsolationLevel() {
+    assertThatThrownBy(() -> configureSource(Map.of("isolation.level", "read_uncommitted")))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageContaining("isolation.level");
+  }
+
+  @Test
+  void keepsHistoryWhenStoppedLeaderFailsOver() throws Exception {
+    useNewTopic(List.of(1, 2), COMPACTED);
+    commitEntry(0, "a", DOCUMENT);
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      cluster.signalBroker(1, "STOP");
+      try {
+        assertThat(sink.readToHead(reader, 1).unavailableDetail).isNull();
+        sink.readUntil(reader, () -> shard.unavailableDetail != null);
+        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        commitEntry(0, "b", DOCUMENT);
+        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+      } finally {
+        cluster.signalBroker(1, "CONT");
+      }
+    }
+  }
+
+  @Test
+  void beginsNewHistoryWhenUncleanLeaderReusesOffset() throws Exception {
+    useNewTopic(List.of(1, 2), COMPACTED);
+    commitEntry(0, "a", DOCUMENT);
+    cluster.killBroker(2);
+    commitEntry(0, "lost", DOCUMENT);
+    try (SourceReader reader = openReader(Map.of())) {
+      String oldHistoryId = sink.readToHead(reader, 0).historyId;
+      cluster.killBroker(1);
+      cluster.startBroker(2);
+      Set<TopicPartition> partitions = Set.of(new TopicPartition(topic, 0));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                admin.electLeaders(ElectionType.UNCLEAN, partitions).partitions().get();
+                var description = admin.describeTopics(List.of(topic)).allTopicNames().get();
+                return description.get(topic).partitions().getFirst().leader().id() == 2;
+              });
+      commitEntry(0, "b", DOCUMENT);
+      ShardState shard = sink.readToHead(reader, 0);
+      assertThat(shard.historyId).isNotEqualTo(oldHistoryId);
+      assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+    } finally {
+      cluster.killBroker(1);
+      cluster.startBroker(1);
+    }
+  }
+
+  @Nested
+  class ReplicatedTopic extends ReplicatedTopicCases {
+    ReplicatedTopic() {
+      super(KafkaSourceTest.this, cluster, admin);
+    }
+  }
+
+  Source configureSource(Map<String, String> properties) {
+    String servers = cluster.getBootstrapServers();
+    return new KafkaSourceConnector()
+        .configure(
+            new MapOptions(
+                Map.of("bootstrap_servers", servers, "topic", topic, "properties", properties)));
+  }
+
+  private Source configureDebeziumSource() {
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getBootstrapServers(),
+            "topic",
+            topic,
+            "format",
+            "debezium");
+    return new KafkaSourceConnector().configure(new MapOptions(options));
+  }
+
+  /** Commits batches of four records and equal size, one per timestamp; returns the entries. */
+  private List<String> commitBatches(int... timestampSeconds) {
+    long startMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    List<String> entries = new ArrayList<>();
+    try (var producer = cluster.createProducer(Map.of("linger.ms", "10000"))) {
+      for (int batch = 0; batch < timestampSeconds.length; batch++) {
+        long timestamp = startMillis + 1000L * timestampSeconds[batch];
+        for (int index = 0; index < 4; index++) {
+          String key = batch + "-" + index;
+          var _ = producer.send(new ProducerRecord<>(topic, 0, timestamp, key, DOCUMENT));
+          entries.add(key + "=" + DOCUMENT);
+        }
+        producer.flush();
+      }
+    }
+    return entries;
+  }
+
+  /** Expects the shard to be unavailable while the bit is flipped, and complete afterwards. */
+  private void checkFlippedBaseOffset(
+      Path segment, long batchPosition, int bitIndex, List<String> expectedEntries)
+      throws Exception {
+    long byteIndex = batchPosition + Long.BYTES - 1;
+    LogDirectory.flipBit(segment, byteIndex, bitIndex);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
+
+      LogDirectory.flipBit(segment, byteIndex, bitIndex);
+      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
+    }
+  }
+
+  /** Overwrites one key until the cleaner has removed an entry. */
+  private void waitForCompaction() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              commitEntry(0, "key", DOCUMENT);
+              ShardState shard = readAndClose(Map.of());
+              return shard.entries.size() <= shard.head;
+            });
+  }
+
+  String useNewTopic(List<Integer> firstShardReplicas, Map<String, String> config)
+      throws Exception {
+    topic = "topic-" + UUID.randomUUID();
+    createTopic(firstShardReplicas, config);
+    return topic;
+  }
+
+  private void createTopic(List<Integer> firstShardReplicas, Map<String, String> config)
+      throws Exception {
+    List<Integer> secondShardReplicas = List.of(0, 2, 1).subList(0, firstShardReplicas.size());
+    NewTopic newTopic = new NewTopic(topic, Map.of(0, firstShardReplicas, 1, secondShardReplicas));
+    admin.createTopics(List.of(newTopic.configs(config))).all().get();
+    Map<TopicPartition, OffsetSpec> specs =
+        Map.of(new TopicPartition(topic, 0), OffsetSpec.latest());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> admin.listOffsets(specs).all().get() != null);
+  }
+}
