@@ -69,17 +69,23 @@ public final class BatchClient implements AutoCloseable {
     return sendFetch(broker, offsets, maxByteCount, IsolationLevel.READ_UNCOMMITTED);
   }
 
+  /** Returns the batches from {@code offset} on, through the high watermark. */
+  public PartitionData fetchPage(
+      Node broker, TopicPartition partition, long offset, int maxByteCount) throws IOException {
+    return selectPage(
+        fetchPages(broker, Map.of(partition, offset), maxByteCount), broker, partition);
+  }
+
   /** Returns batches below the last stable offset, with their aborted transactions. */
   public PartitionData fetchCommittedPage(Node broker, TopicPartition partition, long offset)
       throws IOException {
-    int maxByteCount = getMaxPageByteCount();
-    PartitionData page =
-        sendFetch(broker, Map.of(partition, offset), maxByteCount, IsolationLevel.READ_COMMITTED)
-            .get(partition.partition());
-    if (page == null) {
-      throw new IOException("broker " + broker.id() + " omitted " + partition);
-    }
-    return page;
+    Map<Integer, PartitionData> pages =
+        sendFetch(
+            broker,
+            Map.of(partition, offset),
+            getMaxPageByteCount(),
+            IsolationLevel.READ_COMMITTED);
+    return selectPage(pages, broker, partition);
   }
 
   /** Returns the first offset at or after each of {@code timestamps}, by partition index. */
@@ -116,6 +122,15 @@ public final class BatchClient implements AutoCloseable {
   public void close() {
     client.close();
     metrics.close();
+  }
+
+  private static PartitionData selectPage(
+      Map<Integer, PartitionData> pages, Node broker, TopicPartition partition) throws IOException {
+    PartitionData page = pages.get(partition.partition());
+    if (page == null) {
+      throw new IOException("broker " + broker.id() + " omitted " + partition);
+    }
+    return page;
   }
 
   private Map<Integer, PartitionData> sendFetch(

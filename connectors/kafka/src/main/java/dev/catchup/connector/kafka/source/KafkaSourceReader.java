@@ -75,6 +75,23 @@ public final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public long[] findRemovedPositions(int shard, long[] ascendingPositions) throws IOException {
+    Snapshot snapshot = watcher.getSnapshot();
+    if (snapshot == null
+        || topicReader == null
+        || !topicReader.isReaderOf(snapshot)
+        || shard >= snapshot.description().partitions().size()) {
+      throw new IOException(
+          "partition %s-%d is not being read".formatted(settings.getTopic(), shard));
+    }
+    try {
+      return topicReader.findRemovedOffsets(snapshot.description(), shard, ascendingPositions);
+    } catch (KafkaException e) {
+      throw createReadException(e);
+    }
+  }
+
+  @Override
   public void close() {
     closeTopicReader();
     watcher.close();

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the partitions that are behind their head; all others stay paused. */
 final class PartitionFetcher implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
-  private final BatchClient batchClient;
   private final HoleInspector holeInspector;
   private final FollowerReader followerReader;
   private final String topic;
@@ -55,7 +54,6 @@ final class PartitionFetcher implements AutoCloseable {
       String topicId,
       Set<Integer> shards) {
     this.consumer = consumer;
-    this.batchClient = batchClient;
     holeInspector = new HoleInspector(batchClient);
     followerReader = new FollowerReader(batchClient);
     this.topic = topic;
@@ -114,7 +112,6 @@ final class PartitionFetcher implements AutoCloseable {
   @Override
   public void close() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
-    batchClient.close();
   }
 
   private static Map<Node, Map<TopicPartition, HoleInspection>> groupByLeader(

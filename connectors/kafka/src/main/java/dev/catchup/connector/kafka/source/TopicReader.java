@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.source;
 
+import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
@@ -12,6 +13,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** Reads one incarnation of the topic. A re-created topic gets new clients and new state. */
@@ -25,6 +28,7 @@ final class TopicReader implements AutoCloseable {
   private final boolean hasTruncations;
   private final TopicWatcher watcher;
   private final Completions completions;
+  private final BatchClient batchClient;
   private final PartitionFetcher fetcher;
   private final HeadRequests headRequests;
   private final Collection<PartitionLog> logs;
@@ -41,10 +45,11 @@ final class TopicReader implements AutoCloseable {
     hasTruncations = format.hasTruncations();
     this.watcher = watcher;
     this.completions = completions;
+    batchClient = settings.createBatchClient(clientId);
     fetcher =
         new PartitionFetcher(
             settings.createConsumer(clientId),
-            settings.createBatchClient(clientId),
+            batchClient,
             format,
             settings.getTopic(),
             topicId.toString(),
@@ -95,10 +100,17 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
+  long[] findRemovedOffsets(TopicDescription topic, int shard, long[] ascendingOffsets)
+      throws IOException {
+    return new RemovalProbe(batchClient, new TopicPartition(topic.name(), shard), ascendingOffsets)
+        .findRemovedOffsets(topic.partitions().get(shard));
+  }
+
   @Override
   public void close() {
     headRequests.close();
     fetcher.close();
+    batchClient.close();
   }
 
   /**

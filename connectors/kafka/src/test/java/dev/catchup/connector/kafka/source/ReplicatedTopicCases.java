@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -262,6 +263,35 @@ abstract class ReplicatedTopicCases {
             .isEqualTo(recordCount);
         assertThat(sink.getShard(shard).compactedPosition).isNotEqualTo(Positions.NONE);
       }
+    }
+  }
+
+  /** Only broker 0 compacts, whether it leads or follows. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "2, 0"})
+  void findsPositionsThatAnyReplicaHasRemoved(int leaderId, int followerId) throws Exception {
+    useCleanedTopic(List.of(leaderId, followerId));
+    sendRecord(producer, 0, "a", DOCUMENT);
+    sendRecord(producer, 0, "deleted", DOCUMENT);
+    sendRecord(producer, 0, "b", DOCUMENT);
+    sendRecord(producer, 0, "deleted", null);
+    waitForRemoval(0, "deleted");
+    try (SourceReader reader = openReader(Map.of())) {
+      long head = sink.readToHead(reader, 0).head;
+      assertThat(reader.findRemovedPositions(0, new long[] {0, 1, 2, 3, head}))
+          .containsExactly(1, 3);
+    }
+  }
+
+  @Test
+  void claimsNoCompactionFromPolicyAlone() throws Exception {
+    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+    for (int index = 0; index < 6; index++) {
+      sendRecord(producer, 0, "overwritten", DOCUMENT);
+    }
+    try (SourceReader reader = openReader(Map.of())) {
+      assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(Positions.NONE);
+      assertThat(reader.findRemovedPositions(0, LongStream.range(0, 6).toArray())).isEmpty();
     }
   }
 
