@@ -75,15 +75,28 @@ public final class ConfigLoader {
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
     CopyParser copyParser = new CopyParser(views, shardCount, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
+    SourceConfig sourceConfig = parseSource(source, shardCount, agents);
+    if (storeParser.distinguishesJsonNull(source, sourceConfig)) {
+      views.replaceAll((_, view) -> distinguishJsonNullIfStored(view, agents));
+    }
     return new ClusterConfig(
         name,
         root.findScalar("hash_seed", Scalars::parseLong).orElse(TextDigests.deriveHashSeed(name)),
         root.findValue("audit").map(ConfigLoader::parseAudit).orElse(AuditConfig.DEFAULT),
         monitors,
-        parseSource(source, shardCount, agents),
+        sourceConfig,
         List.copyOf(views.values()),
         agents,
         security);
+  }
+
+  private ViewConfig distinguishJsonNullIfStored(ViewConfig view, List<AgentConfig> agents) {
+    boolean isStored =
+        agents.stream()
+            .flatMap(agent -> agent.copies().stream())
+            .filter(copy -> copy.view().equals(view.name()))
+            .allMatch(storeParser::distinguishesJsonNull);
+    return isStored ? view.withProjection(view.projection().withDistinctJsonNull()) : view;
   }
 
   private Path parseDataDirectory() {

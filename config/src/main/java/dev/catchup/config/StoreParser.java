@@ -45,6 +45,15 @@ final class StoreParser {
         .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options")));
   }
 
+  boolean distinguishesJsonNull(YamlMapping mapping, SourceConfig source) {
+    return Objects.requireNonNull(sourceConnectors.get(source.connector()))
+        .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options")));
+  }
+
+  boolean distinguishesJsonNull(CopyConfig copy) {
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).distinguishesJsonNull();
+  }
+
   ConfiguredStore<Copy> parseCopy(
       YamlMapping mapping, ViewDefinition view, boolean requiresSecrets) {
     ConfiguredStore<Copy> copy =

@@ -34,4 +34,8 @@ public record ViewConfig(
         DEFAULT_GAP_TIMEOUT,
         DEFAULT_SCRUB_PERIOD);
   }
+
+  ViewConfig withProjection(Projection newProjection) {
+    return new ViewConfig(name, shards, newProjection, watermark, maxLag, gapTimeout, scrubPeriod);
+  }
 }

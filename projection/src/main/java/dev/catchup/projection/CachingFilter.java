@@ -1,8 +1,9 @@
 package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Node;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Remembers the results of a {@link DocumentFilter} by the hash of the members that it references.
@@ -14,7 +15,7 @@ final class CachingFilter {
   private final DocumentFilter filter;
   private final ValueHasher hasher;
   private final JsonHasher jsonHasher;
-  private final long @Nullable [] referencedNameHashes;
+  private final Map<String, MemberPath> pathsByName = new HashMap<>();
 
   /** The hash of the members, with the result as its lowest bit; zero if unused. */
   private final long[] entries = new long[CACHE_SIZE];
@@ -22,11 +23,11 @@ final class CachingFilter {
   CachingFilter(String expression, ValueHasher hasher) {
     this.hasher = hasher;
     filter = new DocumentFilter(expression);
-    Set<String> names = filter.getReferencedNames();
-    referencedNameHashes =
-        names == null ? null : names.stream().mapToLong(hasher::hashName).toArray();
+    for (String name : filter.getMembers().names()) {
+      pathsByName.put(name, new MemberPath(List.of(name), hasher));
+    }
     // A filter tells null from absent, whatever the projection does.
-    jsonHasher = new JsonHasher(hasher, false);
+    jsonHasher = new JsonHasher(hasher, Projection.WHOLE_DOCUMENT);
   }
 
   boolean matchesDocument(Node document) {
@@ -38,15 +39,19 @@ final class CachingFilter {
     return (entries[index] & 1) != 0;
   }
 
+  void drainPathUsage(Map<String, Boolean> usage) {
+    pathsByName.forEach((name, path) -> path.drainUsage(name, usage));
+  }
+
   private long hashReferencedMembers(Node document) {
-    if (referencedNameHashes == null) {
-      return jsonHasher.hashValue(document);
-    }
     long sum = 0;
-    for (long nameHash : referencedNameHashes) {
-      Node member = document.findMember(nameHash);
-      sum += member == null ? 0 : hasher.hashPair(nameHash, jsonHasher.hashValue(member));
+    for (MemberPath path : pathsByName.values()) {
+      for (Node member : path.findValues(document)) {
+        sum += hasher.hashPair(member.nameHash, jsonHasher.hashValue(member));
+      }
     }
-    return hasher.hashObject(sum);
+    return filter.getMembers().isComplete()
+        ? hasher.hashObject(sum)
+        : jsonHasher.hashValue(document);
   }
 }

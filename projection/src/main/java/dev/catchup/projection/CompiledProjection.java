@@ -2,90 +2,149 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.spi.RowFields;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the row hashes of one projection for parsed documents. Confined to one thread. */
+/**
+ * Computes the rows of one projection for parsed documents. A document for which the projection is
+ * undefined causes an {@link InvalidValueException}. Confined to one thread.
+ */
 final class CompiledProjection {
-  private record SourceField(String name, MemberPath path, FieldHasher hasher) {}
-
-  private final JsonHasher jsonHasher;
-  private final @Nullable CachingFilter filter;
-  private final @Nullable MemberPath rowsPath;
-  private final List<SourceField> documentFields = new ArrayList<>();
-  private final List<SourceField> rowFields = new ArrayList<>();
-  private long[] rowHashes = new long[8];
-
-  CompiledProjection(Projection projection, ValueHasher hasher) {
-    jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
-    filter = projection.filter() == null ? null : new CachingFilter(projection.filter(), hasher);
-    rowsPath =
-        projection.rows() == null
-            ? null
-            : new MemberPath(Projection.splitPath("rows", projection.rows()), hasher);
-    for (FieldDeclaration field : projection.fields()) {
-      List<String> names = Projection.splitPath("from", field.from());
-      boolean isRowField =
-          rowsPath != null && names.getFirst().equals(Projection.ROW_VARIABLE_NAME);
-      MemberPath path = new MemberPath(isRowField ? names.subList(1, names.size()) : names, hasher);
-      (isRowField ? rowFields : documentFields)
-          .add(
-              new SourceField(
-                  field.name(), path, new FieldHasher(projection, field, hasher, jsonHasher)));
+  private record SourceField(String name, String sourcePath, MemberPath path, FieldHasher hasher) {
+    long hashValues(Node start) {
+      try {
+        return hasher.hashNodes(path.findValues(start));
+      } catch (InvalidValueException e) {
+        throw new InvalidValueException("field '" + name + "': " + e.getMessage());
+      }
     }
   }
 
-  /**
-   * Returns the number of rows, whose hashes {@link #getRowHash} then returns.
-   *
-   * @throws InvalidValueException if the projection is undefined for {@code document}
-   */
+  private final JsonHasher jsonHasher;
+  private final @Nullable CachingFilter filter;
+  private final List<String> rowsSegments;
+  private final @Nullable MemberPath rowsPath;
+  private final List<SourceField> documentFields = new ArrayList<>();
+  private final List<SourceField> rowFields = new ArrayList<>();
+  private final List<Node> rowValues = new ArrayList<>();
+  private long[] rowHashes = new long[8];
+
+  CompiledProjection(Projection projection, ValueHasher hasher) {
+    jsonHasher = new JsonHasher(hasher, projection);
+    filter = projection.filter() == null ? null : new CachingFilter(projection.filter(), hasher);
+    rowsSegments =
+        projection.rows() == null ? List.of() : PathSyntax.splitPath("rows", projection.rows());
+    rowsPath = rowsSegments.isEmpty() ? null : new MemberPath(rowsSegments, hasher);
+    for (FieldDeclaration field : projection.fields()) {
+      List<String> names = PathSyntax.splitPath("from", field.from());
+      boolean isRowField = projection.isRowField(field);
+      (isRowField ? rowFields : documentFields)
+          .add(
+              new SourceField(
+                  field.name(),
+                  projection.getSourcePath(field),
+                  new MemberPath(isRowField ? names.subList(1, names.size()) : names, hasher),
+                  new FieldHasher(projection, field, hasher, jsonHasher)));
+    }
+  }
+
+  /** Returns the number of rows, whose hashes {@link #getRowHash} then returns. */
   int computeRows(Node document) {
-    if (filter != null && !filter.matchesDocument(document)) {
+    List<Node> rows = findRowValues(document);
+    if (rows.isEmpty()) {
       return 0;
     }
-    if (rowsPath != null) {
-      return expandRows(document, rowsPath.findValue(document));
+    if (rows.size() > rowHashes.length) {
+      rowHashes = Arrays.copyOf(rowHashes, rows.size() * 2);
     }
-    rowHashes[0] =
-        documentFields.isEmpty()
+    long documentHash =
+        holdsWholeDocuments()
             ? jsonHasher.hashObject(document, null)
             : sumFields(documentFields, document);
-    return 1;
+    for (int index = 0; index < rows.size(); index++) {
+      rowHashes[index] = documentHash + sumFields(rowFields, rows.get(index));
+    }
+    return rows.size();
   }
 
   long getRowHash(int rowIndex) {
     return rowHashes[rowIndex];
   }
 
-  private int expandRows(Node document, @Nullable Node array) {
-    if (array == null || array.kind == Kind.NULL) {
-      return 0;
+  /** Returns the same rows as {@link #computeRows}, with a hash for each field. */
+  List<RowFields> computeRowFields(Node document) {
+    List<Node> rows = findRowValues(document);
+    if (holdsWholeDocuments()) {
+      return rows.stream()
+          .map(row -> new RowFields(jsonHasher.hashMembers(row), Set.of()))
+          .toList();
     }
-    if (array.kind != Kind.ARRAY) {
-      throw new InvalidValueException("the member that rows names is not an array");
+    Set<String> uncomparedNames =
+        Set.copyOf(
+            FieldNames.listUnreadMembers(
+                document, streamFields().map(SourceField::sourcePath).toList()));
+    List<RowFields> result = new ArrayList<>();
+    for (Node row : rows) {
+      Map<String, Long> hashes = new HashMap<>();
+      documentFields.forEach(field -> hashes.put(field.name(), field.hashValues(document)));
+      rowFields.forEach(field -> hashes.put(field.name(), field.hashValues(row)));
+      hashes.values().removeIf(hash -> hash == 0);
+      result.add(new RowFields(hashes, uncomparedNames));
     }
-    long documentHash = sumFields(documentFields, document);
-    int rowCount = 0;
-    for (Node element = array.firstChild; element != null; element = element.nextSibling) {
-      if (rowCount == rowHashes.length) {
-        rowHashes = Arrays.copyOf(rowHashes, rowCount * 2);
+    return result;
+  }
+
+  /** See {@link DocumentProjector#drainPathUsage}. */
+  void drainPathUsage(Map<String, Boolean> usage) {
+    if (filter != null) {
+      filter.drainPathUsage(usage);
+    }
+    if (rowsPath != null) {
+      rowsPath.drainUsage(String.join(".", rowsSegments), usage);
+    }
+    streamFields().forEach(field -> field.path().drainUsage(field.sourcePath(), usage));
+  }
+
+  /** Returns the value from which each row derives: an element of {@code rows}, or the document. */
+  private List<Node> findRowValues(Node document) {
+    rowValues.clear();
+    if (filter != null && !filter.matchesDocument(document)) {
+      return rowValues;
+    }
+    if (rowsPath == null) {
+      rowValues.add(document);
+      return rowValues;
+    }
+    for (Node array : rowsPath.findValues(document)) {
+      if (array.kind != Kind.ARRAY && array.kind != Kind.NULL) {
+        throw new InvalidValueException("the member that rows names is not an array");
       }
-      rowHashes[rowCount++] = documentHash + sumFields(rowFields, element);
+      for (Node element = array.firstChild; element != null; element = element.nextSibling) {
+        rowValues.add(element);
+      }
     }
-    return rowCount;
+    return rowValues;
+  }
+
+  private boolean holdsWholeDocuments() {
+    return documentFields.isEmpty() && rowFields.isEmpty();
+  }
+
+  private Stream<SourceField> streamFields() {
+    return Stream.concat(documentFields.stream(), rowFields.stream());
   }
 
   private static long sumFields(List<SourceField> fields, Node start) {
     long sum = 0;
     for (SourceField field : fields) {
-      try {
-        sum += field.hasher().hashNode(field.path().findValue(start));
-      } catch (InvalidValueException e) {
-        throw new InvalidValueException("field '" + field.name() + "': " + e.getMessage());
-      }
+      sum += field.hashValues(start);
     }
     return sum;
   }

@@ -7,10 +7,6 @@ import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
-import dev.cel.common.ast.CelExpr;
-import dev.cel.common.ast.CelExpr.ExprKind;
-import dev.cel.common.navigation.CelNavigableAst;
-import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.MapType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.common.values.NullValue;
@@ -20,13 +16,9 @@ import dev.cel.runtime.CelRuntime;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL predicate. Only the members that it references are converted for it. */
 final class DocumentFilter {
@@ -48,27 +40,25 @@ final class DocumentFilter {
           .build();
 
   private final CelRuntime.Program program;
-  private final @Nullable Set<String> referencedNames;
+  private final FilterMembers members;
 
   DocumentFilter(String expression) {
     try {
       CelAbstractSyntaxTree tree = CEL.compile(expression, "filter").getAst();
       program = CEL.createProgram(tree);
-      referencedNames = findReferencedMembers(tree);
+      members = FilterMembers.findMembers(tree, VARIABLE_NAME);
     } catch (CelException e) {
       throw new InvalidOptionException(
           "filter", "filter is not a valid CEL predicate: " + e.getMessage());
     }
   }
 
-  /** Returns null if the result may depend on any member. */
-  @Nullable Set<String> getReferencedNames() {
-    return referencedNames;
+  FilterMembers getMembers() {
+    return members;
   }
 
   boolean matchesDocument(Node document) {
-    Predicate<String> isReferenced =
-        referencedNames == null ? _ -> true : referencedNames::contains;
+    Predicate<String> isReferenced = members.isComplete() ? members.names()::contains : _ -> true;
     try {
       Object result = program.eval(Map.of(VARIABLE_NAME, convertMembers(document, isReferenced)));
       if (result instanceof Boolean isMatch) {
@@ -79,29 +69,6 @@ final class DocumentFilter {
       // The exception's message can quote the document.
       throw new InvalidValueException("filter failed with CEL error " + e.getErrorCode());
     }
-  }
-
-  /** Returns null if the expression uses the document other than as {@code doc.name}. */
-  private static @Nullable Set<String> findReferencedMembers(CelAbstractSyntaxTree tree) {
-    List<CelNavigableExpr> references =
-        CelNavigableAst.fromAst(tree)
-            .getRoot()
-            .allNodes()
-            .filter(node -> node.expr().identOrDefault().name().equals(VARIABLE_NAME))
-            .toList();
-    Set<String> names = new HashSet<>();
-    for (CelNavigableExpr reference : references) {
-      Optional<CelExpr> selection =
-          reference
-              .parent()
-              .map(CelNavigableExpr::expr)
-              .filter(parent -> parent.getKind() == ExprKind.Kind.SELECT);
-      if (selection.isEmpty()) {
-        return null;
-      }
-      names.add(selection.get().select().field());
-    }
-    return names;
   }
 
   private static Map<String, Object> convertMembers(Node object, Predicate<String> isSelected) {

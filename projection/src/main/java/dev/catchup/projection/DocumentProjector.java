@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.projection.JsonDocument.Node;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowFields;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Hashes the rows that each projection expects for a source document. Confined to one thread. */
 public final class DocumentProjector {
@@ -37,6 +40,27 @@ public final class DocumentProjector {
     for (int index = 0; index < projections.size(); index++) {
       applyProjection(index, root, sink);
     }
+  }
+
+  /**
+   * Returns the rows of one projection with a hash for each field.
+   *
+   * @throws InvalidValueException if the projection is undefined for the document
+   */
+  public List<RowFields> projectFields(int projectionIndex, byte[] json) {
+    return projections
+        .get(projectionIndex)
+        .computeRowFields(document.parseObject(json, 0, json.length));
+  }
+
+  /**
+   * Returns each path that was looked up since the previous call, and whether any document had it.
+   * See {@link SourcePaths#findUnresolvedPath}.
+   */
+  public Map<String, Boolean> drainPathUsage() {
+    Map<String, Boolean> usage = new HashMap<>();
+    projections.forEach(projection -> projection.drainPathUsage(usage));
+    return usage;
   }
 
   private void applyProjection(int projectionIndex, Node root, RowSink sink) {

@@ -6,17 +6,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Declares one field of a projection. Each {@link InvalidOptionException} names the offending
- * attribute: {@code type}, {@code from}, {@code analyzer}, {@code precision} or {@code epoch_unit}.
+ * attribute.
  *
  * @param name the name under which the copy stores the field
  * @param from the dot-separated path of the value in the source document
  * @param analyzer only for text; null selects {@code standard}
  * @param precision only for timestamps, which are truncated to it; null selects nanoseconds
  * @param epochUnit only for timestamps; null rejects timestamps that are numbers
+ * @param roundsToNearest whether a timestamp is rounded to {@code precision} instead of truncated
+ * @param isSinglePrecision whether a double is compared as a 32-bit float
+ * @param isOptional whether it is legal that no source record has the field
  */
 public record FieldDeclaration(
     String name,
@@ -24,13 +28,32 @@ public record FieldDeclaration(
     String from,
     @Nullable String analyzer,
     @Nullable TimestampUnit precision,
-    @Nullable TimestampUnit epochUnit) {
+    @Nullable TimestampUnit epochUnit,
+    boolean roundsToNearest,
+    boolean isSinglePrecision,
+    boolean isOptional) {
+  private enum Rounding {
+    DOWN,
+    NEAREST
+  }
+
+  private enum Flag {
+    TRUE,
+    FALSE
+  }
+
+  /** The type that declares a {@link FieldType#DOUBLE} of single precision. */
+  private static final String FLOAT_TYPE = "float";
+
   private static final String STANDARD_ANALYZER = "standard";
   private static final List<String> ATTRIBUTE_NAMES =
-      List.of("type", "from", "analyzer", "precision", "epoch_unit");
+      List.of("type", "from", "analyzer", "precision", "epoch_unit", "rounding", "optional");
 
   public FieldDeclaration {
-    Projection.splitPath("from", from);
+    PathSyntax.splitPath("from", from);
+    if (!from.equals(name)) {
+      PathSyntax.rejectExpression("from", from);
+    }
     requireType(name, "analyzer", analyzer, type, FieldType.TEXT);
     requireType(name, "precision", precision, type, FieldType.TIMESTAMP);
     requireType(name, "epoch_unit", epochUnit, type, FieldType.TIMESTAMP);
@@ -50,7 +73,7 @@ public record FieldDeclaration(
   }
 
   public FieldDeclaration(String name, FieldType type, String from) {
-    this(name, type, from, null, null, null);
+    this(name, type, from, null, null, null, false, false, false);
   }
 
   /** Parses the attributes of a field as the configuration file spells them. */
@@ -63,17 +86,26 @@ public record FieldDeclaration(
                 .formatted(name, attributeName, ATTRIBUTE_NAMES));
       }
     }
-    FieldType type = parseConstant(attributes, "type", FieldType.values());
+    boolean isFloat = FLOAT_TYPE.equalsIgnoreCase(attributes.get("type"));
+    FieldType type =
+        isFloat
+            ? FieldType.DOUBLE
+            : parseConstant(attributes, "type", FieldType.values(), FLOAT_TYPE);
     if (type == null) {
       throw new InvalidOptionException("type", "field '" + name + "' requires a type");
     }
+    Rounding rounding = parseConstant(attributes, "rounding", Rounding.values());
+    requireType(name, "rounding", rounding, type, FieldType.TIMESTAMP);
     return new FieldDeclaration(
         name,
         type,
         attributes.getOrDefault("from", name),
         attributes.get("analyzer"),
         parseConstant(attributes, "precision", TimestampUnit.values()),
-        parseConstant(attributes, "epoch_unit", TimestampUnit.values()));
+        parseConstant(attributes, "epoch_unit", TimestampUnit.values()),
+        rounding == Rounding.NEAREST,
+        isFloat,
+        parseConstant(attributes, "optional", Flag.values()) == Flag.TRUE);
   }
 
   static String formatConstant(Enum<?> constant) {
@@ -81,7 +113,7 @@ public record FieldDeclaration(
   }
 
   private static <E extends Enum<E>> @Nullable E parseConstant(
-      Map<String, String> attributes, String attributeName, E[] constants) {
+      Map<String, String> attributes, String attributeName, E[] constants, String... otherNames) {
     String text = attributes.get(attributeName);
     if (text == null) {
       return null;
@@ -91,7 +123,11 @@ public record FieldDeclaration(
         return constant;
       }
     }
-    List<String> names = Arrays.stream(constants).map(FieldDeclaration::formatConstant).toList();
+    List<String> names =
+        Stream.concat(
+                Arrays.stream(constants).map(FieldDeclaration::formatConstant),
+                Stream.of(otherNames))
+            .toList();
     throw new InvalidOptionException(
         attributeName, "%s must be one of %s, but is '%s'".formatted(attributeName, names, text));
   }

@@ -6,6 +6,7 @@ import dev.catchup.projection.JsonDocument.Node;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,27 +38,28 @@ final class FieldHasher {
     isString = field.type() == FieldType.STRING;
   }
 
-  /** Returns the hash of the field's name, which also identifies its member in a stored row. */
   long getNameHash() {
     return nameHash;
   }
 
-  /** Returns 0 for an absent value. */
-  long hashNode(@Nullable Node node) {
-    if (node == null || jsonHasher.isAbsent(node)) {
-      return 0;
-    }
-    if (jsonValue != null) {
-      return bindName(jsonHasher.hashValue(node));
-    }
+  /** Hashes the values that a path has found. Returns 0 for an absent field. */
+  long hashNodes(List<Node> nodes) {
+    requireOneTtlValue(nodes.size() > 1);
     resetTermPosition();
-    return sumValues(node);
+    long sum = 0;
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      if (!jsonHasher.isAbsent(node)) {
+        sum += jsonValue != null ? bindName(jsonHasher.hashValue(node)) : sumValues(node);
+      }
+    }
+    return sum;
   }
 
   long hashString(String text) {
     if (jsonValue != null) {
       byte[] json = text.getBytes(UTF_8);
-      return hashNode(jsonValue.parseValue(json, 0, json.length));
+      return hashNodes(List.of(jsonValue.parseValue(json, 0, json.length)));
     }
     resetTermPosition();
     return hashNextString(text);
@@ -82,21 +84,25 @@ final class FieldHasher {
       case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
       case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
       case FALSE -> bindScalar(scalarHasher.hashBoolean(false));
-      case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(hasher.hashNull());
+      case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(jsonHasher.hashValue(node));
       case ARRAY -> sumElements(node);
       case OBJECT -> throw scalarHasher.createTypeException("an object");
     };
   }
 
   private long sumElements(Node array) {
-    if (isTtlField && array.firstChild != null && array.firstChild.nextSibling != null) {
-      throw new InvalidValueException("ttl.field must have one value, but has several");
-    }
+    requireOneTtlValue(array.firstChild != null && array.firstChild.nextSibling != null);
     long sum = 0;
     for (Node element = array.firstChild; element != null; element = element.nextSibling) {
       sum += sumValues(element);
     }
     return sum;
+  }
+
+  private void requireOneTtlValue(boolean hasSeveralValues) {
+    if (isTtlField && hasSeveralValues) {
+      throw new InvalidValueException("ttl.field must have one value, but has several");
+    }
   }
 
   private long hashNextString(CharSequence text) {

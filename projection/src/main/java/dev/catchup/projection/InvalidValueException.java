@@ -1,7 +1,7 @@
 package dev.catchup.projection;
 
 /** Rejects a document or one of its values. The message never quotes document contents. */
-final class InvalidValueException extends RuntimeException {
+public final class InvalidValueException extends RuntimeException {
   InvalidValueException(String message) {
     // No stack trace: every record of a store may be invalid.
     super(message, null, false, false);

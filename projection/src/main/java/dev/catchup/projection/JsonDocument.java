@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.spi.JsonNull;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -34,6 +35,10 @@ final class JsonDocument {
     String name = "";
     long nameHash = hashName(name);
     long longValue;
+
+    /** Whether a null was written as {@link JsonNull#MARKER}. */
+    boolean isJsonNull;
+
     @Nullable Node firstChild;
     @Nullable Node nextSibling;
     private int textOffset;
@@ -119,7 +124,8 @@ final class JsonDocument {
           case START_ARRAY -> readElements(parser, node);
           case VALUE_STRING -> readText(parser, node, Kind.STRING);
           case VALUE_NUMBER_INT -> readInteger(parser, node);
-          case VALUE_NUMBER_FLOAT -> readText(parser, node, Kind.DECIMAL);
+          case VALUE_NUMBER_FLOAT ->
+              readText(parser, node, isNonFinite(parser) ? Kind.STRING : Kind.DECIMAL);
           case VALUE_TRUE -> Kind.TRUE;
           case VALUE_FALSE -> Kind.FALSE;
           case VALUE_NULL -> Kind.NULL;
@@ -161,7 +167,22 @@ final class JsonDocument {
     if (mayRepeatName && hasRepeatedName(object, memberCount)) {
       removeOverriddenMembers(object);
     }
+    Node first = object.firstChild;
+    if (memberCount == 1
+        && first != null
+        && first.kind == Kind.NULL
+        && first.name.equals(JsonNull.MEMBER_NAME)) {
+      object.firstChild = null;
+      object.isJsonNull = true;
+      return Kind.NULL;
+    }
     return Kind.OBJECT;
+  }
+
+  /** Python writes NaN and the infinities without quotes. They equal the quoted form. */
+  private static boolean isNonFinite(JsonParser parser) {
+    int lastIndex = parser.getStringOffset() + parser.getStringLength() - 1;
+    return Character.isLetter(parser.getStringCharacters()[lastIndex]);
   }
 
   /** The parser returns the same string for a repeated name, so a hit costs one comparison. */
@@ -257,6 +278,7 @@ final class JsonDocument {
       nodes[nodeCount] = new Node();
     }
     Node node = nodes[nodeCount++];
+    node.isJsonNull = false;
     node.firstChild = null;
     node.nextSibling = null;
     return node;

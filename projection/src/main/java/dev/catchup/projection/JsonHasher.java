@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class JsonHasher {
   private final ValueHasher hasher;
   private final boolean nullEqualsAbsent;
+  private final boolean distinguishesJsonNull;
 
-  JsonHasher(ValueHasher hasher, boolean nullEqualsAbsent) {
+  JsonHasher(ValueHasher hasher, Projection projection) {
     this.hasher = hasher;
-    this.nullEqualsAbsent = nullEqualsAbsent;
+    nullEqualsAbsent = projection.nullEqualsAbsent();
+    distinguishesJsonNull = projection.distinguishesJsonNull();
   }
 
   long hashValue(Node node) {
@@ -25,7 +27,7 @@ final class JsonHasher {
       case DECIMAL -> hasher.hashDecimal(node.getDecimal());
       case TRUE -> hasher.hashBoolean(true);
       case FALSE -> hasher.hashBoolean(false);
-      case NULL -> hasher.hashNull();
+      case NULL -> hasher.hashNull(isDistinctJsonNull(node));
     };
   }
 
@@ -55,7 +57,11 @@ final class JsonHasher {
   }
 
   boolean isAbsent(Node node) {
-    return nullEqualsAbsent && node.kind == Kind.NULL;
+    return nullEqualsAbsent && node.kind == Kind.NULL && !isDistinctJsonNull(node);
+  }
+
+  private boolean isDistinctJsonNull(Node nullNode) {
+    return distinguishesJsonNull && nullNode.isJsonNull;
   }
 
   private long hashArray(Node array) {

@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.async.ByteArrayFeeder;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
@@ -20,7 +22,12 @@ final class JsonParsers {
 
   /** Threads that share a factory contend for its buffer pool and its table of names. */
   private final JsonFactory factory =
-      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNumberLength(Numbers.MAX_LENGTH).build())
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .build();
 
   /** Null unless it has consumed all of its input, and is between two values. */
   private @Nullable JsonParser idleParser;

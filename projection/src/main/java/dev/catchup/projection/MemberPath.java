@@ -2,33 +2,73 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A sequence of member names that leads from a JSON value to one of its descendants. */
+/**
+ * Leads from a JSON value to its descendants. A dot either separates two names or is part of one,
+ * so {@code a.b} finds both <code>{"a": {"b": 1}}</code> and <code>{"a.b": 1}</code>; the longer
+ * name wins. A path that crosses an array continues in each element. Confined to one thread.
+ */
 final class MemberPath {
-  private final long[] nameHashes;
+  /** At {@code [first][count - 1]}, the name that joins {@code count} segments. */
+  private final long[][] nameHashes;
 
-  MemberPath(List<String> names, ValueHasher hasher) {
-    nameHashes = names.stream().mapToLong(hasher::hashName).toArray();
-  }
+  private final List<Node> values = new ArrayList<>();
+  private boolean isBlocked;
+  private boolean hasMissedValue;
+  private boolean hasFoundValue;
 
-  /**
-   * Returns null if the value is absent.
-   *
-   * @throws InvalidValueException if the path crosses an array, which would hide its contents
-   */
-  @Nullable Node findValue(Node start) {
-    Node node = start;
-    for (long nameHash : nameHashes) {
-      if (node.kind == Kind.ARRAY) {
-        throw new InvalidValueException("the path crosses an array");
-      }
-      node = node.findMember(nameHash);
-      if (node == null) {
-        return null;
+  MemberPath(List<String> segments, ValueHasher hasher) {
+    nameHashes = new long[segments.size()][];
+    for (int first = 0; first < segments.size(); first++) {
+      nameHashes[first] = new long[segments.size() - first];
+      for (int count = 1; count <= nameHashes[first].length; count++) {
+        nameHashes[first][count - 1] =
+            hasher.hashName(String.join(".", segments.subList(first, first + count)));
       }
     }
-    return node;
+  }
+
+  /** Returns the values in document order. The list is valid until the next call. */
+  List<Node> findValues(@Nullable Node start) {
+    values.clear();
+    isBlocked = false;
+    collectValues(start, 0);
+    hasFoundValue |= !values.isEmpty();
+    hasMissedValue |= values.isEmpty() && !isBlocked;
+    return values;
+  }
+
+  /** Adds to {@code usage} under {@code name} whether any search since the last call succeeded. */
+  void drainUsage(String name, Map<String, Boolean> usage) {
+    if (hasFoundValue || hasMissedValue) {
+      usage.merge(name, hasFoundValue, Boolean::logicalOr);
+    }
+    hasFoundValue = false;
+    hasMissedValue = false;
+  }
+
+  private void collectValues(@Nullable Node node, int segmentIndex) {
+    if (node == null) {
+      return;
+    }
+    if (segmentIndex == nameHashes.length) {
+      values.add(node);
+    } else if (node.kind == Kind.OBJECT) {
+      int previousSize = values.size();
+      long[] names = nameHashes[segmentIndex];
+      for (int count = names.length; count > 0 && values.size() == previousSize; count--) {
+        collectValues(node.findMember(names[count - 1]), segmentIndex + count);
+      }
+    } else {
+      // Null and an empty array say nothing about whether the rest of the path is spelled right.
+      isBlocked |= node.kind == Kind.NULL || (node.kind == Kind.ARRAY && node.firstChild == null);
+      for (Node element = node.firstChild; element != null; element = element.nextSibling) {
+        collectValues(element, segmentIndex);
+      }
+    }
   }
 }

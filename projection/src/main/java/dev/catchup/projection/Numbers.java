@@ -1,11 +1,17 @@
 package dev.catchup.projection;
 
 import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.OptionalDouble;
+import tools.jackson.core.io.NumberInput;
 
 /** Parses numbers exactly. */
 final class Numbers {
-  /** Bounds the time of a parse, which is quadratic. The JSON parser has the same limit. */
-  private static final int MAX_LENGTH = 1000;
+  /** Bounds the time of a parse. PostgreSQL's longest numeric has 147,455 digits. */
+  static final int MAX_LENGTH = 150_000;
+
+  /** From here on, the JDK's quadratic parser is slower than Jackson's. */
+  private static final int LONG_NUMBER_LENGTH = 1000;
 
   private Numbers() {}
 
@@ -15,18 +21,26 @@ final class Numbers {
       throw new InvalidValueException("number is longer than " + MAX_LENGTH + " characters");
     }
     try {
-      return new BigDecimal(text.toString()).stripTrailingZeros();
+      BigDecimal value =
+          text.length() < LONG_NUMBER_LENGTH
+              ? new BigDecimal(text.toString())
+              : NumberInput.parseBigDecimal(text.toString(), true);
+      return value.stripTrailingZeros();
     } catch (NumberFormatException | ArithmeticException e) {
       throw new InvalidValueException("value is not a decimal number");
     }
   }
 
-  static double parseDouble(CharSequence text) {
-    return switch (text.toString()) {
-      case "NaN" -> Double.NaN;
-      case "Infinity" -> Double.POSITIVE_INFINITY;
-      case "-Infinity" -> Double.NEGATIVE_INFINITY;
-      default -> convertToDouble(parseDecimal(text));
+  /** Recognizes NaN and the infinities as Java, PostgreSQL and C spell them. */
+  static OptionalDouble findNonFiniteValue(CharSequence text) {
+    if (text.isEmpty() || !Character.isLetter(text.charAt(text.length() - 1))) {
+      return OptionalDouble.empty();
+    }
+    return switch (text.toString().toLowerCase(Locale.ROOT)) {
+      case "nan" -> OptionalDouble.of(Double.NaN);
+      case "infinity", "+infinity", "inf", "+inf" -> OptionalDouble.of(Double.POSITIVE_INFINITY);
+      case "-infinity", "-inf" -> OptionalDouble.of(Double.NEGATIVE_INFINITY);
+      default -> OptionalDouble.empty();
     };
   }
 

@@ -6,13 +6,13 @@ import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.JsonNull;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +24,21 @@ import org.jspecify.annotations.Nullable;
  * @param fields empty if the view holds whole documents
  * @param nullEqualsAbsent whether a null value equals an absent one
  * @param ttl null if records never expire
+ * @param distinguishesJsonNull whether {@link JsonNull#MARKER} differs from null
  */
 public record Projection(
     @Nullable String filter,
     @Nullable String rows,
     List<FieldDeclaration> fields,
     boolean nullEqualsAbsent,
-    @Nullable Ttl ttl) {
+    @Nullable Ttl ttl,
+    boolean distinguishesJsonNull) {
   public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
 
-  static final String ROW_VARIABLE_NAME = "row";
+  private static final String ROW_VARIABLE_NAME = "row";
 
   /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
-  private static final int HASH_FORMAT_VERSION = 1;
+  private static final int HASH_FORMAT_VERSION = 2;
 
   public Projection {
     fields = List.copyOf(fields);
@@ -44,7 +46,8 @@ public record Projection(
       var _ = new DocumentFilter(filter);
     }
     if (rows != null) {
-      splitPath("rows", rows);
+      PathSyntax.splitPath("rows", rows);
+      PathSyntax.rejectExpression("rows", rows);
       if (fields.isEmpty()) {
         throw new InvalidOptionException("rows", "rows requires at least one entry in fields");
       }
@@ -65,6 +68,15 @@ public record Projection(
       @Nullable String filter,
       @Nullable String rows,
       List<FieldDeclaration> fields,
+      boolean nullEqualsAbsent,
+      @Nullable Ttl ttl) {
+    this(filter, rows, fields, nullEqualsAbsent, ttl, false);
+  }
+
+  public Projection(
+      @Nullable String filter,
+      @Nullable String rows,
+      List<FieldDeclaration> fields,
       boolean nullEqualsAbsent) {
     this(filter, rows, fields, nullEqualsAbsent, null);
   }
@@ -78,25 +90,20 @@ public record Projection(
     return fields.stream().map(field -> new Field(field.name(), field.type())).toList();
   }
 
-  /** Lists the top-level members of a source document that {@code fields} and {@code rows} read. */
-  public List<String> listSourceMembers() {
-    Stream<String> fieldMembers =
-        fields.stream()
-            .map(field -> splitPath("from", field.from()).getFirst())
-            .filter(name -> rows == null || !name.equals(ROW_VARIABLE_NAME));
-    return Stream.concat(
-            Stream.ofNullable(rows).map(path -> splitPath("rows", path).getFirst()), fieldMembers)
-        .toList();
+  /** Returns this projection for stores that all tell a JSON column's null from SQL NULL. */
+  public Projection withDistinctJsonNull() {
+    return new Projection(filter, rows, fields, nullEqualsAbsent, ttl, true);
   }
 
   /** Returns a value that is equal in two processes only if they compute the same row hashes. */
   public long computeFingerprint(long seed) {
     HashStream64 stream = Hashing.xxh3_64(seed).hashStream().putInt(HASH_FORMAT_VERSION);
-    putAttributes(stream, filter, rows, nullEqualsAbsent);
+    putAttributes(stream, filter, rows, nullEqualsAbsent, distinguishesJsonNull);
     for (FieldDeclaration field :
         fields.stream().sorted(Comparator.comparing(FieldDeclaration::name)).toList()) {
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
+      putAttributes(stream, field.isSinglePrecision(), field.roundsToNearest());
     }
     if (ttl != null) {
       putAttributes(stream, ttl.fieldName(), ttl.duration());
@@ -114,14 +121,19 @@ public record Projection(
     return ttl != null && ttl.fieldName().equals(field.name()) ? ttl.duration() : null;
   }
 
-  static List<String> splitPath(String optionName, String path) {
-    List<String> segments = List.of(path.split("\\.", -1));
-    if (segments.contains("")) {
-      throw new InvalidOptionException(
-          optionName,
-          "%s must be member names separated by dots, but is '%s'".formatted(optionName, path));
-    }
-    return segments;
+  /** Returns whether {@code field} is read from each element of {@code rows}. */
+  boolean isRowField(FieldDeclaration field) {
+    return rows != null
+        && PathSyntax.splitPath("from", field.from()).getFirst().equals(ROW_VARIABLE_NAME);
+  }
+
+  /** Returns the path of {@code field} from the root of a source document. */
+  String getSourcePath(FieldDeclaration field) {
+    String path = String.join(".", PathSyntax.splitPath("from", field.from()));
+    return rows != null && isRowField(field)
+        ? String.join(".", PathSyntax.splitPath("rows", rows))
+            + path.substring(ROW_VARIABLE_NAME.length())
+        : path;
   }
 
   private static void checkTtl(Ttl ttl, @Nullable String rows, List<FieldDeclaration> fields) {

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,15 @@ final class ScalarHasher {
   long hashText(CharSequence text) {
     return switch (field.type()) {
       case STRING, JSON, TEXT -> hasher.hashString(text);
-      case INTEGER, DECIMAL -> hashDecimal(Numbers.parseDecimal(text));
-      case DOUBLE -> hasher.hashDouble(Numbers.parseDouble(text));
+      case INTEGER, DECIMAL, DOUBLE -> {
+        OptionalDouble nonFiniteValue = Numbers.findNonFiniteValue(text);
+        yield nonFiniteValue.isPresent()
+            ? hashDouble(nonFiniteValue.getAsDouble())
+            : hashDecimal(Numbers.parseDecimal(text));
+      }
       case BOOLEAN -> hasher.hashBoolean(parseBoolean(text));
       case TIMESTAMP ->
-          field.epochUnit() == null || TimestampParser.startsWithDate(text)
+          field.epochUnit() == null || !TimestampParser.isEpochNumber(text)
               ? hashTimestamp(TimestampParser.parseText(text))
               : hashDecimal(Numbers.parseDecimal(text));
     };
@@ -42,7 +47,7 @@ final class ScalarHasher {
   long hashLong(long value) {
     return switch (field.type()) {
       case INTEGER, DECIMAL, JSON -> hasher.hashLong(value);
-      case DOUBLE -> hasher.hashDouble((double) value);
+      case DOUBLE -> hashDouble((double) value);
       case TIMESTAMP -> hashTimestamp(TimestampParser.convertEpoch(value, getEpochUnit()));
       case BOOLEAN -> {
         if (value != 0 && value != 1) {
@@ -64,14 +69,18 @@ final class ScalarHasher {
     }
     return switch (field.type()) {
       case INTEGER, DECIMAL, JSON -> hasher.hashDecimal(value);
-      case DOUBLE -> hasher.hashDouble(Numbers.convertToDouble(value));
+      case DOUBLE -> hashDouble(Numbers.convertToDouble(value));
       case TIMESTAMP -> hashTimestamp(TimestampParser.convertEpoch(value, getEpochUnit()));
       case BOOLEAN, STRING, TEXT -> throw createTypeException("a number");
     };
   }
 
   long hashDouble(double value) {
-    return field.type() == FieldType.DOUBLE
+    if (field.type() == FieldType.DOUBLE) {
+      return hasher.hashDouble(field.isSinglePrecision() ? (float) value : value);
+    }
+    boolean isExactNumber = field.type() == FieldType.INTEGER || field.type() == FieldType.DECIMAL;
+    return isExactNumber && !Double.isFinite(value)
         ? hasher.hashDouble(value)
         : hashDecimal(Numbers.parseDecimal(Double.toString(value)));
   }
@@ -97,8 +106,9 @@ final class ScalarHasher {
     };
   }
 
-  private long hashTimestamp(Instant value) {
-    long hash = hasher.hashTimestamp(value, requireNonNull(field.precision()));
+  private long hashTimestamp(Instant exactValue) {
+    Instant value = requireNonNull(field.precision()).round(exactValue, field.roundsToNearest());
+    long hash = hasher.hashTimestamp(value);
     return ttlDuration == null
         ? hash
         : ExpiringHashes.createHash(

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes the rows that a copy stores as JSON objects. Confined to one thread. */
 final class StoredJsonHasher implements JsonRowHasher {
-  record StoredField(String name, FieldHasher hasher) {}
+  record StoredField(String name, MemberPath path, FieldHasher hasher) {
+    static StoredField create(String name, FieldHasher fieldHasher, ValueHasher hasher) {
+      return new StoredField(name, new MemberPath(PathSyntax.splitName(name), hasher), fieldHasher);
+    }
+  }
 
   private final Projection projection;
   private final ValueHasher hasher;
@@ -31,7 +35,7 @@ final class StoredJsonHasher implements JsonRowHasher {
     this.hasher = hasher;
     this.fields = fields;
     this.positionField = positionField;
-    jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
+    jsonHasher = new JsonHasher(hasher, projection);
     document = new JsonDocument(hasher);
     positionNameHash = hasher.hashName(positionField);
   }
@@ -84,7 +88,7 @@ final class StoredJsonHasher implements JsonRowHasher {
 
   private static long hashField(Node row, StoredField field) {
     try {
-      return field.hasher().hashNode(row.findMember(field.hasher().getNameHash()));
+      return field.hasher().hashNodes(field.path().findValues(row));
     } catch (InvalidValueException e) {
       return field.hasher().hashMalformed();
     }

@@ -22,7 +22,7 @@ final class StoredRowHasher implements RowHasher {
     this.projection = projection;
     this.seed = seed;
     hasher = new ValueHasher(seed);
-    JsonHasher jsonHasher = new JsonHasher(hasher, projection.nullEqualsAbsent());
+    JsonHasher jsonHasher = new JsonHasher(hasher, projection);
     fields = projection.getFields();
     contentShift = projection.getContentShift();
     fieldHashers =
@@ -77,7 +77,8 @@ final class StoredRowHasher implements RowHasher {
         IntStream.range(0, fieldHashers.length)
             .filter(index -> !skippedFields.get(index))
             .filter(index -> !fields.get(index).name().equals(positionField))
-            .mapToObj(index -> new StoredField(fields.get(index).name(), fieldHashers[index]))
+            .mapToObj(
+                index -> StoredField.create(fields.get(index).name(), fieldHashers[index], hasher))
             .toList();
     return new StoredJsonHasher(projection, hasher, storedFields, positionField);
   }

@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Year;
 import java.time.ZoneOffset;
 
 /**
@@ -16,6 +17,9 @@ final class TimestampParser {
   private static final int NANOS_PER_SECOND = 1_000_000_000;
   private static final int MAX_EPOCH_SCALE = 30;
 
+  /** PostgreSQL counts the years before 1 backwards, without a year 0. */
+  private static final String ERA_SUFFIX = " BC";
+
   private final CharSequence text;
   private int index;
 
@@ -23,13 +27,22 @@ final class TimestampParser {
     this.text = text;
   }
 
-  /** Tells a date from an epoch number in text form. */
-  static boolean startsWithDate(CharSequence text) {
-    return text.length() >= 10 && text.charAt(4) == '-' && text.charAt(7) == '-';
+  /** Tells an epoch number in text form from a date, which has a hyphen after a digit. */
+  static boolean isEpochNumber(CharSequence text) {
+    for (int index = 1; index < text.length(); index++) {
+      if (text.charAt(index) == '-' && Character.isDigit(text.charAt(index - 1))) {
+        return false;
+      }
+    }
+    return Numbers.findNonFiniteValue(text).isEmpty();
   }
 
   /** Parses a timestamp. A missing offset is UTC, and a missing time is midnight. */
   static Instant parseText(CharSequence text) {
+    double nonFiniteValue = Numbers.findNonFiniteValue(text).orElse(0);
+    if (Double.isInfinite(nonFiniteValue)) {
+      return nonFiniteValue > 0 ? Instant.MAX : Instant.MIN;
+    }
     try {
       return new TimestampParser(text).readTimestamp();
     } catch (DateTimeException e) {
@@ -64,13 +77,32 @@ final class TimestampParser {
   }
 
   private Instant readTimestamp() {
-    LocalDate date = LocalDate.of(readDigits(4), readPairAfter('-'), readPairAfter('-'));
-    LocalTime time = skipChar('T') || skipChar(' ') ? readTime() : LocalTime.MIDNIGHT;
+    int year = readYear();
+    int month = readPairAfter('-');
+    int day = readPairAfter('-');
+    boolean hasTime = skipChar('T') || (!isAtSuffix(ERA_SUFFIX) && skipChar(' '));
+    LocalTime time = hasTime ? readTime() : LocalTime.MIDNIGHT;
     ZoneOffset offset = readOffset();
-    if (index != text.length()) {
+    boolean isBeforeCommonEra = isAtSuffix(ERA_SUFFIX);
+    if (index != text.length() && !isBeforeCommonEra) {
       throw createSyntaxException();
     }
-    return date.atTime(time).toInstant(offset);
+    return LocalDate.of(isBeforeCommonEra ? 1 - year : year, month, day)
+        .atTime(time)
+        .toInstant(offset);
+  }
+
+  private int readYear() {
+    boolean isNegative = !skipChar('+') && skipChar('-');
+    int year = readDigits(4);
+    while (isAtDigit() && year <= Year.MAX_VALUE / 10) {
+      year = year * 10 + readDigits(1);
+    }
+    return isNegative ? -year : year;
+  }
+
+  private boolean isAtSuffix(String suffix) {
+    return text.length() - index == suffix.length() && text.toString().endsWith(suffix);
   }
 
   private LocalTime readTime() {

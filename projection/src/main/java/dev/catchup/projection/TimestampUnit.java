@@ -1,5 +1,7 @@
 package dev.catchup.projection;
 
+import java.time.Instant;
+
 /** The precision of a timestamp field, or the unit of its epoch numbers. */
 public enum TimestampUnit {
   SECONDS(1_000_000_000),
@@ -15,5 +17,15 @@ public enum TimestampUnit {
 
   int getNanos() {
     return nanos;
+  }
+
+  /** Rounds down to this unit or, if {@code isToNearest}, half up. */
+  Instant round(Instant value, boolean isToNearest) {
+    int remainder = value.getNano() % nanos;
+    boolean isUp =
+        isToNearest
+            && remainder * 2L >= nanos
+            && value.getEpochSecond() < Instant.MAX.getEpochSecond();
+    return value.plusNanos(isUp ? nanos - remainder : -remainder);
   }
 }

@@ -48,8 +48,8 @@ final class ValueHasher {
     return hasher.hashLongLongToLong(firstHash, secondHash);
   }
 
-  long hashNull() {
-    return hashPair(NULL_TAG, 0);
+  long hashNull(boolean isJsonNull) {
+    return hashPair(NULL_TAG, isJsonNull ? 1 : 0);
   }
 
   /** Returns a hash that no valid value or row has. */
@@ -89,9 +89,8 @@ final class ValueHasher {
     return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, offset, byteCount));
   }
 
-  long hashTimestamp(Instant value, TimestampUnit precision) {
-    int truncatedNanos = value.getNano() - value.getNano() % precision.getNanos();
-    return hasher.hashLongLongLongToLong(TIMESTAMP_TAG, value.getEpochSecond(), truncatedNanos);
+  long hashTimestamp(Instant value) {
+    return hasher.hashLongLongLongToLong(TIMESTAMP_TAG, value.getEpochSecond(), value.getNano());
   }
 
   long hashArray(long elementChainHash) {

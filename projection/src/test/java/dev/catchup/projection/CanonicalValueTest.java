@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.JsonNull;
 import dev.catchup.spi.RowHasher;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -36,6 +37,14 @@ class CanonicalValueTest {
           decimal   | 1e999999999; 10e999999998                | 1e999999998       | {}
           double    | 0.1; "0.1"; 0.10000000000000000001       | 0.2               | "1d"
           double    | 0; -0.0                                  | "NaN"             | 1e999
+          double    | NaN; "NaN"; "nan"                        | "Infinity"        | "NaNa"
+          float     | 19.99; 19.989999771118164; "19.990000001" | 19.990002        | "x"
+          decimal   | "NaN"; NaN                               | "-Infinity"       | "none"
+          decimal   | "Infinity"; Infinity; "+inf"             | -Infinity         | "infinite"
+          timestamp | "infinity"; "Infinity"                   | "-infinity"       | "NaN"
+          timestamp | "0044-03-15 12:00:00+00 BC"; "-0043-03-15T12:00Z" | "0044-03-15 12:00:00+00" | "0044-03-15 AC"
+          timestamp | "0001-02-29 BC"; "0000-02-29"            | "0001-02-28"      | "0001-02-29"
+          timestamp | "294276-12-31 23:59:59+00"; "+294276-12-31T23:59:59Z"; 9224318015999000 | "4276-12-31 23:59:59" | "12345678901-01-01"
           boolean   | true; "t"; "TRUE"; 1; "1"                | "f"               | 2
           string    | "A"; "\\u0041"; ["A"]                    | "a"               | 1
           timestamp | 0; "0"; 0.9; "1970-01-01"; "1970-01-01 01:00:00.0009+01" | 1 | "1970-02-30"
@@ -49,6 +58,46 @@ class CanonicalValueTest {
     assertThat(hashSource(projection, wrapValue(other))).isNotEqualTo(expectedHash);
     assertThat(projectDocument(projection, wrapValue(invalid)).causes()).hasSize(1);
     assertThat(hashStored(projection, wrapValue(invalid)).hash()).isNotIn(expectedHash, 0L);
+  }
+
+  @Test
+  void comparesLongestPostgresqlNumericExactly() {
+    String digits = "7".repeat(131_072) + "." + "3".repeat(16_382);
+    for (Projection projection : List.of(createProjection("decimal"), Projection.WHOLE_DOCUMENT)) {
+      assertThat(hashSource(projection, wrapValue(digits)))
+          .isEqualTo(hashStored(projection, wrapValue(digits + "0")).hash())
+          .isNotEqualTo(hashStored(projection, wrapValue(digits + "1")).hash());
+      assertThat(hashSource(projection, wrapValue("1" + "0".repeat(131_071))))
+          .isEqualTo(hashStored(projection, wrapValue("1e131071")).hash());
+    }
+  }
+
+  @Test
+  void roundsTimestampsToNearestIfDeclared() {
+    Map<String, String> attributes =
+        Map.of("type", "timestamp", "precision", "seconds", "rounding", "nearest");
+    RowHasher hasher =
+        Hashers.createRowHasher(
+            new Projection(null, null, List.of(FieldDeclaration.parseAttributes("v", attributes))),
+            SEED);
+    assertThat(hasher.hashString(0, "2027-01-01"))
+        .isEqualTo(hasher.hashString(0, "2026-12-31 23:59:59.5"))
+        .isEqualTo(hasher.hashString(0, "2027-01-01 00:00:00.499"))
+        .isNotEqualTo(hasher.hashString(0, "2026-12-31 23:59:59.499"))
+        .isNotEqualTo(hasher.hashString(0, "infinity"));
+  }
+
+  @Test
+  void tellsJsonNullFromSqlNullOnlyIfBothStoresDo() {
+    String jsonNull = wrapValue(JsonNull.MARKER);
+    for (Projection projection : List.of(createProjection("json"), Projection.WHOLE_DOCUMENT)) {
+      assertThat(hashSource(projection, jsonNull))
+          .isEqualTo(hashStored(projection, wrapValue("null")).hash());
+      Projection distinct = projection.withDistinctJsonNull();
+      assertThat(hashSource(distinct, jsonNull))
+          .isEqualTo(hashStored(distinct, jsonNull).hash())
+          .isNotEqualTo(hashStored(distinct, wrapValue("null")).hash());
+    }
   }
 
   @Test
@@ -87,7 +136,7 @@ class CanonicalValueTest {
     assertThatThrownBy(() -> new Projection("doc.a ==", null, List.of()))
         .isInstanceOf(InvalidOptionException.class)
         .hasMessageContaining("filter");
-    assertThatThrownBy(() -> createProjection("float")).hasMessageContaining("'float'");
+    assertThatThrownBy(() -> createProjection("real")).hasMessageContaining("'real'");
   }
 
   private static Projection createProjection(String type) {

@@ -11,11 +11,11 @@ import static dev.catchup.spi.FieldType.STRING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,7 +180,7 @@ class DocumentProjectorTest {
   @Test
   void hashesTextAsPostings() {
     FieldDeclaration field =
-        new FieldDeclaration("t", FieldType.TEXT, "t", "whitespace", null, null);
+        FieldDeclaration.parseAttributes("t", Map.of("type", "text", "analyzer", "whitespace"));
     Projection projection = new Projection(null, null, List.of(field));
     RowHasher hasher = Hashers.createRowHasher(projection, SEED);
     long x = hasher.hashTerm(0, new byte[] {'x'}, 0, 1);

@@ -61,8 +61,8 @@ class JsonParsersTest {
   void enforcesLimits() {
     assertThat(
             List.of(
-                "{\"a\":" + "1".repeat(1_001) + "}",
-                "{\"a\":0." + "1".repeat(1_001) + "}",
+                "{\"a\":" + "1".repeat(Numbers.MAX_LENGTH + 1) + "}",
+                "{\"a\":0." + "1".repeat(Numbers.MAX_LENGTH + 1) + "}",
                 "{\"" + "a".repeat(60_000) + "\":1}",
                 "{\"a\":" + "[".repeat(500) + "]".repeat(500) + "}"))
         .map(this::hashWithBothParsers)
@@ -97,7 +97,8 @@ class JsonParsersTest {
   private OptionalLong hashDocument(JsonDocument target, byte[] json, int offset, int length) {
     try {
       return OptionalLong.of(
-          new JsonHasher(hasher, false).hashValue(target.parseValue(json, offset, length)));
+          new JsonHasher(hasher, Projection.WHOLE_DOCUMENT)
+              .hashValue(target.parseValue(json, offset, length)));
     } catch (InvalidValueException e) {
       return OptionalLong.empty();
     }

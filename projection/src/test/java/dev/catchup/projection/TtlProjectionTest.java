@@ -14,6 +14,7 @@ import dev.catchup.spi.RowHasher;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,9 +66,10 @@ class TtlProjectionTest {
   private static Projection createProjection(Duration duration) {
     List<FieldDeclaration> fields =
         List.of(
-            new FieldDeclaration(
-                "time", FieldType.TIMESTAMP, "time", null, null, TimestampUnit.MILLIS),
-            new FieldDeclaration("body", FieldType.TEXT, "body", "whitespace", null, null),
+            FieldDeclaration.parseAttributes(
+                "time", Map.of("type", "timestamp", "epoch_unit", "millis")),
+            FieldDeclaration.parseAttributes(
+                "body", Map.of("type", "text", "analyzer", "whitespace")),
             new FieldDeclaration("count", FieldType.INTEGER));
     return new Projection(null, null, fields, false, new Ttl("time", duration, Duration.ZERO));
   }

@@ -75,13 +75,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
           Reason.CONFIGURATION_MISMATCH,
           "its projection or hash_seed differs from the copy agent's");
     }
-    Optional<String> unknownMember = shard.findUnknownMember(view.sourceMembers());
-    if (unknownMember.isPresent()) {
-      return createRefusal(
-          Reason.CONFIGURATION_MISMATCH,
-          ("the projection reads '%s', which is not a column that the source delivers;"
-                  + " remove joined and generated fields from the projection")
-              .formatted(unknownMember.get()));
+    Optional<String> pathProblem = view.replica().findPathProblem(shard, view.sourcePaths());
+    if (pathProblem.isPresent()) {
+      return createRefusal(Reason.CONFIGURATION_MISMATCH, pathProblem.get());
     }
     Problem problem = view.replica().getProblem();
     if (problem != null) {

@@ -155,6 +155,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
         projector -> {
           List<ProjectedEntry> projected = new ArrayList<>(entries.size());
           entries.forEach(entry -> projected.add(projectEntry(projector, shard, entry)));
+          getShard(shard).getPathUsage().addUsage(projector.drainPathUsage());
           return () -> getShard(shard).appendEntries(projected);
         });
     run = new ArrayList<>(entries.size());

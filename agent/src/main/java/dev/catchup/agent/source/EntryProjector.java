@@ -9,6 +9,7 @@ import dev.catchup.projection.RowSink;
 import dev.catchup.spi.KeyId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,10 @@ final class EntryProjector implements RowSink {
           rejectionCause);
     }
     return fingerprints.clone();
+  }
+
+  Map<String, Boolean> drainPathUsage() {
+    return projector.drainPathUsage();
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
+import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
@@ -87,6 +88,7 @@ public final class FollowedShard {
   private final GapLimits limits;
   private final Environment environment;
   private final Map<SessionKey, Session> sessions = new HashMap<>();
+  private final PathUsage pathUsage = new PathUsage();
   private @Nullable SourceShard state;
   private @Nullable Synchronization synchronization;
   private @Nullable ResumePoint restoredPoint;
@@ -124,12 +126,13 @@ public final class FollowedShard {
     getState().restorePosition(key);
   }
 
-  /** Returns one of {@code names} that the source's schema lacks. */
-  Optional<String> findUnknownMember(List<String> names) {
-    Set<String> knownNames = memberNames;
-    return knownNames == null
-        ? Optional.empty()
-        : names.stream().filter(name -> !knownNames.contains(name)).findFirst();
+  /** Describes a path that the source's schema lacks. */
+  Optional<String> findUnknownColumn(SourcePaths paths) {
+    return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
+  }
+
+  PathUsage getPathUsage() {
+    return pathUsage;
   }
 
   public void appendEntry(
@@ -211,6 +214,7 @@ public final class FollowedShard {
             .orElse(Positions.MAX);
     SourceShardCodec.writeShard(
         output, getState(), findCheckpointPoint().orElseThrow(), slowestWatermark, readClocks());
+    pathUsage.writeCheckpoint(output);
   }
 
   /** Restores the shard. It judges no copy until its reader has reached a new head. */
@@ -218,6 +222,7 @@ public final class FollowedShard {
       throws IOException {
     SourceShardCodec.RestoredShard restored =
         SourceShardCodec.readShard(input, projectionCount, pool, readClocks());
+    pathUsage.readCheckpoint(input);
     synchronized (this) {
       beginHistory(restored.shard());
       restoredPoint = restored.resumePoint();

@@ -12,14 +12,17 @@ import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +100,18 @@ final class SourceReplica implements AutoCloseable {
 
   @Nullable FollowedShard findShard(int shard) {
     return shards.get(shard);
+  }
+
+  /** Describes a path of a projection that the records of the source do not have. */
+  Optional<String> findPathProblem(FollowedShard shard, SourcePaths paths) {
+    // Until the shard is read to its head, a record with the path may follow.
+    Predicate<String> isUnresolved =
+        path ->
+            shard
+                    .getPathUsage()
+                    .isUnresolved(path, shards.values().stream().map(FollowedShard::getPathUsage))
+                && shard.findResumePoint().isPresent();
+    return shard.findUnknownColumn(paths).or(() -> paths.findUnresolvedPath(isUnresolved));
   }
 
   synchronized KeyId hashKey(byte[] key) {

@@ -9,6 +9,7 @@ import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ public final class SourceRole {
       SourceReplica replica,
       ViewPolicy policy,
       long projectionFingerprint,
-      List<String> sourceMembers) {}
+      SourcePaths sourcePaths) {}
 
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
@@ -66,7 +67,7 @@ public final class SourceRole {
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
       views.put(
           view.name(),
-          new AuditedView(replica, policy, fingerprint, view.projection().listSourceMembers()));
+          new AuditedView(replica, policy, fingerprint, new SourcePaths(view.projection())));
     }
     viewsByName = views;
   }

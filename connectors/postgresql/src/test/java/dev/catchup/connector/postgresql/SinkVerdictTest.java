@@ -133,7 +133,7 @@ class SinkVerdictTest extends PipelineTestBase {
     startCluster("inferred", "projection: {fields: {a: string, joined: string}}");
     replicateCommand("INSERT INTO t VALUES (100)");
 
-    cluster.waitForUnknown(VIEW, "the projection reads 'joined'");
+    cluster.waitForUnknown(VIEW, "field 'joined' reads 'joined'");
     // Until the first audit of a new cluster, only reason_detail names the cause.
     assertThat(cluster.fetchVerdict(VIEW).toString()).contains("\"configuration_mismatch");
 

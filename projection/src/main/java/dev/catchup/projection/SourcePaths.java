@@ -1,0 +1,84 @@
+package dev.catchup.projection;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The paths that a projection reads in source documents, and the checks that they exist. */
+public final class SourcePaths {
+  /**
+   * One path from the root of a document.
+   *
+   * @param subject the part of the projection that reads it
+   * @param isRequired whether some record of a source without a schema must have it
+   */
+  private record SourcePath(String subject, String path, boolean isRequired, String remedy) {
+    boolean startsWithMember(String memberName) {
+      return path.equals(memberName) || path.startsWith(memberName + ".");
+    }
+  }
+
+  private final List<SourcePath> paths = new ArrayList<>();
+  private final boolean readsAllMembers;
+
+  public SourcePaths(Projection projection) {
+    boolean hasOpenFilter = false;
+    if (projection.filter() != null) {
+      FilterMembers members = new DocumentFilter(projection.filter()).getMembers();
+      hasOpenFilter = !members.isComplete();
+      for (String name : members.names()) {
+        boolean isRequired = !members.testedNames().contains(name);
+        paths.add(
+            new SourcePath("the filter", name, isRequired, "guard an optional member with has()"));
+      }
+    }
+    if (projection.rows() != null) {
+      String path = String.join(".", PathSyntax.splitPath("rows", projection.rows()));
+      paths.add(new SourcePath("rows", path, true, "write a record that has it"));
+    }
+    for (FieldDeclaration field : projection.fields()) {
+      paths.add(
+          new SourcePath(
+              "field '" + field.name() + "'",
+              projection.getSourcePath(field),
+              !field.isOptional(),
+              "declare the field with 'optional: true'"));
+    }
+    readsAllMembers = hasOpenFilter || projection.fields().isEmpty();
+  }
+
+  /** Returns whether the rows of a document can depend on its top-level member {@code name}. */
+  public boolean readsMember(String name) {
+    return readsAllMembers || paths.stream().anyMatch(path -> path.startsWithMember(name));
+  }
+
+  /** Describes a path that starts with none of the columns of a source that has a schema. */
+  public Optional<String> findUnknownColumn(Set<String> columnNames) {
+    return paths.stream()
+        .filter(path -> columnNames.stream().noneMatch(path::startsWithMember))
+        .findFirst()
+        .map(
+            path ->
+                ("%s reads '%s', which is not a column that the source delivers; correct the name,"
+                        + " or remove joined and generated fields from the projection")
+                    .formatted(path.subject(), path.path()));
+  }
+
+  /**
+   * Describes a required path that no record has. Such a field would be equal on both sides
+   * whatever the copy holds.
+   *
+   * @param isUnresolved tests a key of {@link DocumentProjector#drainPathUsage}
+   */
+  public Optional<String> findUnresolvedPath(Predicate<String> isUnresolved) {
+    return paths.stream()
+        .filter(path -> path.isRequired() && isUnresolved.test(path.path()))
+        .findFirst()
+        .map(
+            path ->
+                "%s reads '%s', which no record of the source has; correct the path, or %s"
+                    .formatted(path.subject(), path.path(), path.remedy()));
+  }
+}
