@@ -1,5 +1,9 @@
 package dev.catchup.connector.postgresql;
 
+import dev.catchup.connector.postgresql.copy.PostgresCopyReader;
+import dev.catchup.connector.postgresql.copy.WatermarkSource;
+import dev.catchup.connector.postgresql.source.PostgresSourceReader;
+import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.CopyReader;
@@ -23,25 +27,35 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
   }
 
   @Override
+  public boolean distinguishesJsonNull() {
+    return true;
+  }
+
+  @Override
+  public boolean distinguishesJsonNull(Options options) {
+    return true;
+  }
+
+  @Override
   public Source configure(Options options) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
-    Database database = new Database(options, "primary");
+    TableLocation table = TableLocation.parseOptions(options, "primary");
     Duration scrubPeriod = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
     return (_, shards, resumePoints) ->
-        new PostgresSourceReader(database, shards, resumePoints, scrubPeriod);
+        new PostgresSourceReader(table, shards, resumePoints, scrubPeriod);
   }
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
     return new PostgresCopy(
-        new Database(options, "any"),
+        TableLocation.parseOptions(options, "any"),
         WatermarkSource.parseOption(options),
         options.findString("position_column").orElse(""));
   }
 
   /** A configured copy; {@code positionColumn} is empty if rows store no position. */
   private record PostgresCopy(
-      Database database, WatermarkSource watermarkSource, String positionColumn) implements Copy {
+      TableLocation table, WatermarkSource watermarkSource, String positionColumn) implements Copy {
     @Override
     public boolean needsLivenessSignal() {
       return false;
@@ -53,7 +67,7 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
         throw new IOException("a table holds one shard, but the copy lists " + shards.size());
       }
       return new PostgresCopyReader(
-          database, shards.iterator().next(), hasher, watermarkSource, positionColumn);
+          table, shards.iterator().next(), hasher, watermarkSource, positionColumn);
     }
   }
 }

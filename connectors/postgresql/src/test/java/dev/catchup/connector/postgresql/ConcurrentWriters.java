@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import dev.catchup.connector.postgresql.server.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -3,6 +3,10 @@ package dev.catchup.connector.postgresql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.contract.Fuzzer;
+import dev.catchup.connector.postgresql.feed.Change;
+import dev.catchup.connector.postgresql.feed.PgOutputDecoder;
+import dev.catchup.connector.postgresql.table.Column;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

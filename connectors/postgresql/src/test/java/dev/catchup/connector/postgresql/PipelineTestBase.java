@@ -61,4 +61,15 @@ abstract class PipelineTestBase {
     primary.executeSql(command);
     copy.executeSql(command);
   }
+
+  static void createSubscription(boolean copiesData) throws SQLException {
+    copy.executeSql(
+        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = %s)"
+            .formatted(primary.formatConnectionInfo(), copiesData));
+  }
+
+  @AfterEach
+  void dropSubscription() throws SQLException {
+    copy.executeSql("DROP SUBSCRIPTION IF EXISTS s");
+  }
 }

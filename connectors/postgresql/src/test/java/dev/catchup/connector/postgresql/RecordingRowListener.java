@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.postgresql.feed.Change;
+import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.table.TableLocation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +30,7 @@ final class RecordingRowListener implements RowListener {
 
   TableFollower scanTable(TestServer server) throws Exception {
     MapOptions options = new MapOptions(Map.of("url", server.getUrl(), "table", "t"));
-    return TableFollower.openFollower(new Database(options, "any"), this);
+    return TableFollower.openFollower(TableLocation.parseOptions(options, "any"), this);
   }
 
   void readSnapshot(TestServer server) throws Exception {

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.postgresql.server.Database;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,9 @@ import static dev.catchup.connector.postgresql.TestCluster.awaitMinute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -3,22 +3,16 @@ package dev.catchup.connector.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.sql.SQLException;
 import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits a logical subscriber, whose watermark is the progress of its subscription. */
 class SubscriberVerdictTest extends PipelineTestBase {
-  @AfterEach
-  void dropSubscription() throws SQLException {
-    copy.executeSql("DROP SUBSCRIPTION IF EXISTS s");
-  }
 
   @Test
   void findsRowThatInitialLoadOmitted() throws Exception {
@@ -179,11 +173,5 @@ class SubscriberVerdictTest extends PipelineTestBase {
     createSubscription(true);
     startCluster("subscription", "watermark: contiguous");
     cluster.waitUntilVerified(VIEW, primary);
-  }
-
-  private static void createSubscription(boolean copiesData) throws SQLException {
-    copy.executeSql(
-        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = %s)"
-            .formatted(primary.formatConnectionInfo(), copiesData));
   }
 }

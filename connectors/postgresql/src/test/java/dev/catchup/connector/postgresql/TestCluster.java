@@ -150,6 +150,19 @@ final class TestCluster implements AutoCloseable {
             });
   }
 
+  /** Waits until the open findings cover {@code expectedCount} records. */
+  void waitForRecordCount(String view, long expectedCount) {
+    waitForVerdict(
+        view,
+        verdict ->
+            verdict
+                    .path("findings")
+                    .valueStream()
+                    .mapToLong(each -> each.path("record_count").asLong())
+                    .sum()
+                == expectedCount);
+  }
+
   void assertNeverMissing(String view) throws IOException {
     assertThat(fetchJson("findings?state=all&view=" + view).path("findings")).isEmpty();
   }

@@ -36,7 +36,7 @@ public final class TestServer implements AutoCloseable {
     return server;
   }
 
-  TestServer startStandby() throws Exception {
+  public TestServer startStandby() throws Exception {
     TestServer standby = new TestServer();
     standby.runProgram("pg_basebackup", "-d", formatConnectionInfo(), "-R", "-N", "-c", "fast");
     standby.startServer();
@@ -47,7 +47,7 @@ public final class TestServer implements AutoCloseable {
     return directory.resolve("data");
   }
 
-  String getAddress() {
+  public String getAddress() {
     return "127.0.0.1:" + port;
   }
 
@@ -55,11 +55,11 @@ public final class TestServer implements AutoCloseable {
     return "jdbc:postgresql://" + getAddress() + "/postgres?user=postgres";
   }
 
-  String formatConnectionInfo() {
+  public String formatConnectionInfo() {
     return "host=127.0.0.1 user=postgres dbname=postgres port=" + port;
   }
 
-  void startServer() throws Exception {
+  public void startServer() throws Exception {
     String settings =
         """
         -p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off \
@@ -69,11 +69,11 @@ public final class TestServer implements AutoCloseable {
     runProgram("pg_ctl", "start", "-l", directory.resolve("log").toString(), "-o", settings);
   }
 
-  void stopServer(String mode) throws Exception {
+  public void stopServer(String mode) throws Exception {
     runProgram("pg_ctl", "stop", "-m", mode);
   }
 
-  Connection openConnection() throws SQLException {
+  public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(getUrl());
   }
 
@@ -86,7 +86,7 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
-  String queryText(String query) throws SQLException {
+  public String queryText(String query) throws SQLException {
     try (Connection connection = openConnection();
         ResultSet result = connection.createStatement().executeQuery(query)) {
       return result.next() ? result.getString(1) : null;
@@ -98,13 +98,13 @@ public final class TestServer implements AutoCloseable {
   }
 
   /** Creates or replaces the published table {@code t}. */
-  void createTable(String columns) throws SQLException {
+  public void createTable(String columns) throws SQLException {
     executeSql(
         "DROP PUBLICATION IF EXISTS p; DROP TABLE IF EXISTS t CASCADE",
         "CREATE TABLE t (" + columns + "); CREATE PUBLICATION p FOR TABLE t");
   }
 
-  void setParameter(String name, String value) throws SQLException {
+  public void setParameter(String name, String value) throws SQLException {
     executeSql("ALTER SYSTEM SET %s = '%s'".formatted(name, value), "SELECT pg_reload_conf()");
     await().until(() -> queryText("SHOW " + name).equals(value));
   }

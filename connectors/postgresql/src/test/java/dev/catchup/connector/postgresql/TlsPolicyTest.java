@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.postgresql.server.TlsPolicy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

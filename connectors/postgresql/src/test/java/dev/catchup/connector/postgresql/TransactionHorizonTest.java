@@ -2,6 +2,10 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.source.TransactionHorizon;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Source.ResumePoint;
 import java.util.List;
 import java.util.Set;

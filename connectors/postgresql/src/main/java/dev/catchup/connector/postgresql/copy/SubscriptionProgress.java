@@ -1,0 +1,127 @@
+package dev.catchup.connector.postgresql.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.postgresql.feed.ChangeFeed;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Derives the watermark of a subscriber's table, never ahead of the rows that its feed delivered.
+ *
+ * <p>Each applied transaction names its position on the publisher. Progress that writes nothing,
+ * such as a skipped transaction, shows only in the apply worker's status. The worker commits
+ * asynchronously, so that status counts once the feed has passed the WAL that preceded it.
+ */
+public final class SubscriptionProgress {
+  private static final String QUERY =
+      """
+      SELECT 'pg_' || r.srsubid, r.srsubstate = 'r',
+        (SELECT max(latest_end_lsn - '0/0') FROM pg_stat_subscription
+         WHERE subid = r.srsubid AND relid IS NULL AND leader_pid IS NULL),
+        coalesce(r.srsublsn - '0/0', 0)
+      FROM pg_subscription_rel r
+      WHERE r.srrelid = ?::oid OR r.srrelid IN (SELECT relid FROM pg_partition_tree(?::oid))
+      """;
+
+  private static final String STORED_PROGRESS_QUERY =
+      """
+      SELECT greatest(max(remote_lsn), '0/0') - '0/0' FROM pg_show_replication_origin_status()
+      WHERE external_id = ?
+      """;
+
+  private static final String PRIVILEGE_QUERY =
+      "SELECT has_function_privilege('pg_show_replication_origin_status()', 'execute')";
+
+  private String originName = "";
+  private boolean isReady;
+  private boolean isProgressHidden;
+  private long reportedPosition = Positions.NONE;
+  private long pendingPosition = Positions.NONE;
+  private long pendingUntilPosition;
+  private long watermark = Positions.BEFORE_FIRST;
+
+  /** Reads the worker's status. Precedes the read of the server's status. */
+  public void readWorkerStatus(Connection connection, TableSchema schema)
+      throws SQLException, IOException {
+    try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
+      statement.setLong(1, schema.oid());
+      statement.setLong(2, schema.oid());
+      Set<String> originNames = new HashSet<>();
+      isReady = true;
+      long synchronizedPosition = Positions.MAX;
+      for (ResultSet result = statement.executeQuery(); result.next(); ) {
+        originName = result.getString(1);
+        originNames.add(originName);
+        isReady &= result.getBoolean(2);
+        long position = result.getLong(3);
+        reportedPosition = result.wasNull() ? Positions.NONE : position;
+        synchronizedPosition = Math.min(synchronizedPosition, result.getLong(4));
+      }
+      if (originNames.size() != 1) {
+        throw new IOException(
+            "watermark_source is subscription, but %d subscriptions write to %s"
+                .formatted(originNames.size(), schema.name()));
+      }
+      isProgressHidden = false;
+      if (isReady && reportedPosition == Positions.NONE && watermark == Positions.BEFORE_FIRST) {
+        readStoredProgress(connection, synchronizedPosition);
+      }
+    }
+  }
+
+  /** Returns whether the subscription has no worker, and the role may not read its progress. */
+  public boolean isProgressHidden() {
+    return isProgressHidden;
+  }
+
+  /** Returns the watermark, after {@code feed} has reached the head of {@code status}. */
+  public long updateWatermark(ServerStatus status, ChangeFeed feed) {
+    if (!isReady) {
+      // The worker's progress excludes a table that is still in its initial synchronization.
+      pendingPosition = Positions.NONE;
+      watermark = Positions.BEFORE_FIRST;
+      return watermark;
+    }
+    acceptPendingPosition(feed.getPosition());
+    if (pendingPosition == Positions.NONE) {
+      pendingPosition = reportedPosition;
+      pendingUntilPosition = status.insertPosition();
+      acceptPendingPosition(feed.getPosition());
+    }
+    ChangeFeed.Origin origin = feed.getOrigin();
+    boolean isApplied = origin != null && origin.name().equals(originName);
+    return isApplied ? Math.max(watermark, requireNonNull(origin).position()) : watermark;
+  }
+
+  /** A subscription that was stopped before this reader started has no worker to state progress. */
+  private void readStoredProgress(Connection connection, long synchronizedPosition)
+      throws SQLException {
+    try (PreparedStatement privilegeQuery = connection.prepareStatement(PRIVILEGE_QUERY);
+        PreparedStatement progressQuery = connection.prepareStatement(STORED_PROGRESS_QUERY)) {
+      ResultSet privilege = privilegeQuery.executeQuery();
+      isProgressHidden = !privilege.next() || !privilege.getBoolean(1);
+      if (!isProgressHidden) {
+        progressQuery.setString(1, originName);
+        ResultSet progress = progressQuery.executeQuery();
+        long position = Math.max(synchronizedPosition, progress.next() ? progress.getLong(1) : 0);
+        reportedPosition = position > 0 ? position : Positions.NONE;
+      }
+    }
+  }
+
+  private void acceptPendingPosition(long feedPosition) {
+    if (pendingPosition != Positions.NONE && feedPosition >= pendingUntilPosition) {
+      watermark = pendingPosition;
+      pendingPosition = Positions.NONE;
+    }
+  }
+}

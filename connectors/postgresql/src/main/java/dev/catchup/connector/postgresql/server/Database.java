@@ -1,0 +1,119 @@
+package dev.catchup.connector.postgresql.server;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections to one database. Thread-safe. */
+public final class Database {
+  public static final String APPLICATION_NAME = "catchup";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+  private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
+
+  /**
+   * The first group gives each value one text form on every server. The timeouts make the server
+   * release the locks, the snapshot and the slot of an agent that is paused or unreachable.
+   */
+  private static final String SESSION_SETTINGS =
+      """
+      SET TimeZone = 'UTC'; SET DateStyle = 'ISO, YMD'; SET IntervalStyle = 'iso_8601';
+      SET extra_float_digits = 3; SET bytea_output = 'hex'; SET lc_monetary = 'C';
+      SET row_security = off; SET default_transaction_read_only = on; SET jit = off;
+      SET max_parallel_workers_per_gather = 0; SET statement_timeout = '60s';
+      SET lock_timeout = '2s'; SET idle_in_transaction_session_timeout = '60s';
+      SET idle_session_timeout = '60s'; SET wal_sender_timeout = '60s';
+      SET tcp_user_timeout = '60s'
+      """;
+
+  private final Driver driver = new Driver();
+  private final String url;
+  private final Properties properties = new Properties();
+
+  /** Reads the options; {@code serverType} selects among the hosts of the URL. */
+  public Database(Options options, String serverType) {
+    url = options.getString("url");
+    UrlPolicy.checkUrl(url);
+    options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
+    options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
+    if (TlsPolicy.needsDefaultVerification(url)) {
+      PGProperty.SSL_MODE.set(properties, "verify-full");
+    }
+    PGProperty.APPLICATION_NAME.set(properties, APPLICATION_NAME);
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "16");
+    PGProperty.TARGET_SERVER_TYPE.set(properties, serverType);
+    PGProperty.HOST_RECHECK_SECONDS.set(properties, 1);
+    PGProperty.CONNECT_TIMEOUT.set(properties, 5);
+    PGProperty.SOCKET_TIMEOUT.set(properties, 45);
+    // Query results must have the text form that the change feed has.
+    PGProperty.BINARY_TRANSFER.set(properties, false);
+  }
+
+  public Connection openConnection() throws SQLException {
+    return connect(properties, SESSION_SETTINGS);
+  }
+
+  public Connection openReplicationConnection() throws SQLException {
+    Properties replicationProperties = new Properties();
+    replicationProperties.putAll(properties);
+    PGProperty.REPLICATION.set(replicationProperties, "database");
+    PGProperty.PREFER_QUERY_MODE.set(replicationProperties, "simple");
+    // Between reads the changes then accumulate on the server, which sends fewer, larger packets.
+    PGProperty.RECEIVE_BUFFER_SIZE.set(replicationProperties, FEED_BUFFER_BYTE_COUNT);
+    // The creation of a slot waits for every open write transaction.
+    return connect(replicationProperties, SESSION_SETTINGS + "; SET lock_timeout = '30s'");
+  }
+
+  public static void executeStatement(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Closes the socket, even if another thread is blocked on it. */
+  public static void abortConnection(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot abort a connection", e);
+    }
+  }
+
+  /** Joins the lines of the server's detail and hint, because a reason is shown on one line. */
+  public static IOException convertException(SQLException exception) {
+    return new IOException(
+        String.valueOf(exception.getMessage()).replaceAll("\\R\\s*", "; "), exception);
+  }
+
+  private Connection connect(Properties connectionProperties, String settings) throws SQLException {
+    Connection connection = openDriverConnection(connectionProperties);
+    try {
+      executeStatement(connection, settings);
+      return connection;
+    } catch (SQLException e) {
+      abortConnection(connection);
+      throw e;
+    }
+  }
+
+  private Connection openDriverConnection(Properties connectionProperties) throws SQLException {
+    try {
+      return requireNonNull(driver.connect(url, connectionProperties));
+    } catch (SQLException e) {
+      if (PGProperty.SSL_MODE.isPresent(properties) && String.valueOf(e).contains("SSL")) {
+        String hint = " (sslmode defaults to verify-full; set sslrootcert or sslmode in the url)";
+        throw new SQLException(e.getMessage() + hint, e.getSQLState(), e);
+      }
+      throw e;
+    }
+  }
+}

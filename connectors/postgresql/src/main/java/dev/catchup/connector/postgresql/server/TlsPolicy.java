@@ -1,0 +1,33 @@
+package dev.catchup.connector.postgresql.server;
+
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/**
+ * Replaces the driver's default, {@code sslmode=prefer}, which sends the password and the rows to
+ * any server that answers, and in plain text if that declines TLS.
+ */
+public final class TlsPolicy {
+  private TlsPolicy() {}
+
+  /** Returns whether {@code url} names a host other than loopback, and sets no {@code sslmode}. */
+  public static boolean needsDefaultVerification(String url) {
+    Properties properties = Driver.parseURL(url, null);
+    if (properties == null || PGProperty.SSL_MODE.isPresent(properties)) {
+      return false;
+    }
+    String hosts = properties.getProperty(PGProperty.PG_HOST.getName(), "");
+    return !Arrays.stream(hosts.split(",")).allMatch(TlsPolicy::isLoopback);
+  }
+
+  private static boolean isLoopback(String host) {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return false; // Another name can resolve to any address.
+    }
+  }
+}

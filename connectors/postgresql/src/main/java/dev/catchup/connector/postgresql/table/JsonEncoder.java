@@ -1,0 +1,185 @@
+package dev.catchup.connector.postgresql.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.JsonNull;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Encodes rows as JSON objects with one member per column. docs/connectors/postgresql.md specifies
+ * the form of each type, to which other connectors decode. Confined to one thread.
+ */
+public final class JsonEncoder {
+  /** The JSON parser of projections rejects a longer number. */
+  private static final int MAX_NUMBER_LENGTH = 1000;
+
+  /** Accepts less than the parser of projections. A value that it rejects compares as text. */
+  private static final JsonFactory VALIDATING_FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(400).build())
+          .build();
+
+  private enum Format {
+    BOOLEAN,
+    NUMBER,
+    MONEY,
+    JSON,
+    HSTORE,
+    STRING
+  }
+
+  private final List<Column> columns;
+  private final List<Format> formats;
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private final JsonGenerator generator =
+      JsonFactory.builder()
+          .rootValueSeparator("")
+          .build()
+          .createGenerator(ObjectWriteContext.empty(), output);
+
+  public JsonEncoder(List<Column> columns) {
+    this.columns = columns;
+    formats = columns.stream().map(JsonEncoder::chooseFormat).toList();
+  }
+
+  public byte[] encodeRow(Row row) {
+    output.reset();
+    generator.writeStartObject();
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      byte[] value = row.getValue(index);
+      generator.writeName(column.name());
+      if (value == null) {
+        generator.writeNull();
+      } else if (column.elementOutputFunction().isEmpty()) {
+        writeScalar(formats.get(index), value);
+      } else if (value[0] == '{') {
+        writeArray(formats.get(index), ByteBuffer.wrap(value));
+      } else {
+        writeScalar(Format.STRING, value); // JSON cannot express a lower bound other than 1.
+      }
+    }
+    generator.writeEndObject();
+    generator.flush();
+    return output.toByteArray();
+  }
+
+  private static Format chooseFormat(Column column) {
+    String elementFunction = column.elementOutputFunction();
+    return switch (elementFunction.isEmpty() ? column.outputFunction() : elementFunction) {
+      case "boolout" -> Format.BOOLEAN;
+      case "int2out", "int4out", "int8out", "oidout", "numeric_out", "float4out", "float8out" ->
+          Format.NUMBER;
+      case "json_out", "jsonb_out" -> Format.JSON;
+      case "cash_out" -> Format.MONEY;
+      case "hstore_out" -> Format.HSTORE;
+      default -> Format.STRING;
+    };
+  }
+
+  private void writeScalar(Format format, byte[] text) {
+    switch (format) {
+      case BOOLEAN -> generator.writeBoolean(text[0] == 't');
+      case NUMBER -> writeRawValueOrString(text, isJsonNumber(text));
+      case MONEY -> generator.writeRawValue(new String(text, UTF_8).replaceAll("[$,]", ""));
+      case JSON -> writeJson(text);
+      case HSTORE -> writeHstore(ByteBuffer.wrap(text));
+      case STRING -> writeRawValueOrString(text, false);
+    }
+  }
+
+  private void writeRawValueOrString(byte[] text, boolean isRaw) {
+    if (isRaw) {
+      generator.writeRawValue(new String(text, UTF_8));
+    } else {
+      generator.writeUTF8String(text, 0, text.length);
+    }
+  }
+
+  private void writeJson(byte[] text) {
+    try (JsonParser parser = VALIDATING_FACTORY.createParser(ObjectReadContext.empty(), text)) {
+      if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        generator.writeRawValue(JsonNull.MARKER);
+        return;
+      }
+      for (JsonToken token = parser.currentToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+          BigDecimal _ = parser.getDecimalValue(); // The type json accepts any exponent.
+        }
+      }
+      writeRawValueOrString(text, true);
+    } catch (JacksonException | NumberFormatException _) {
+      writeRawValueOrString(text, false);
+    }
+  }
+
+  /** Converts the server's hstore literal, such as {@code "a"=>"1", "b"=>NULL}. */
+  private void writeHstore(ByteBuffer literal) {
+    generator.writeStartObject();
+    boolean isKey = true;
+    while (literal.hasRemaining()) {
+      byte next = literal.get();
+      if (next == '"' && isKey) {
+        generator.writeName(new String(readQuotedElement(literal), UTF_8));
+      } else if (next == '"') {
+        writeScalar(Format.STRING, readQuotedElement(literal));
+      } else if (next == 'N') {
+        generator.writeNull();
+      } else if (next == '>' || next == ',') {
+        isKey = next == ',';
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  /** Excludes NaN and the infinities, which end in a letter. */
+  private static boolean isJsonNumber(byte[] text) {
+    return text.length <= MAX_NUMBER_LENGTH && Character.isDigit(text[text.length - 1]);
+  }
+
+  /** Converts the server's array literal, such as <code>{{1,NULL},{"a b",c}}</code>. */
+  private void writeArray(Format elementFormat, ByteBuffer literal) {
+    while (literal.hasRemaining()) {
+      switch (literal.get()) {
+        case '{' -> generator.writeStartArray();
+        case '}' -> generator.writeEndArray();
+        case ',' -> {}
+        case '"' -> writeScalar(elementFormat, readQuotedElement(literal));
+        default -> writeUnquotedElement(elementFormat, literal);
+      }
+    }
+  }
+
+  private static byte[] readQuotedElement(ByteBuffer literal) {
+    ByteArrayOutputStream element = new ByteArrayOutputStream();
+    for (byte next = literal.get(); next != '"'; next = literal.get()) {
+      element.write(next == '\\' ? literal.get() : next);
+    }
+    return element.toByteArray();
+  }
+
+  private void writeUnquotedElement(Format format, ByteBuffer literal) {
+    int start = literal.position() - 1;
+    while (literal.get(literal.position()) != ',' && literal.get(literal.position()) != '}') {
+      literal.get();
+    }
+    byte[] element = new byte[literal.position() - start];
+    literal.get(start, element);
+    if (new String(element, UTF_8).equals("NULL")) {
+      generator.writeNull();
+    } else {
+      writeScalar(format, element);
+    }
+  }
+}
