@@ -1,197 +1,200 @@
 package dev.catchup.simulation.check;
 
-import dev.catchup.core.report.GapKey;
-import dev.catchup.core.report.GapKind;
-import dev.catchup.core.verdict.Finding;
-import dev.catchup.core.verdict.Round;
-import dev.catchup.core.verdict.Verdict;
-import dev.catchup.simulation.store.CopyStore;
-import dev.catchup.simulation.store.GapOracle;
-import dev.catchup.simulation.store.Keys;
-import dev.catchup.simulation.store.LogEntry;
+import dev.catchup.simulation.node.CommittedFinding;
+import dev.catchup.simulation.node.RoundOutcome.ConfirmedGap;
 import dev.catchup.simulation.store.SourceLog;
-import dev.catchup.simulation.store.SourceStore;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 
-/** Checks P2 and P4: that findings are true, on time, and kept until the repair. */
+/**
+ * Follows every key of every committed finding, from its opening until a read shows it repaired.
+ */
 final class FindingChecker {
-  /** A finding that a client has read, and that no read of the copy has shown repaired. */
-  private record Obligation(Finding finding, long replyMillis) {}
+  /** A key that findings must list until it is read correct through {@code position}. */
+  private record Obligation(int key, long position, JudgedRead origin) {}
 
-  static final long DETECTION_TIMEOUT_MILLIS = 60_000;
+  private static final class OpenFinding {
+    final long openedMillis;
+    final List<Obligation> obligations = new ArrayList<>();
+    CommittedFinding version;
 
-  private final SourceStore source;
-  private final int keyCount;
-  private final List<CopyStore> stores = new ArrayList<>();
+    OpenFinding(CommittedFinding version, long openedMillis) {
+      this.version = version;
+      this.openedMillis = openedMillis;
+    }
+  }
+
+  private final OpeningChecker openingChecker;
   private final List<JudgedRead> reads = new ArrayList<>();
-  private final Map<Round, JudgedRead> readsByRound = new HashMap<>();
-  private final Set<Finding> checkedFindings = new HashSet<>();
-  private final Set<Finding> repliedFindings = new HashSet<>();
-  private final List<Obligation> obligations = new ArrayList<>();
+  private final Map<String, JudgedRead> readsByLabel = new HashMap<>();
+  private final Map<Long, OpenFinding> openFindings = new TreeMap<>();
+  private int findingCount;
 
-  FindingChecker(SourceStore source, int keyCount) {
-    this.source = source;
-    this.keyCount = keyCount;
+  FindingChecker(OpeningChecker openingChecker) {
+    this.openingChecker = openingChecker;
   }
 
-  void addStore(CopyStore store) {
-    stores.add(store);
-  }
-
-  void addRead(JudgedRead read) {
+  void recordRead(JudgedRead read) {
     reads.add(read);
-    readsByRound.put(new Round(read.result().trackerId(), read.result().roundNumber()), read);
+    readsByLabel.put(read.outcome().label(), read);
+    openingChecker.recordRead(read);
+  }
+
+  JudgedRead getRead(String label) {
+    return Objects.requireNonNull(readsByLabel.get(label));
   }
 
   int getFindingCount() {
-    return (int) checkedFindings.stream().mapToLong(Finding::id).distinct().count();
+    return findingCount;
   }
 
-  void checkFindingsAreTrue(Verdict verdict) {
-    for (Finding finding : verdict.findings()) {
-      if (checkedFindings.add(finding)) {
-        checkFindingIsTrue(finding);
+  List<CommittedFinding> listOpenFindings() {
+    return openFindings.values().stream().map(finding -> finding.version).toList();
+  }
+
+  /** Returns the IDs of the findings that have been open since before {@code millis}. */
+  List<Long> listIdsOpenSince(long millis) {
+    return openFindings.values().stream()
+        .filter(finding -> finding.openedMillis < millis)
+        .map(finding -> finding.version.id())
+        .toList();
+  }
+
+  /** Returns whether a finding stands for {@code key}, which is correct through a position. */
+  boolean isReported(int key, long validUntil) {
+    return findCoveringFinding(key, validUntil).isPresent();
+  }
+
+  void checkCommit(List<CommittedFinding> findings, Set<Long> mergedIds, long nowMillis) {
+    Map<Long, OpenFinding> closed = new TreeMap<>(openFindings);
+    List<Obligation> released = new ArrayList<>();
+    for (CommittedFinding version : findings) {
+      OpenFinding finding = closed.remove(version.id());
+      if (finding == null) {
+        findingCount++;
+        finding = new OpenFinding(version, nowMillis);
+        openFindings.put(version.id(), finding);
+        addKeys(finding, Map.of());
+      } else if (!version.equals(finding.version)) {
+        Map<Integer, Long> previousKeys = finding.version.positionsByKey();
+        finding.version = version;
+        released.addAll(removeDroppedKeys(finding, previousKeys.keySet()));
+        addKeys(finding, previousKeys);
       }
     }
-  }
-
-  void checkFindingsAreKept(Verdict reply, long requestMillis, long nowMillis) {
-    obligations.removeIf(
-        obligation -> {
-          Finding finding = obligation.finding();
-          boolean isOmitted = obligation.replyMillis() < requestMillis && !isListed(finding, reply);
-          Invariant.P4_FINDING_STAYS_UNTIL_REPAIR.check(
-              !isOmitted || isRepaired(finding), () -> finding + " is not in " + reply);
-          return isOmitted;
-        });
-    for (Finding finding : reply.findings()) {
-      if (repliedFindings.add(finding)) {
-        obligations.add(new Obligation(finding, nowMillis));
+    openFindings.keySet().removeAll(closed.keySet());
+    for (OpenFinding finding : closed.values()) {
+      if (mergedIds.contains(finding.version.id())) {
+        released.addAll(finding.obligations);
+        continue;
+      }
+      for (Obligation obligation : finding.obligations) {
+        Invariant.P4_REPAIRED_MEANS_CORRECT.check(
+            isRepaired(obligation), () -> describe(obligation) + ", " + finding.version);
       }
     }
+    released.stream().filter(obligation -> !isRepaired(obligation)).forEach(this::transferKey);
   }
 
-  void checkGapsAreReported(Verdict reply) {
-    GapOracle oracle = stores.getLast().getOracle();
-    for (int key = 0; key < keyCount; key++) {
-      if (oracle.getDetectionMillis(key) >= DETECTION_TIMEOUT_MILLIS) {
-        int gapKey = key;
-        Invariant.P2_GAP_IS_REPORTED_IN_TIME.check(
-            isReported(key, reply),
-            () ->
-                "key=%d, validUntil=%d, %s".formatted(gapKey, oracle.getValidUntil(gapKey), reply));
-      }
+  private static List<Obligation> removeDroppedKeys(
+      OpenFinding finding, Collection<Integer> previousKeys) {
+    List<Obligation> dropped =
+        finding.obligations.stream()
+            .filter(obligation -> previousKeys.contains(obligation.key()))
+            .filter(obligation -> !finding.version.positionsByKey().containsKey(obligation.key()))
+            .toList();
+    finding.obligations.removeAll(dropped);
+    return dropped;
+  }
+
+  private void addKeys(OpenFinding finding, Map<Integer, Long> previousKeys) {
+    CommittedFinding version = finding.version;
+    JudgedRead read = getRead(version.label());
+    if (version.positionsByKey().isEmpty()) {
+      addUnnamedKeys(finding, read);
+      return;
     }
-  }
-
-  boolean areAllGapsReported(Verdict reply) {
-    return IntStream.range(0, keyCount)
-        .allMatch(key -> !stores.getLast().getOracle().isGap(key) || isReported(key, reply));
-  }
-
-  private void checkFindingIsTrue(Finding finding) {
-    GapKey gapKey = finding.group().firstKey();
-    int key = Keys.findKey(gapKey.id());
-    long position = gapKey.expectedPosition();
-    Supplier<String> detail = () -> "key=" + key + ", " + finding;
-    Invariant.P2_LAG_IS_NOT_MISSING.check(
-        stores.stream().anyMatch(store -> store.getOracle().getReportableThrough(key) >= position),
-        detail);
-    // An incomplete result may repeat a gap whose repair it could not prove.
-    JudgedRead read = getRead(finding);
-    boolean isIncorrect =
-        !read.result().isComplete()
-            || read.findValidUntil(key, read.result().head())
-                < Math.max(position, read.getJudgedThrough());
-    boolean isEntryOfKey =
-        gapKey.kind() == GapKind.UNEXPECTED
-            || read.log().listEntries(key).stream().anyMatch(entry -> entry.position() == position);
-    Invariant.P2_FINDING_NAMES_INCORRECT_ENTRY.check(isIncorrect && isEntryOfKey, detail);
-  }
-
-  /**
-   * Returns whether {@code reply} has a finding that stands for the first key of {@code finding}.
-   */
-  private static boolean isListed(Finding finding, Verdict reply) {
-    GapKey key = finding.group().firstKey();
-    return reply.findings().stream()
-        .anyMatch(
-            listed ->
-                (listed.id() == finding.id()
-                        && listed.firstSeenMillis() == finding.firstSeenMillis())
-                    || listed.group().firstKey().id().equals(key.id())
-                    || (listed.group().recordCount() > 1
-                        && (listed.group().toPosition() >= key.expectedPosition()
-                            || !listed.historyId().equals(finding.historyId()))));
-  }
-
-  private boolean isRepaired(Finding finding) {
-    GapKey gapKey = finding.group().firstKey();
-    int key = Keys.findKey(gapKey.id());
-    JudgedRead origin = getRead(finding);
-    return reads.stream()
-        .filter(read -> read.read().millis() >= origin.read().millis())
-        .anyMatch(
-            read ->
-                read.findValidUntil(key, Positions.MAX)
-                    >= (read.log().equals(origin.log())
-                        ? gapKey.expectedPosition()
-                        : findPositionInNewHistory(finding, read)));
-  }
-
-  /** A finding that continues in a new history names a position of that history. */
-  private long findPositionInNewHistory(Finding finding, JudgedRead read) {
-    return checkedFindings.stream()
-        .filter(
-            later ->
-                later.id() == finding.id() && later.historyId().equals(read.result().historyId()))
-        .mapToLong(later -> later.group().firstKey().expectedPosition())
-        .reduce(read.getJudgedThrough(), Math::min);
-  }
-
-  /**
-   * Returns whether a finding names the gap of {@code key}, or has a range with an entry that it
-   * lacks.
-   */
-  private boolean isReported(int key, Verdict reply) {
-    CopyStore store = stores.getLast();
-    SourceLog log = source.getLog();
-
-    long validUntil = store.getOracle().getValidUntil(key);
-    return reply.findings().stream()
-        .map(Finding::group)
-        .anyMatch(
-            group -> {
-              if (group.recordCount() == 1) {
-                return group.firstKey().id().equals(Keys.getId(key));
+    Invariant.P2_FINDING_NAMES_TRUE_POSITION.check(
+        version.recordCount() == version.positionsByKey().size()
+            && version.positionsByKey().values().stream()
+                .allMatch(
+                    position ->
+                        version.fromPosition() <= position && position <= version.toPosition()),
+        version::toString);
+    version
+        .positionsByKey()
+        .forEach(
+            (key, position) -> {
+              if (!previousKeys.containsKey(key)) {
+                openingChecker.checkKey(version, read, key, position);
+                finding.obligations.add(new Obligation(key, position, read));
               }
-              // Foreign content is reported at the position that it claimed, or at the head if that
-              // was lower.
-              boolean hasRecord =
-                  validUntil == Positions.NONE
-                      && group.fromPosition() <= store.getOracle().getMaxClaimedPosition(key);
-              return hasRecord
-                  || group.firstKey().id().equals(Keys.getId(key))
-                  || log.listEntries(key).stream()
-                      .mapToLong(LogEntry::position)
-                      .anyMatch(
-                          position ->
-                              position > validUntil
-                                  && group.fromPosition() <= position
-                                  && position <= group.toPosition());
             });
   }
 
-  private JudgedRead getRead(Finding finding) {
-    return Objects.requireNonNull(readsByRound.get(finding.round()));
+  /** A finding without keys stands for the missing keys in its range that no group holds. */
+  private void addUnnamedKeys(OpenFinding finding, JudgedRead read) {
+    BitSet keys = openingChecker.listReportableKeys(read);
+    Invariant.P2_LAG_IS_NOT_MISSING.check(!keys.isEmpty(), finding.version::toString);
+    read.outcome().confirmedGaps().stream().mapToInt(ConfirmedGap::key).forEach(keys::clear);
+    keys.stream()
+        .filter(key -> read.findValidUntil(key) < finding.version.toPosition())
+        .forEach(
+            key ->
+                finding.obligations.add(new Obligation(key, read.findValidUntil(key) + 1, read)));
+  }
+
+  private void transferKey(Obligation obligation) {
+    Optional<OpenFinding> heir =
+        findCoveringFinding(obligation.key(), obligation.origin().findValidUntil(obligation.key()));
+    Invariant.P4_UNREPAIRED_KEY_STAYS_LISTED.check(
+        heir.isPresent(), () -> describe(obligation) + " is not in " + listOpenFindings());
+    heir.ifPresent(finding -> finding.obligations.add(obligation));
+  }
+
+  private Optional<OpenFinding> findCoveringFinding(int key, long validUntil) {
+    return openFindings.values().stream()
+        .filter(finding -> finding.version.positionsByKey().containsKey(key))
+        .findFirst()
+        .or(
+            () ->
+                openFindings.values().stream()
+                    .filter(finding -> finding.version.positionsByKey().isEmpty())
+                    .filter(finding -> validUntil < finding.version.toPosition())
+                    .findFirst());
+  }
+
+  /** In another history, the position of a gap is the watermark at which that was first judged. */
+  private boolean isRepaired(Obligation obligation) {
+    JudgedRead origin = obligation.origin();
+    Map<SourceLog, Long> positions = new HashMap<>(Map.of(origin.log(), obligation.position()));
+    for (JudgedRead read : reads) {
+      if (read.getRead().millis() >= origin.getRead().millis()) {
+        long position =
+            read.log().equals(origin.log())
+                ? obligation.position()
+                : positions.merge(
+                    read.log(),
+                    Math.max(read.getJudgedThrough(), Positions.BEFORE_FIRST),
+                    Math::min);
+        if (read.isCorrectThrough(obligation.key(), position)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static String describe(Obligation obligation) {
+    return "key=%d, position=%d".formatted(obligation.key(), obligation.position());
   }
 }

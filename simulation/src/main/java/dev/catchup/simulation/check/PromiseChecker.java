@@ -1,36 +1,55 @@
 package dev.catchup.simulation.check;
 
-import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.simulation.engine.Scheduler;
+import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.ClusterObserver;
-import dev.catchup.simulation.store.CopyStore;
-import dev.catchup.simulation.store.SourceStore;
-import dev.catchup.simulation.store.StoreRead;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
+import dev.catchup.simulation.node.CommittedFinding;
+import dev.catchup.simulation.node.RoundOutcome;
+import dev.catchup.simulation.store.GapOracle;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds everything that monitors answer against the true state of the source and the copy. */
 public final class PromiseChecker implements ClusterObserver {
+  private static final long DETECTION_TIMEOUT_MILLIS = 60_000;
+
+  /** Covers the calls that an outage left waiting for their timeouts, and an election. */
+  private static final long RECOVERY_TIMEOUT_MILLIS = 25_000;
+
+  private final Cluster cluster;
   private final Scheduler scheduler;
-  private final SourceStore source;
+  private final Decidability decidability;
+  private final DetectionClocks clocks;
+  private final OpeningChecker openingChecker;
   private final FindingChecker findingChecker;
-  private final Map<String, JudgedRead> readsByLabel = new HashMap<>();
   private boolean areWallClocksEqual = true;
-  private long lastJudgedReadMillis = -1;
+  private long lastAdvanceMillis;
+  private long lastOutageMillis;
+
+  /** When the copy was read for the newest evidence that a leader has had. */
+  private long leaderEvidenceMillis = -1;
+
+  /** The last time at which UNKNOWN had a cause. */
+  private long lastUnknownCauseMillis;
+
   private int caughtUpReplyCount;
-  private int completeReplyCount;
   private @Nullable Verdict lastReply;
 
-  public PromiseChecker(Scheduler scheduler, SourceStore source, int keyCount) {
-    this.scheduler = scheduler;
-    this.source = source;
-    findingChecker = new FindingChecker(source, keyCount);
+  public PromiseChecker(Cluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+    decidability = new Decidability(cluster);
+    clocks = new DetectionClocks(cluster, decidability);
+    openingChecker = new OpeningChecker(cluster.parameters, decidability);
+    findingChecker = new FindingChecker(openingChecker);
   }
 
   /** Ends the check of lag: an entry that is read long after its commit is dated by wall clocks. */
@@ -43,71 +62,133 @@ public final class PromiseChecker implements ClusterObserver {
     return caughtUpReplyCount;
   }
 
-  /** Returns the number of consecutive replies whose findings covered every true gap. */
-  public int getCompleteReplyCount() {
-    return completeReplyCount;
-  }
-
-  public long getLastJudgedReadMillis() {
-    return lastJudgedReadMillis;
-  }
-
+  /** Returns the number of findings that have ever been opened. */
   public int getFindingCount() {
     return findingChecker.getFindingCount();
+  }
+
+  public List<CommittedFinding> listOpenFindings() {
+    return findingChecker.listOpenFindings();
   }
 
   public @Nullable Verdict getLastReply() {
     return lastReply;
   }
 
-  public void resetReplyCounts() {
-    caughtUpReplyCount = 0;
-    completeReplyCount = 0;
+  /** Returns whether no link is unreachable, and the leader has had evidence since one was. */
+  public boolean isAuditing() {
+    return leaderEvidenceMillis > lastOutageMillis;
+  }
+
+  /** Returns whether a reachable source agent must be able to prove the copy caught up. */
+  public boolean canVerifyHead() {
+    return decidability.hasHistoryAbove(cluster.source.getLog().getHead());
+  }
+
+  /** Advances the detection clocks, and checks what is due. Must also follow each node fault. */
+  public void advanceClocks() {
+    long nowMillis = scheduler.getMillis();
+    lastOutageMillis = cluster.isAuditable() ? lastOutageMillis : nowMillis;
+    Invariant.LIVENESS_AUDIT_RESUMES.check(
+        isAuditing() || nowMillis - lastOutageMillis < RECOVERY_TIMEOUT_MILLIS,
+        () -> String.valueOf(lastReply));
+    decidability.advanceTime();
+    clocks.advanceClocks(isAuditing() ? nowMillis - lastAdvanceMillis : 0);
+    lastAdvanceMillis = nowMillis;
+    lastUnknownCauseMillis = hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
+    GapOracle oracle = cluster.getStore().getOracle();
+    for (int key = 0; key < cluster.parameters.keyCount; key++) {
+      int gapKey = key;
+      Invariant.P2_GAP_IS_REPORTED_IN_TIME.check(
+          clocks.getMissingMillis(key) < DETECTION_TIMEOUT_MILLIS
+              || findingChecker.isReported(key, oracle.getValidUntil(key)),
+          () ->
+              "key=%d, validUntil=%d, %s"
+                  .formatted(gapKey, oracle.getValidUntil(gapKey), lastReply));
+    }
   }
 
   @Override
-  public void observeStore(CopyStore store) {
-    findingChecker.addStore(store);
+  public void observeRound(RoundOutcome outcome) {
+    long nowMillis = scheduler.getMillis();
+    decidability.advanceTime();
+    JudgedRead read =
+        JudgedRead.create(
+            outcome,
+            cluster.source.getLog(outcome.historyId()),
+            nowMillis,
+            clocks.hasLastingGap(nowMillis - outcome.read().millis()));
+    clocks.recordRead(read);
+    findingChecker.recordRead(read);
   }
 
   @Override
-  public void observeResult(String label, StoreRead read, AuditResult result) {
-    JudgedRead judged =
-        JudgedRead.create(read, result, source.getLog(result.historyId()), scheduler.getMillis());
-    readsByLabel.put(label, judged);
-    lastJudgedReadMillis = Math.max(lastJudgedReadMillis, read.millis());
-    findingChecker.addRead(judged);
+  public void observeSnapshot(long position) {
+    openingChecker.recordSnapshot(position);
   }
 
   @Override
-  public void observeLocalVerdict(Verdict verdict) {
+  public void observeCommit(List<CommittedFinding> findings, Set<Long> mergedIds) {
+    scheduler.trace(() -> "findings " + findings);
+    findingChecker.checkCommit(findings, mergedIds, scheduler.getMillis());
+  }
+
+  @Override
+  public void observeLocalVerdict(Verdict verdict, boolean isLeader) {
     VerdictChecker.checkStatus(verdict);
-    findingChecker.checkFindingsAreTrue(verdict);
     Measurement measurement = verdict.measurement();
     if (measurement != null) {
-      VerdictChecker.checkEvidence(
-          verdict, measurement, getEvidence(measurement), scheduler.getMillis());
+      JudgedRead evidence = findingChecker.getRead(measurement.sourceAgent());
+      VerdictChecker.checkEvidence(verdict, measurement, evidence, scheduler.getMillis());
+      if (isLeader) {
+        leaderEvidenceMillis = Math.max(leaderEvidenceMillis, evidence.getRead().millis());
+      }
     }
   }
 
   @Override
   public void observeReply(Verdict verdict, long requestMillis) {
     lastReply = verdict;
+    caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
+    Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
+        verdict.status() != Status.UNKNOWN
+            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS,
+        verdict::toString);
     if (verdict.problem() != null && verdict.problem().reason() == Reason.NO_QUORUM) {
-      resetReplyCounts();
       return;
     }
-    findingChecker.checkFindingsAreKept(verdict, requestMillis, scheduler.getMillis());
-    findingChecker.checkGapsAreReported(verdict);
+    Invariant.P4_REPLY_LISTS_OPEN_FINDINGS.check(
+        verdict.findings().stream()
+            .map(Finding::id)
+            .toList()
+            .containsAll(findingChecker.listIdsOpenSince(requestMillis)),
+        verdict::toString);
     Measurement measurement = verdict.measurement();
-    if (areWallClocksEqual && measurement != null && VerdictChecker.isHealthy(verdict)) {
-      VerdictChecker.checkLag(verdict, measurement, getEvidence(measurement));
+    if (measurement != null && VerdictChecker.isHealthy(verdict)) {
+      Invariant.P2_LATE_KEY_IS_OVERDUE.check(
+          !clocks.hasKeyLateFor(DETECTION_TIMEOUT_MILLIS), verdict::toString);
+      if (areWallClocksEqual) {
+        VerdictChecker.checkLag(
+            verdict, measurement, findingChecker.getRead(measurement.sourceAgent()));
+      }
     }
-    caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
-    completeReplyCount = findingChecker.areAllGapsReported(verdict) ? completeReplyCount + 1 : 0;
   }
 
-  private JudgedRead getEvidence(Measurement measurement) {
-    return Objects.requireNonNull(readsByLabel.get(measurement.sourceAgent()));
+  /** Returns whether anything is amiss but lag and the loss of one source agent. */
+  private boolean hasUnknownCause() {
+    GapOracle oracle = cluster.getStore().getOracle();
+    long watermark = clocks.getWatermark();
+    long inFlightSinceMillis = scheduler.getMillis() - 1_000;
+    return !isAuditing()
+        || !cluster.areMonitorsConnected()
+        || cluster.getStore().getWatermark() > cluster.source.getLog().getHead()
+        || !decidability.hasHistoryAbove(Math.max(Positions.BEFORE_FIRST, watermark))
+        || IntStream.range(0, cluster.parameters.keyCount)
+            .anyMatch(
+                key ->
+                    oracle.getValidUntil(key) == Positions.NONE
+                        || (oracle.isGap(key)
+                            && oracle.getGapStartMillis(key) < inFlightSinceMillis)
+                        || !decidability.isDecidable(key, watermark));
   }
 }

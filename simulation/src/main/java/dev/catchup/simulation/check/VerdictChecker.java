@@ -33,7 +33,7 @@ final class VerdictChecker {
 
   static void checkEvidence(
       Verdict verdict, Measurement measurement, JudgedRead evidence, long nowMillis) {
-    StoreRead read = evidence.read();
+    StoreRead read = evidence.getRead();
     long ageMillis = nowMillis - read.millis();
     long verified = measurement.verifiedPosition();
     Supplier<String> detail =
@@ -68,7 +68,7 @@ final class VerdictChecker {
     long maxMillis =
         evidence.measureLagMillis(measurement.verifiedPosition())
             + evidence.millis()
-            - evidence.read().millis();
+            - evidence.getRead().millis();
     long maxLagMillis = Parameters.MAX_LAG.toMillis();
     boolean isUnderstated =
         verdict.status() == Status.CAUGHT_UP && trueMillis > maxLagMillis + LAG_TOLERANCE_MILLIS;

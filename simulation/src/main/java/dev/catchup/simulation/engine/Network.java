@@ -41,6 +41,15 @@ public final class Network {
     links.forEach(blockedLinks::remove);
   }
 
+  /** Returns whether a call between the two nodes would now be answered in time. */
+  public boolean isConnected(Node from, Node to) {
+    return faultProbability == 0
+        && from.isResponsive()
+        && to.isResponsive()
+        && !isBlocked(from, to)
+        && !isBlocked(to, from);
+  }
+
   public void send(Node from, Node to, Runnable receive) {
     send(from, to, to.getIncarnation(), receive);
   }

@@ -31,6 +31,11 @@ public class Node implements Environment {
     return isRunning;
   }
 
+  /** Returns whether a process is running, and is not paused. */
+  public final boolean isResponsive() {
+    return isRunning && pausedUntilMillis <= scheduler.getMillis();
+  }
+
   /** Starts a new process, unless one is running. */
   public final void start() {
     if (!isRunning) {
@@ -89,7 +94,8 @@ public class Node implements Environment {
   /** Runs after each event of this node. */
   protected void finishEvent() {}
 
-  final int getIncarnation() {
+  /** Returns a number that changes whenever a process ends. */
+  public final int getIncarnation() {
     return incarnation;
   }
 

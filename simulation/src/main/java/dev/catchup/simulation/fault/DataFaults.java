@@ -1,11 +1,14 @@
 package dev.catchup.simulation.fault;
 
+import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.store.Applier;
 import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.LogEntry;
+import dev.catchup.simulation.store.LogEntry.Operation;
 import dev.catchup.simulation.store.Row;
+import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.simulation.store.SourceStore;
 import dev.catchup.simulation.store.StoreRead;
 import dev.catchup.spi.Positions;
@@ -14,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Injects the faults of the copy, its applier and the source log. */
 public final class DataFaults {
@@ -38,7 +40,9 @@ public final class DataFaults {
     SET_RATE,
     SOURCE_FAILOVER,
     REWRITE_RECORD,
-    RECREATE_SOURCE
+    RECREATE_SOURCE,
+    COMMIT_UNDECODABLE_RECORD,
+    REMOVE_ENTRIES
   }
 
   private static final int MAX_REWRITE_MILLIS = 900;
@@ -55,7 +59,7 @@ public final class DataFaults {
     this.random = random;
     scheduler = cluster.scheduler;
     source = cluster.source;
-    keyCount = cluster.parameters.keyCount();
+    keyCount = cluster.parameters.keyCount;
   }
 
   /** Injects a random fault, which is over within {@code maxDurationMillis}; its damage stays. */
@@ -79,46 +83,75 @@ public final class DataFaults {
       }
       case DELETE_RECORD -> damageRecords(count, _ -> Row.ABSENT);
       case CORRUPT_RECORD ->
-          damageRecords(count, row -> row.isAbsent() ? row : createForeignRow(row.position()));
+          damageRecords(count, row -> row.isAbsent() ? row : Row.createForeign(row.position()));
       case INSERT_UNEXPECTED_RECORD ->
-          damageRecords(count, _ -> createForeignRow(random.nextLong(getHead() + 2)));
+          damageRecords(count, _ -> Row.createForeign(random.nextLong(getHead() + 2)));
       case DUPLICATE_RECORD ->
-          damageRecords(
-              count, row -> row.isAbsent() ? row : new Row(row.position(), row.value(), 2));
+          damageRecords(count, row -> row.isAbsent() ? row : row.withDuplicateRow());
       case FLIP_STORED_BIT ->
           damageRecords(
               8,
               row ->
                   random.nextBoolean() || row.isAbsent()
                       ? Row.ABSENT
-                      : createForeignRow(row.position()));
+                      : Row.createForeign(row.position()));
       case RESTORE_OLD_SNAPSHOT -> scheduleRestore(durationMillis);
       case REWIND_WATERMARK ->
           applier.restartAt(
               Math.max(Positions.BEFORE_FIRST, applier.findContiguousPosition() - 4L * count));
       case ADVANCE_WATERMARK -> advanceCursor(applier.getCursor() + count);
       case DELAY_APPLY -> {
-        applier.setDelay(random.nextLong(40_000));
-        scheduler.schedule(durationMillis, () -> applier.setDelay(0));
+        applier.setDelay(random.nextLong(70_000));
+        scheduler.schedule(
+            durationMillis, () -> applier.setDelay(cluster.parameters.applyDelayMillis));
       }
       case STALL_WORKER ->
-          applier.stallWorker(random.nextInt(cluster.parameters.workerCount()), durationMillis);
+          applier.stallWorker(random.nextInt(cluster.parameters.workerCount), durationMillis);
       case REPAIR -> random.ints(4L * count, 0, keyCount).forEach(this::repairRecord);
       case SET_RATE -> source.setWriteInterval(100 << random.nextInt(12));
       case SOURCE_FAILOVER ->
           damageRecords(
-              Math.min(count, 3), _ -> createForeignRow(getHead() + random.nextInt(1, 4)));
+              Math.min(count, 3), _ -> Row.createForeign(getHead() + random.nextInt(1, 4)));
       case REWRITE_RECORD -> random.ints(count, 0, keyCount).forEach(this::rewriteRecord);
       case RECREATE_SOURCE -> recreateSource(durationMillis);
+      case COMMIT_UNDECODABLE_RECORD ->
+          source.commitEntry(
+              random.nextInt(keyCount),
+              Operation.UNDECODABLE_WRITE,
+              random.nextInt(cluster.parameters.valueCount));
+      case REMOVE_ENTRIES -> removeEntries();
     }
   }
 
-  /** Rewrites every record from the source, and lets the applier continue from its head. */
+  /** Rewrites every record, in the source and then in the copy, whose applier continues there. */
   public void repairCopy() {
     cluster.getApplier().clearSkipRules();
     cluster.getApplier().stop();
-    IntStream.range(0, keyCount).forEach(this::repairRecord);
+    for (int key = 0; key < keyCount; key++) {
+      // Only a new version tells an agent of a key that it cannot decode, or that was trimmed.
+      SourceLog log = source.getLog();
+      if (log.findEntryAsOf(key, Positions.MAX)
+          .filter(
+              entry ->
+                  entry.operation() == Operation.UNDECODABLE_WRITE
+                      || entry.position() <= log.getTrimmedThrough())
+          .isPresent()) {
+        source.commitWrite(key);
+      }
+      repairRecord(key);
+    }
+    cluster.getApplier().setDelay(0);
     cluster.getApplier().restartAt(getHead());
+  }
+
+  private void removeEntries() {
+    SourceLog log = source.getLog();
+    switch (cluster.parameters.sourceKind) {
+      case LOG ->
+          log.trimThrough(log.findHeadAt(scheduler.getMillis() - random.nextLong(2_000, 40_000)));
+      case UNCLEANED_LOG, COMPACTED_LOG -> log.removeTombstones();
+      case TABLE, TABLE_WITH_DURABLE_SLOTS -> source.rewriteTable();
+    }
   }
 
   private void skipEntries(int count, Predicate<LogEntry> filter) {
@@ -138,11 +171,7 @@ public final class DataFaults {
   private void damageRecords(int count, UnaryOperator<Row> damage) {
     random
         .ints(count, 0, keyCount)
-        .forEach(
-            key -> {
-              getStore().getOracle().markDamaged(key, getHead());
-              getStore().putRow(key, damage.apply(getStore().getRow(key)));
-            });
+        .forEach(key -> getStore().damageRow(key, damage.apply(getStore().getRow(key)), getHead()));
   }
 
   private void repairRecord(int key) {
@@ -184,9 +213,11 @@ public final class DataFaults {
           for (int key = 0; key < keyCount; key++) {
             // Without a contiguous watermark, a record that vanishes is not known to be on its way.
             boolean isLost =
-                !cluster.parameters.isWatermarkContiguous() && backup.rows().get(key).isAbsent();
-            getStore().getOracle().markDamaged(key, isLost ? getHead() : position);
-            getStore().putRow(key, backup.rows().get(key));
+                cluster.parameters.watermarkKind != WatermarkKind.CONTIGUOUS
+                    && backup.rows().get(key).isAbsent();
+            applier
+                .getStore()
+                .damageRow(key, backup.rows().get(key), isLost ? getHead() : position);
           }
         });
   }
@@ -202,16 +233,12 @@ public final class DataFaults {
     applier.stop();
     source.beginHistory();
     getStore().getOracle().markHistoryReplaced();
-    random.ints(random.nextInt(2 * keyCount), 0, keyCount).forEach(source::commitEntry);
+    random.ints(random.nextInt(2 * keyCount), 0, keyCount).forEach(source::commitTransaction);
     scheduler.schedule(delayMillis, () -> applier.restartAt(Positions.BEFORE_FIRST));
   }
 
-  private static Row createForeignRow(long position) {
-    return new Row(position, Row.FOREIGN_VALUE, 1);
-  }
-
   private CopyStore getStore() {
-    return cluster.getApplier().getStore();
+    return cluster.getStore();
   }
 
   private long getHead() {

@@ -5,7 +5,9 @@ import dev.catchup.simulation.engine.Network;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.node.CopyAgentNode;
 import dev.catchup.simulation.node.MonitorNode;
+import dev.catchup.simulation.node.SourceAgentNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,6 +21,10 @@ public final class NodeFaults {
     KILL_MONITORS,
     WIPE_DISK,
     RESTORE_OLD_DISK,
+    LOSE_SOURCE_AGENT_DISK,
+    LOSE_COPY_AGENT_DISK,
+    ROLLING_RESTART,
+    STARVE_AUDITOR,
     PAUSE,
     PARTITION,
     ONE_WAY_PARTITION,
@@ -26,9 +32,6 @@ public final class NodeFaults {
     SKEW_CLOCK,
     MOVE_SHARD
   }
-
-  /** Covers a poll that times out, and an election. */
-  private static final long RECOVERY_MILLIS = 8_000;
 
   /** A process takes longer to start than the interval at which monitors poll. */
   private static final long STARTUP_MILLIS = 600;
@@ -41,8 +44,6 @@ public final class NodeFaults {
   /** Only one monitor loses its disk: an entry that two of three have lost is gone. */
   private final MonitorNode fragileMonitor;
 
-  private long faultEndMillis;
-
   public NodeFaults(Cluster cluster, PromiseChecker checker, RandomGenerator random) {
     this.cluster = cluster;
     this.checker = checker;
@@ -50,16 +51,9 @@ public final class NodeFaults {
     scheduler = cluster.scheduler;
     fragileMonitor = pickElement(cluster.monitors);
     scheduler.schedule(random.nextLong(20_000), fragileMonitor::backUpDisk);
-  }
-
-  /** Returns whether every fault has ended, and the nodes have had time to reconnect. */
-  public boolean isRecovered() {
-    return isAuditResumed() && scheduler.getMillis() >= faultEndMillis + RECOVERY_MILLIS;
-  }
-
-  /** Returns whether a round has been completed that began after the last fault ended. */
-  public boolean isAuditResumed() {
-    return checker.getLastJudgedReadMillis() >= faultEndMillis;
+    scheduler.schedule(random.nextLong(70_000), () -> cluster.getOwner().getDisk().backUp());
+    cluster.sourceAgents.forEach(
+        agent -> scheduler.schedule(random.nextLong(70_000), agent.getDisk()::backUp));
   }
 
   /** Injects a random fault that ends within {@code maxDurationMillis}. */
@@ -70,19 +64,26 @@ public final class NodeFaults {
     Node node = pickElement(cluster.listNodes());
     scheduler.trace(
         () -> "fault %s node=%s durationMillis=%d".formatted(kind, node.getName(), durationMillis));
-    // The age of an unconfirmed gap is held in memory only, so simultaneous faults may lose it.
-    // Beyond the key limit, only one source agent holds it.
-    if (!isRecovered() || cluster.parameters.hasLowGapLimits()) {
-      cluster.getApplier().getStore().getOracle().resetDetectionClocks();
-    }
-    faultEndMillis =
-        Math.max(faultEndMillis, scheduler.getMillis() + durationMillis + STARTUP_MILLIS);
     switch (kind) {
       case KILL_NODE -> killNodes(List.of(node), durationMillis);
       case KILL_COPY_AGENT -> killNodes(List.of(cluster.getOwner()), durationMillis);
       case KILL_SOURCE_AGENTS -> killNodes(cluster.sourceAgents, durationMillis);
       case KILL_MONITORS -> killNodes(cluster.monitors, durationMillis);
       case WIPE_DISK, RESTORE_OLD_DISK -> loseDisk(kind == Kind.WIPE_DISK, durationMillis);
+      case LOSE_SOURCE_AGENT_DISK -> {
+        List<SourceAgentNode> agents =
+            random.nextInt(3) == 0
+                ? cluster.sourceAgents
+                : List.of(pickElement(cluster.sourceAgents));
+        killNodes(agents, durationMillis);
+        agents.forEach(agent -> agent.getDisk().replace(random.nextBoolean()));
+      }
+      case LOSE_COPY_AGENT_DISK -> {
+        killNodes(List.of(cluster.getOwner()), durationMillis);
+        cluster.getOwner().getDisk().replace(random.nextBoolean());
+      }
+      case ROLLING_RESTART -> restartAgents(durationMillis / 3);
+      case STARVE_AUDITOR -> starveAuditor(durationMillis);
       case PAUSE -> node.pause(durationMillis);
       case PARTITION, ONE_WAY_PARTITION ->
           partitionNode(node, kind == Kind.ONE_WAY_PARTITION, durationMillis);
@@ -99,6 +100,32 @@ public final class NodeFaults {
         if (cluster.canMoveShard() && !cluster.getApplier().isStopped()) {
           cluster.moveShard(durationMillis);
         }
+      }
+    }
+    checker.advanceClocks();
+  }
+
+  /** Stops and starts both source agents and then the copy agent, {@code intervalMillis} apart. */
+  public void restartAgents(long intervalMillis) {
+    long delayMillis = 0;
+    for (SourceAgentNode agent : cluster.sourceAgents) {
+      scheduler.schedule(delayMillis, agent::stop);
+      scheduler.schedule(delayMillis + STARTUP_MILLIS, agent::start);
+      delayMillis += intervalMillis;
+    }
+    CopyAgentNode owner = cluster.getOwner();
+    scheduler.schedule(delayMillis, owner::stop);
+    scheduler.schedule(delayMillis + STARTUP_MILLIS, owner::start);
+  }
+
+  /** Lets each process of the auditor run only now and then, as on an overloaded machine. */
+  public void starveAuditor(long durationMillis) {
+    for (Node node : cluster.listNodes()) {
+      for (long millis = 0; !node.equals(cluster.source) && millis < durationMillis; ) {
+        long pauseMillis =
+            Math.min(random.nextLong(250 << random.nextInt(6)), durationMillis - millis);
+        scheduler.schedule(millis, () -> node.pause(pauseMillis));
+        millis += pauseMillis + random.nextLong(1, 300);
       }
     }
   }

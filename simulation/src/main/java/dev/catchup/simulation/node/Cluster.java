@@ -6,12 +6,15 @@ import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.store.Applier;
+import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.SourceStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One view-shard with its source, two source agents, two copy hosts and three monitors. */
 public final class Cluster {
@@ -24,22 +27,17 @@ public final class Cluster {
   public final List<SourceAgentNode> sourceAgents;
   public final List<CopyAgentNode> copyAgents;
   public final List<MonitorNode> monitors;
-  final ClusterObserver observer;
   final CommittedLog committedLog = new CommittedLog();
   private final SplittableRandom random;
   private final List<Applier> appliers = new ArrayList<>();
+  private @Nullable ClusterObserver observer;
+  private long reloadEndMillis;
 
-  public Cluster(
-      Scheduler scheduler,
-      SplittableRandom random,
-      Parameters parameters,
-      SourceStore source,
-      ClusterObserver observer) {
+  public Cluster(Scheduler scheduler, SplittableRandom random, Parameters parameters) {
     this.scheduler = scheduler;
     this.random = random;
     this.parameters = parameters;
-    this.source = source;
-    this.observer = observer;
+    source = new SourceStore(scheduler, random.split(), parameters);
     network = new Network(random.split());
     sourceAgents =
         IntStream.range(0, 2)
@@ -53,15 +51,16 @@ public final class Cluster {
         IntStream.range(0, 3)
             .mapToObj(index -> new MonitorNode(index, this, random.split()))
             .toList();
+    buildCopy();
   }
 
-  /** Loads the source with most of the keys, and starts every node. */
-  public void start() {
-    for (int key = 0; key < parameters.keyCount() - 1; key++) {
-      source.commitEntry(key);
-    }
-    buildCopy();
-    listNodes().forEach(Node::start);
+  /** Must precede the start of any node. */
+  public void setObserver(ClusterObserver newObserver) {
+    observer = newObserver;
+  }
+
+  ClusterObserver getObserver() {
+    return Objects.requireNonNull(observer);
   }
 
   public List<Node> listNodes() {
@@ -70,9 +69,40 @@ public final class Cluster {
         .toList();
   }
 
+  /** Returns the source agents through which a round would now succeed. */
+  public List<SourceAgentNode> listUsableSourceAgents() {
+    return sourceAgents.stream()
+        .filter(
+            agent -> network.isConnected(agent, source) && network.isConnected(agent, getOwner()))
+        .toList();
+  }
+
+  /** Returns whether the source, a source agent, the copy agent and a quorum are all reachable. */
+  public boolean isAuditable() {
+    return scheduler.getMillis() >= reloadEndMillis
+        && !listUsableSourceAgents().isEmpty()
+        && monitors.stream()
+            .anyMatch(
+                monitor ->
+                    monitor.getRaft().hasQuorum() && network.isConnected(monitor, getOwner()));
+  }
+
+  /** Returns whether every monitor reaches the copy agent and the other monitors. */
+  public boolean areMonitorsConnected() {
+    return monitors.stream()
+        .allMatch(
+            monitor ->
+                network.isConnected(monitor, getOwner())
+                    && monitors.stream().allMatch(peer -> network.isConnected(monitor, peer)));
+  }
+
   /** Returns the applier of the present owner. */
   public Applier getApplier() {
     return appliers.getLast();
+  }
+
+  public CopyStore getStore() {
+    return getApplier().getStore();
   }
 
   public CopyAgentNode getOwner() {
@@ -89,6 +119,7 @@ public final class Cluster {
   public void moveShard(long maxReloadMillis) {
     getApplier().stop();
     buildCopy();
+    reloadEndMillis = scheduler.getMillis() + maxReloadMillis;
     copyAgents.forEach(
         agent -> agent.schedule(random.nextLong(maxReloadMillis), agent::loadConfiguration));
     monitors.forEach(
@@ -97,6 +128,5 @@ public final class Cluster {
 
   private void buildCopy() {
     appliers.add(new Applier(scheduler, random.split(), parameters, source));
-    observer.observeStore(getApplier().getStore());
   }
 }

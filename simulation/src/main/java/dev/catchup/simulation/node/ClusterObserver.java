@@ -1,23 +1,25 @@
 package dev.catchup.simulation.node;
 
-import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.simulation.store.CopyStore;
-import dev.catchup.simulation.store.StoreRead;
+import java.util.List;
+import java.util.Set;
 
 /** Receives what the nodes of a cluster do and answer. */
 public interface ClusterObserver {
-  void observeStore(CopyStore store);
+  void observeRound(RoundOutcome outcome);
+
+  /** Receives the position of a snapshot that no peer and no slot could have saved. */
+  void observeSnapshot(long position);
 
   /**
-   * Receives the result of a round, with the true state that it judged.
+   * Receives the open findings after each committed batch, once.
    *
-   * @param label unique; a verdict that rests on this result has it as the name of its source agent
+   * @param mergedIds the findings that the batch closed as merged
    */
-  void observeResult(String label, StoreRead read, AuditResult result);
+  void observeCommit(List<CommittedFinding> findings, Set<Long> mergedIds);
 
   /** Receives what a monitor would answer if it skipped the read barrier. */
-  void observeLocalVerdict(Verdict verdict);
+  void observeLocalVerdict(Verdict verdict, boolean isLeader);
 
   /** Receives the answer to a client's request that was sent at {@code requestMillis}. */
   void observeReply(Verdict verdict, long requestMillis);

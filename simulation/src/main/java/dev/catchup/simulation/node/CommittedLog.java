@@ -1,12 +1,67 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.verdict.Batch;
+import dev.catchup.core.verdict.Command;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Resolution;
+import dev.catchup.core.verdict.Round;
 import dev.catchup.simulation.check.Invariant;
+import dev.catchup.simulation.node.RoundOutcome.ConfirmedGap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** The entries that any monitor has ever applied. */
+/** The entries that any monitor has ever applied, and the keys of the findings in them. */
 final class CommittedLog {
   private final List<RaftEntry> entries = new ArrayList<>();
+  private final Map<Round, RoundOutcome> outcomesByRound = new HashMap<>();
+  private int observedIndex = -1;
+
+  void recordRound(Round round, RoundOutcome outcome) {
+    outcomesByRound.put(round, outcome);
+  }
+
+  /** Passes the findings after {@code batch} to {@code observer}, unless it has seen them. */
+  void publishFindings(int index, Batch batch, List<Finding> findings, ClusterObserver observer) {
+    if (index > observedIndex) {
+      observedIndex = index;
+      Set<Long> mergedIds =
+          batch.commands().stream()
+              .<Long>mapMulti(
+                  (command, ids) -> {
+                    if (command instanceof Command.CloseFinding close
+                        && close.resolution() == Resolution.MERGED) {
+                      ids.accept(close.findingId());
+                    }
+                  })
+              .collect(Collectors.toSet());
+      observer.observeCommit(findings.stream().map(this::describeFinding).toList(), mergedIds);
+    }
+  }
+
+  private CommittedFinding describeFinding(Finding finding) {
+    RoundOutcome outcome = Objects.requireNonNull(outcomesByRound.get(finding.round()));
+    GapGroup group = finding.group();
+    Map<Integer, Long> positionsByKey = new TreeMap<>();
+    for (ConfirmedGap gap : outcome.confirmedGaps()) {
+      if (gap.groupId() == group.id()) {
+        positionsByKey.put(gap.key(), gap.position());
+      }
+    }
+    return new CommittedFinding(
+        finding.id(),
+        outcome.label(),
+        group.fromPosition(),
+        group.toPosition(),
+        group.recordCount(),
+        positionsByKey);
+  }
 
   void recordEntry(RaftEntry entry) {
     if (entry.index == entries.size()) {

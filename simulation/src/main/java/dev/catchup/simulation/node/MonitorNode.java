@@ -44,10 +44,6 @@ public final class MonitorNode extends Node {
     raft = new RaftModel(this, cluster, random);
   }
 
-  public boolean isLeader() {
-    return isRunning() && raft.isLeader();
-  }
-
   public void backUpDisk() {
     backup = raft.getDisk();
   }
@@ -69,8 +65,9 @@ public final class MonitorNode extends Node {
               BARRIER_TIMEOUT_MILLIS,
               () -> {
                 if (requests.remove(request)) {
-                  cluster.observer.observeReply(
-                      getVerdict(OptionalLong.of(readNanos())), request.millis());
+                  cluster
+                      .getObserver()
+                      .observeReply(getVerdict(OptionalLong.of(readNanos())), request.millis());
                 }
               });
         });
@@ -88,6 +85,8 @@ public final class MonitorNode extends Node {
     if (entry.batch != null) {
       scheduler.trace(() -> getName() + " applies index=" + entry.index + " " + entry.batch);
       state.applyBatch(entry.batch, readNanos());
+      cluster.committedLog.publishFindings(
+          entry.index, entry.batch, state.listOpenFindings(), cluster.getObserver());
     }
     if (random.nextInt(4) == 0) {
       raft.setDisk(raft.getDisk().withSnapshot(entry, state.createSnapshot()));
@@ -119,7 +118,7 @@ public final class MonitorNode extends Node {
       state.planBatch(readNanos(), readWallMillis()).ifPresent(raft::appendEntry);
     }
     Verdict verdict = getVerdict(OptionalLong.empty());
-    cluster.observer.observeLocalVerdict(verdict);
+    cluster.getObserver().observeLocalVerdict(verdict, raft.isLeader());
     requests.removeIf(
         request -> {
           LogPosition applied = raft.getAppliedEntry().getPosition();
@@ -131,7 +130,7 @@ public final class MonitorNode extends Node {
                   .isPresent();
           if (isCurrent) {
             scheduler.trace(() -> getName() + " replies " + verdict);
-            cluster.observer.observeReply(verdict, request.millis());
+            cluster.getObserver().observeReply(verdict, request.millis());
           }
           return isCurrent;
         });

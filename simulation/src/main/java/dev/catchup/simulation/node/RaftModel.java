@@ -60,6 +60,18 @@ final class RaftModel {
     return isLeader;
   }
 
+  /** Returns whether this monitor leads, and a follower would now acknowledge its entries. */
+  boolean hasQuorum() {
+    return isLeader
+        && cluster.monitors.stream()
+            .anyMatch(
+                peer ->
+                    !peer.equals(node)
+                        && cluster.network.isConnected(node, peer)
+                        && peer.getRaft().isCaughtUp()
+                        && peer.getRaft().disk.term() == disk.term());
+  }
+
   /** Returns whether this monitor leads, and has applied all that it has appended. */
   boolean canAppend() {
     return isLeader && appliedEntry.equals(disk.lastEntry());

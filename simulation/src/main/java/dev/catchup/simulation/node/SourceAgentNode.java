@@ -1,6 +1,7 @@
 package dev.catchup.simulation.node;
 
 import dev.catchup.agent.source.FollowedShard;
+import dev.catchup.agent.source.SourceAccess;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.audit.ViewPolicy;
@@ -19,9 +20,12 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.SourceMessageProto;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
+import dev.catchup.simulation.engine.Parameters.SourceKind;
+import dev.catchup.simulation.engine.Parameters.WatermarkKind;
+import dev.catchup.simulation.node.RoundOutcome.ConfirmedGap;
+import dev.catchup.simulation.node.SourceFetch.Cursor;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.LogEntry;
-import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -36,13 +40,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link FollowedShard} as the source agent's follower, trim and request threads do. */
 public final class SourceAgentNode extends Node {
-  private record Fetch(
-      SourceLog log, long head, List<LogEntry> entries, boolean hasCompactedEntries) {}
+  /** The saved shard, with what the reader needs to continue. */
+  record Checkpoint(CheckpointBytes bytes, Cursor cursor, HistoryBounds bounds) {}
 
+  /** A reply, and for a judgement the keys that an export would then list. */
+  record Reply(SourceMessageProto message, List<ConfirmedGap> confirmedGaps) {}
+
+  private static final long CHECKPOINT_INTERVAL_MILLIS = 15_000;
   private static final long READ_TIMEOUT_MILLIS = 1_000;
   private static final long TRIM_INTERVAL_MILLIS = 2_000;
   private static final long SYNCHRONIZATION_TIMEOUT_MILLIS = 3_000;
-  private static final long CHUNK_BYTE_COUNT = ChangeHistory.computeChunkByteCount(1, 16);
+  private static final long CHUNK_BYTE_COUNT =
+      ChangeHistory.computeChunkByteCount(1, Parameters.SHORT_HISTORY_ENTRY_COUNT);
 
   private final Cluster cluster;
   private final ViewPolicy policy;
@@ -51,19 +60,36 @@ public final class SourceAgentNode extends Node {
   private final List<BooleanSupplier> waitingRequests = new ArrayList<>();
 
   private FollowedShard shard;
-  private @Nullable SourceShard state;
-  private long position;
+  private final Disk<Checkpoint> disk = new Disk<>();
+  private Cursor cursor = Cursor.NONE;
+  private HistoryBounds bounds = HistoryBounds.createComplete("");
   private boolean isReading;
+
+  /** The position through which the durable slot has released its entries. */
+  private long slotPosition = Positions.MAX;
 
   SourceAgentNode(int index, Cluster cluster, RandomGenerator random) {
     super("source-" + index, cluster.scheduler, random);
     this.cluster = cluster;
-    policy = new ViewPolicy(0, cluster.parameters.isWatermarkContiguous(), Parameters.GAP_TIMEOUT);
+    boolean isContiguous = cluster.parameters.watermarkKind == WatermarkKind.CONTIGUOUS;
+    policy = new ViewPolicy(0, isContiguous, Parameters.GAP_TIMEOUT);
     shard = new FollowedShard(createLimits(), this);
   }
 
-  public long getHistoryFloor() {
-    return state == null ? Positions.BEFORE_FIRST : state.getHistoryFloor();
+  public HistoryBounds getBounds() {
+    return bounds;
+  }
+
+  public Disk<?> getDisk() {
+    return disk;
+  }
+
+  /** Ends the process after a final checkpoint. */
+  public void stop() {
+    if (isResponsive()) {
+      writeCheckpoint();
+    }
+    kill();
   }
 
   AgentConfig createConfig() {
@@ -72,10 +98,7 @@ public final class SourceAgentNode extends Node {
   }
 
   void acceptMessage(
-      String agentName,
-      CopyMessageProto message,
-      long snapshotAgeMillis,
-      Consumer<SourceMessageProto> respond) {
+      String agentName, CopyMessageProto message, long snapshotAgeMillis, Consumer<Reply> respond) {
     FollowedShard.SessionKey key =
         new FollowedShard.SessionKey(Cluster.VIEW_SHARD.view(), agentName);
     long arrivalNanos = readNanos();
@@ -91,7 +114,16 @@ public final class SourceAgentNode extends Node {
               };
           if (reply != null) {
             scheduler.trace(() -> getName() + " sequence=" + decoded.sequence() + " " + reply);
-            respond.accept(AuditCodec.encodeSourceMessage(reply));
+            List<ConfirmedGap> gaps =
+                SourceAccess.listConfirmedKeys(shard, key).stream()
+                    .map(
+                        gap ->
+                            new ConfirmedGap(
+                                Keys.findKey(gap.evidence().key()),
+                                gap.groupId(),
+                                gap.evidence().position()))
+                    .toList();
+            respond.accept(new Reply(AuditCodec.encodeSourceMessage(reply), gaps));
           }
           return reply != null;
         };
@@ -104,16 +136,42 @@ public final class SourceAgentNode extends Node {
   @Override
   protected void initializeProcess() {
     shard = new FollowedShard(createLimits(), this);
-    state = null;
+    cursor = Cursor.NONE;
+    bounds = HistoryBounds.createComplete("");
     isReading = false;
     waitingRequests.clear();
-    Optional.ofNullable(cluster.parameters.compactionAge()).ifPresent(shard::setCompactionAge);
-    scheduleRepeatedly(Parameters.ROUND_INTERVAL_MILLIS / 2, this::readSource);
-    if (cluster.parameters.hasShortHistory()) {
-      scheduleRepeatedly(
-          TRIM_INTERVAL_MILLIS,
-          () -> shard.trimHistory(readNanos() - TimeUnit.SECONDS.toNanos(10), true));
+    Optional.ofNullable(disk.getContent()).ifPresent(this::restoreCheckpoint);
+    if (cluster.parameters.sourceKind.allowsCompaction()) {
+      shard.setCompactionAge(Parameters.COMPACTION_AGE);
     }
+    scheduleRepeatedly(Parameters.ROUND_INTERVAL_MILLIS / 2, this::readSource);
+    scheduleRepeatedly(CHECKPOINT_INTERVAL_MILLIS, this::writeCheckpoint);
+    long retentionMillis = Parameters.HISTORY_RETENTION.toMillis();
+    schedule(
+        retentionMillis,
+        () ->
+            scheduleRepeatedly(
+                TRIM_INTERVAL_MILLIS,
+                () ->
+                    shard.trimHistory(
+                        readNanos() - TimeUnit.MILLISECONDS.toNanos(retentionMillis), true)));
+  }
+
+  private void writeCheckpoint() {
+    if (SourceAccess.canWriteCheckpoint(shard)) {
+      CheckpointBytes bytes =
+          new CheckpointBytes(output -> SourceAccess.writeCheckpoint(shard, output));
+      disk.setContent(new Checkpoint(bytes, cursor, bounds));
+      slotPosition = cursor.position();
+    }
+  }
+
+  private void restoreCheckpoint(Checkpoint checkpoint) {
+    checkpoint
+        .bytes()
+        .restoreState(input -> SourceAccess.readCheckpoint(shard, input, createPool()));
+    cursor = checkpoint.cursor().withSlotId(Cursor.NO_SLOT);
+    bounds = checkpoint.bounds();
   }
 
   private void readSource() {
@@ -122,13 +180,12 @@ public final class SourceAgentNode extends Node {
     }
     isReading = true;
     long requestedNanos = readNanos();
-    String historyId = state == null ? "" : state.getHistoryId();
-    long lastPosition = position;
-    cluster.network.<Fetch>call(
+    Cursor from = cursor;
+    cluster.network.<SourceFetch>call(
         this,
         cluster.source,
         READ_TIMEOUT_MILLIS,
-        respond -> respond.accept(fetchEntries(historyId, lastPosition)),
+        respond -> respond.accept(SourceFetch.fetchEntries(cluster, from)),
         response -> {
           isReading = false;
           response.ifPresentOrElse(
@@ -138,45 +195,75 @@ public final class SourceAgentNode extends Node {
         });
   }
 
-  /** Runs on the source. */
-  private Fetch fetchEntries(String historyId, long lastPosition) {
-    SourceLog log = cluster.source.getLog();
-    List<LogEntry> entries =
-        new ArrayList<>(
-            log.listEntriesAbove(
-                log.getHistoryId().equals(historyId) ? lastPosition : Positions.BEFORE_FIRST));
-    boolean hasCompactedEntries =
-        entries.removeIf(entry -> log.isCompacted(entry, scheduler.getMillis()));
-    return new Fetch(log, log.getHead(), entries, hasCompactedEntries);
-  }
-
-  private void ingestEntries(Fetch fetch, long requestedNanos) {
-    if (state == null || !state.getHistoryId().equals(fetch.log().getHistoryId())) {
-      state =
-          new SourceShard(
-              fetch.log().getHistoryId(),
-              0,
-              1,
-              new ChunkPool(this::allocateExtent, CHUNK_BYTE_COUNT));
-      shard.beginHistory(state);
+  private void ingestEntries(SourceFetch fetch, long requestedNanos) {
+    updateBounds(fetch);
+    HistoryBounds start = fetch.start();
+    long head = fetch.cursor().position();
+    boolean isSnapshot = start != null && cluster.parameters.sourceKind.isTable();
+    if (start != null) {
+      scheduler.trace(() -> getName() + " begins " + start + ", and could know " + bounds);
+      SourceShard state =
+          new SourceShard(start.historyId(), start.trimmedThrough() + 1, 1, createPool());
+      if (isSnapshot) {
+        SourceAccess.beginSnapshot(shard, state, head);
+      } else {
+        shard.beginHistory(state);
+      }
     }
     for (LogEntry entry : fetch.entries()) {
-      long fingerprint =
-          entry.row().isAbsent()
-              ? Fingerprints.ABSENT
-              : Fingerprints.computeRowTerm(entry.row().value());
       shard.appendEntry(
-          entry.position(),
+          isSnapshot ? head : entry.position(),
           Keys.getId(entry.key()),
           Keys.encodeKey(entry.key()),
-          entry.isDelete() ? null : new long[] {fingerprint},
-          entry.wallMillis());
+          computeFingerprints(entry),
+          isSnapshot ? cluster.source.readWallMillis() : entry.wallMillis());
+      if (isSnapshot
+          && cursor.historyId().equals(fetch.cursor().historyId())
+          && entry.position() <= cursor.position()) {
+        SourceAccess.restorePosition(shard, Keys.getId(entry.key()));
+      }
     }
-    if (fetch.hasCompactedEntries()) {
-      shard.markCompacted(fetch.head());
+    if (fetch.compactedThrough() != Positions.NONE) {
+      shard.markCompacted(fetch.compactedThrough());
     }
-    position = fetch.head();
-    shard.markSynchronized(position, requestedNanos, "");
+    cursor = fetch.cursor();
+    shard.markSynchronized(head, requestedNanos, "");
+  }
+
+  /** Where a durable slot or the peer would have avoided a hole, the hole excuses nothing. */
+  private void updateBounds(SourceFetch fetch) {
+    HistoryBounds start = fetch.start();
+    Cursor withSlot = cursor.withSlotId(SourceFetch.getSlotId(cluster));
+    if ((start == null && fetch.compactedThrough() == Positions.NONE)
+        || (cluster.parameters.sourceKind == SourceKind.TABLE_WITH_DURABLE_SLOTS
+            && slotPosition <= cursor.position()
+            && SourceFetch.canContinue(cluster, withSlot))) {
+      return;
+    }
+    SourceAgentNode peer = cluster.sourceAgents.get(1 - cluster.sourceAgents.indexOf(this));
+    if (cluster.network.isConnected(this, peer)
+        && cluster.network.isConnected(peer, cluster.source)
+        && SourceFetch.canContinue(cluster, peer.cursor)
+        && SourceFetch.fetchEntries(cluster, peer.cursor).compactedThrough() == Positions.NONE) {
+      bounds = peer.bounds;
+    } else {
+      bounds = (start == null ? bounds : start).withCompactedThrough(fetch.compactedThrough());
+      cluster.getObserver().observeSnapshot(bounds.snapshotPosition());
+    }
+    slotPosition = fetch.cursor().position();
+  }
+
+  private static long @Nullable [] computeFingerprints(LogEntry entry) {
+    return switch (entry.operation()) {
+      case DELETE -> null;
+      case UNDECODABLE_WRITE -> new long[] {Fingerprints.UNDECODABLE};
+      case WRITE, FILTERED_WRITE ->
+          new long[] {entry.row().values().stream().mapToLong(Fingerprints::computeRowTerm).sum()};
+    };
+  }
+
+  private ChunkPool createPool() {
+    return new ChunkPool(this::allocateExtent, CHUNK_BYTE_COUNT);
   }
 
   private void retryRequests() {
@@ -185,13 +272,13 @@ public final class SourceAgentNode extends Node {
 
   /** Without extents, a history holds at most two chunks. */
   private Optional<MemorySegment> allocateExtent() {
-    return cluster.parameters.hasShortHistory()
+    return cluster.parameters.hasShortHistory
         ? Optional.empty()
         : Optional.of(MemorySegment.ofArray(new long[(int) CHUNK_BYTE_COUNT]));
   }
 
   private GapLimits createLimits() {
-    return cluster.parameters.hasLowGapLimits()
+    return cluster.parameters.hasLowGapLimit
         ? new GapLimits(new SharedLimit(4, 2), new SharedLimit(1, 1))
         : GapLimits.createForMemory(1 << 20);
   }

@@ -28,6 +28,7 @@ public final class Applier {
   private final List<Predicate<LogEntry>> skipRules = new ArrayList<>();
   private long cursor = Positions.BEFORE_FIRST;
   private long maxAppliedPosition = Positions.BEFORE_FIRST;
+  private SourceLog watermarkLog;
   private long delayMillis;
   private boolean isStopped;
 
@@ -37,11 +38,13 @@ public final class Applier {
     this.random = random;
     this.parameters = parameters;
     this.source = source;
-    store = new CopyStore(scheduler, source, parameters.keyCount());
-    workers = Stream.generate(Worker::new).limit(parameters.workerCount()).toList();
+    store = new CopyStore(scheduler, source, parameters);
+    delayMillis = parameters.applyDelayMillis;
+    watermarkLog = source.getLog();
+    workers = Stream.generate(Worker::new).limit(parameters.workerCount).toList();
     source.addListener(_ -> fetchEntries());
     scheduler.scheduleRepeatedly(
-        Math.max(500, parameters.watermarkIntervalMillis()),
+        Math.max(500, parameters.watermarkIntervalMillis),
         () -> {
           fetchEntries();
           saveWatermark();
@@ -118,7 +121,11 @@ public final class Applier {
         break;
       }
       cursor = entry.position();
-      if (!source.getLog().isCompacted(entry, nowMillis)) {
+      if (source.getLog().isDiscarded(entry)) {
+        store.getOracle().markDamaged(entry.key(), entry.position());
+      } else if (source.getLog().isCompacted(entry)) {
+        store.getOracle().markCompacted(entry);
+      } else {
         Worker worker = workers.get(entry.key() % workers.size());
         worker.queue.add(entry);
         scheduleWorker(worker);
@@ -130,7 +137,7 @@ public final class Applier {
     if (!worker.isScheduled && !worker.queue.isEmpty()) {
       worker.isScheduled = true;
       scheduler.schedule(
-          random.nextInt(parameters.maxApplyMillis()),
+          random.nextInt(parameters.maxApplyMillis),
           () -> {
             worker.isScheduled = false;
             applyBatch(worker);
@@ -141,12 +148,23 @@ public final class Applier {
   private void applyBatch(Worker worker) {
     int count = scheduler.getMillis() < worker.stalledUntilMillis ? 0 : random.nextInt(8, 64);
     for (; count > 0 && !worker.queue.isEmpty(); count--) {
+      if (parameters.rowCount > 1 && random.nextInt(8) == 0) {
+        applyFirstRow(worker.queue.element());
+        break;
+      }
       applyEntry(worker.queue.remove());
     }
-    if (parameters.watermarkIntervalMillis() == 0) {
+    if (parameters.watermarkIntervalMillis == 0 || !parameters.watermarkKind.isStored()) {
       saveWatermark();
     }
     scheduleWorker(worker);
+  }
+
+  /** Leaves the record half applied until the worker's next batch. */
+  private void applyFirstRow(LogEntry entry) {
+    if (skipRules.isEmpty()) {
+      store.putRow(entry.key(), store.getRow(entry.key()).withFirstRowOf(readRow(entry)));
+    }
   }
 
   private void applyEntry(LogEntry entry) {
@@ -155,16 +173,26 @@ public final class Applier {
       scheduler.trace(() -> "skip " + entry);
       store.getOracle().markDamaged(entry.key(), entry.position());
     } else {
-      store.putRow(
-          entry.key(),
-          parameters.isCoalescing() ? source.getLog().getLatestRow(entry.key()) : entry.row());
+      store.putRow(entry.key(), readRow(entry));
     }
   }
 
+  private Row readRow(LogEntry entry) {
+    return parameters.readsCurrentRow ? source.getLog().getLatestRow(entry.key()) : entry.row();
+  }
+
   private void saveWatermark() {
-    if (!isStopped) {
-      store.setWatermark(
-          parameters.isWatermarkContiguous() ? findContiguousPosition() : maxAppliedPosition);
+    if (isStopped) {
+      return;
     }
+    // An inferred watermark never falls within a history.
+    long floor = watermarkLog.equals(source.getLog()) ? store.getWatermark() : Positions.NONE;
+    watermarkLog = source.getLog();
+    store.setWatermark(
+        switch (parameters.watermarkKind) {
+          case CONTIGUOUS -> findContiguousPosition();
+          case MAX_APPLIED -> maxAppliedPosition;
+          case INFERRED, NONE -> Math.max(floor, maxAppliedPosition);
+        });
   }
 }

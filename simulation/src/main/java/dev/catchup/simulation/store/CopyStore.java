@@ -1,26 +1,32 @@
 package dev.catchup.simulation.store;
 
+import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.spi.Positions;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
-/** The records and the watermark of one copy of the view-shard. */
+/** The records, the watermark and the change feed of one copy of the view-shard. */
 public final class CopyStore {
+  /** One element of the change feed. */
+  public record Change(int key, Row row) {}
+
   private final Scheduler scheduler;
   private final SourceStore source;
   private final Row[] rows;
+  private final List<Change> changes = new ArrayList<>();
+  private final BitSet lostKeys = new BitSet();
   private final GapOracle oracle;
   private long watermark = Positions.BEFORE_FIRST;
-  private long lowestWatermark = Positions.BEFORE_FIRST;
 
-  public CopyStore(Scheduler scheduler, SourceStore source, int keyCount) {
+  public CopyStore(Scheduler scheduler, SourceStore source, Parameters parameters) {
     this.scheduler = scheduler;
     this.source = source;
-    rows = new Row[keyCount];
+    rows = new Row[parameters.keyCount];
     Arrays.fill(rows, Row.ABSENT);
-    oracle = new GapOracle(scheduler, source, this, keyCount);
-    source.addListener(entry -> oracle.evaluateKey(entry.key()));
+    oracle = new GapOracle(scheduler, source, this, parameters);
   }
 
   public GapOracle getOracle() {
@@ -31,36 +37,45 @@ public final class CopyStore {
     return rows[key];
   }
 
+  /** Returns whether {@code key} is absent because a fault has removed its record. */
+  public boolean isLost(int key) {
+    return lostKeys.get(key);
+  }
+
+  /**
+   * Returns the stored watermark. For a copy without one, returns the highest position that its
+   * applier has ever reached, which the auditor is not told.
+   */
   public long getWatermark() {
     return watermark;
   }
 
-  /** Returns the lowest watermark since {@link #resetLowestWatermark}. */
-  public long getLowestWatermark() {
-    return lowestWatermark;
-  }
-
-  public void resetLowestWatermark() {
-    lowestWatermark = watermark;
+  /** Returns every write so far, as a live view. */
+  public List<Change> listChanges() {
+    return changes;
   }
 
   public void putRow(int key, Row row) {
-    scheduler.trace(() -> "store key=" + key + " " + row);
-    rows[key] = row;
-    oracle.evaluateKey(key);
+    lostKeys.set(key, lostKeys.get(key) && row.isAbsent());
+    writeRow(key, row);
+  }
+
+  /** Writes {@code row} as a fault that loses what the key held through {@code position}. */
+  public void damageRow(int key, Row row, long position) {
+    oracle.markDamaged(key, position);
+    lostKeys.set(key, row.isAbsent() && (lostKeys.get(key) || !rows[key].isAbsent()));
+    writeRow(key, row);
   }
 
   public void setWatermark(long position) {
     if (position != watermark) {
       scheduler.trace(() -> "store watermark=" + position);
       watermark = position;
-      lowestWatermark = Math.min(lowestWatermark, position);
       oracle.evaluateAllKeys();
     }
   }
 
   public StoreRead readState() {
-    oracle.evaluateAllKeys();
     SourceLog log = source.getLog();
     return new StoreRead(
         scheduler.getMillis(),
@@ -68,6 +83,17 @@ public final class CopyStore {
         watermark,
         log,
         log.getHead(),
-        oracle.listLastingGaps());
+        oracle.listMissingKeys(),
+        (BitSet) lostKeys.clone());
+  }
+
+  private void writeRow(int key, Row row) {
+    scheduler.trace(() -> "store key=" + key + " " + row);
+    // A delete of an absent record leaves nothing in a change feed.
+    if (!row.isAbsent() || !rows[key].isAbsent()) {
+      changes.add(new Change(key, row));
+    }
+    rows[key] = row;
+    oracle.evaluateKey(key);
   }
 }

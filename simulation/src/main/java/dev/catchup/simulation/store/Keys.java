@@ -5,11 +5,16 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.spi.KeyId;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Converts between the simulation's key numbers and the product's key IDs. */
 public final class Keys {
-  private static final List<KeyId> IDS = IntStream.range(0, 64).mapToObj(Keys::hashKey).toList();
+  private static final List<KeyId> IDS = IntStream.range(0, 2048).mapToObj(Keys::hashKey).toList();
+  private static final Map<KeyId, Integer> KEYS_BY_ID =
+      IntStream.range(0, IDS.size()).boxed().collect(Collectors.toMap(IDS::get, key -> key));
 
   private Keys() {}
 
@@ -22,7 +27,7 @@ public final class Keys {
   }
 
   public static int findKey(KeyId id) {
-    return IDS.indexOf(id);
+    return Objects.requireNonNull(KEYS_BY_ID.get(id));
   }
 
   private static KeyId hashKey(int key) {

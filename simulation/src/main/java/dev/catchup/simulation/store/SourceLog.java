@@ -1,25 +1,26 @@
 package dev.catchup.simulation.store;
 
-import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.spi.Positions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** One history of the source shard. It keeps every entry, so it defines what is correct. */
+/**
+ * One history of the source shard. It remembers every entry, also those that readers no longer
+ * receive, so it defines what is correct.
+ */
 public final class SourceLog {
   private final String historyId;
-  private final @Nullable Duration compactionAge;
   private final List<LogEntry> entries = new ArrayList<>();
   private final List<List<LogEntry>> entriesByKey;
+  private long trimmedThrough = Positions.BEFORE_FIRST;
+  private long compactedThrough = Positions.BEFORE_FIRST;
+  private long tombstonesRemovedThrough = Positions.BEFORE_FIRST;
 
-  SourceLog(String historyId, Parameters parameters) {
+  SourceLog(String historyId, int keyCount) {
     this.historyId = historyId;
-    compactionAge = parameters.compactionAge();
-    entriesByKey =
-        Stream.<List<LogEntry>>generate(ArrayList::new).limit(parameters.keyCount()).toList();
+    entriesByKey = Stream.<List<LogEntry>>generate(ArrayList::new).limit(keyCount).toList();
   }
 
   public String getHistoryId() {
@@ -28,6 +29,22 @@ public final class SourceLog {
 
   public long getHead() {
     return entries.isEmpty() ? Positions.BEFORE_FIRST : entries.getLast().position();
+  }
+
+  /** Returns the head as of {@code millis}. */
+  public long findHeadAt(long millis) {
+    for (LogEntry entry : entries.reversed()) {
+      if (entry.millis() <= millis) {
+        return entry.position();
+      }
+    }
+    return Positions.BEFORE_FIRST;
+  }
+
+  /** Returns the highest position that at least {@code entryCount} entries follow. */
+  public long findPositionBeforeLast(int entryCount) {
+    int index = entries.size() - entryCount - 1;
+    return index < 0 ? Positions.BEFORE_FIRST : entries.get(index).position();
   }
 
   public List<LogEntry> listEntries(int key) {
@@ -43,15 +60,59 @@ public final class SourceLog {
     return entries.subList(index, entries.size());
   }
 
+  /** Returns the entry that defines {@code key} as of {@code position}. */
+  public Optional<LogEntry> findEntryAsOf(int key, long position) {
+    for (LogEntry entry : listEntries(key).reversed()) {
+      if (entry.position() <= position) {
+        return Optional.of(entry);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether {@code key} was written above {@code from}, through {@code to}. */
+  public boolean isWrittenBetween(int key, long from, long to) {
+    return from < to && findEntryAsOf(key, to).filter(entry -> entry.position() > from).isPresent();
+  }
+
   public Row getLatestRow(int key) {
     return listEntries(key).isEmpty() ? Row.ABSENT : listEntries(key).getLast().row();
   }
 
-  /** Returns whether a consumer no longer receives {@code entry}. */
-  public boolean isCompacted(LogEntry entry, long nowMillis) {
-    return compactionAge != null
-        && nowMillis - entry.millis() > compactionAge.toMillis()
-        && listEntries(entry.key()).getLast().position() > entry.position();
+  public long getTrimmedThrough() {
+    return trimmedThrough;
+  }
+
+  public long getCompactedThrough() {
+    return compactedThrough;
+  }
+
+  /** Removes every entry through {@code position}, as retention does. */
+  public void trimThrough(long position) {
+    trimmedThrough = Math.max(trimmedThrough, position);
+  }
+
+  /** Removes each entry that another one through {@code position} has superseded. */
+  public void compactThrough(long position) {
+    compactedThrough = Math.max(compactedThrough, position);
+  }
+
+  /** Removes the deletes that compaction has kept. */
+  public void removeTombstones() {
+    tombstonesRemovedThrough = compactedThrough;
+  }
+
+  /** Returns whether compaction has removed {@code entry} in favor of a later one. */
+  public boolean isCompacted(LogEntry entry) {
+    return isWrittenBetween(entry.key(), entry.position(), compactedThrough);
+  }
+
+  /** Returns whether {@code entry} was removed, though no later entry may stand for it. */
+  public boolean isDiscarded(LogEntry entry) {
+    return entry.position() <= trimmedThrough
+        || (entry.position() <= tombstonesRemovedThrough
+            && entry.operation() == LogEntry.Operation.DELETE
+            && !isCompacted(entry));
   }
 
   /**

@@ -1,16 +1,17 @@
 package dev.catchup.simulation.store;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The true state of a copy at one instant.
  *
  * @param rows by key
+ * @param watermark see {@link CopyStore#getWatermark}
  * @param log the source's history at that instant
  * @param head the source's head at that instant
- * @param lastingGaps for each gap that the auditor must have seen by now, its key and up to where
- *     that is correct
+ * @param missingKeys the gaps that a fault has caused, or that have lasted for {@code gap_timeout}
+ * @param lostKeys the keys that are absent because a fault has removed their records
  */
 public record StoreRead(
     long millis,
@@ -18,4 +19,5 @@ public record StoreRead(
     long watermark,
     SourceLog log,
     long head,
-    Map<Integer, Long> lastingGaps) {}
+    BitSet missingKeys,
+    BitSet lostKeys) {}

@@ -1,0 +1,116 @@
+package dev.catchup.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.verdict.Status;
+import dev.catchup.simulation.engine.Node;
+import dev.catchup.simulation.engine.Parameters.SourceKind;
+import dev.catchup.simulation.engine.Parameters.WatermarkKind;
+import dev.catchup.simulation.store.Row;
+import java.util.Map;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A copy that is behind is LAGGING, and its damage is named in time, at its true position. */
+@Disabled("The gap trackers violate the invariants")
+class LaggingCopyTest {
+  /** What happens to the auditor or to the source while the copy is behind. */
+  enum Event {
+    ROLLING_RESTART,
+    KILL_SOURCE_AGENTS,
+    RESTART_SOURCE
+  }
+
+  private static final int HOT_KEY_COUNT = 4;
+
+  @Test
+  void namesHotKeyWhoseWritesAreDroppedUnderPolicyWithoutCleaning() {
+    Scenario scenario = startLaggingCopy(SourceKind.UNCLEANED_LOG, 40);
+
+    scenario.applier.addSkipRule(entry -> entry.key() == 0);
+    scenario.advanceSeconds(62);
+
+    assertThat(scenario.listMissingKeys()).containsOnlyKeys(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNCLEANED_LOG", "COMPACTED_LOG"})
+  void namesRewrittenRecordThatStoppedCopyLosesUnderCompaction(SourceKind sourceKind) {
+    Scenario scenario = startLaggingCopy(sourceKind, 0);
+    scenario.applier.setDelay(Long.MAX_VALUE);
+    scenario.advanceSeconds(40);
+
+    long position = scenario.deleteRecord(0);
+    scenario.advanceSeconds(62);
+
+    assertThat(scenario.listMissingKeys()).isEqualTo(Map.of(0, position));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE, ROLLING_RESTART, 40",
+    "TABLE_WITH_DURABLE_SLOTS, ROLLING_RESTART, 40",
+    "TABLE_WITH_DURABLE_SLOTS, KILL_SOURCE_AGENTS, 40",
+    "TABLE_WITH_DURABLE_SLOTS, RESTART_SOURCE, 40",
+    "LOG, ROLLING_RESTART, 600",
+    "COMPACTED_LOG, ROLLING_RESTART, 5"
+  })
+  void keepsTheHistoryThatTheCopyNeeds(SourceKind sourceKind, Event event, int lagSeconds) {
+    Scenario scenario = startLaggingCopy(sourceKind, lagSeconds);
+    scenario.applier.setDelay(Long.MAX_VALUE);
+    scenario.advanceSeconds(10);
+
+    switch (event) {
+      case ROLLING_RESTART -> scenario.world.nodeFaults.restartAgents(5_000);
+      case KILL_SOURCE_AGENTS -> scenario.cluster.sourceAgents.forEach(Node::kill);
+      case RESTART_SOURCE -> scenario.source.kill();
+    }
+    scenario.advanceSeconds(event == Event.ROLLING_RESTART ? 12 : 3);
+    scenario.startNodes();
+    assertThat(scenario.recordStatuses(20)).containsOnly(Status.LAGGING);
+
+    long position = scenario.store.getRow(1).position();
+    scenario.store.damageRow(1, Row.createForeign(position), position);
+    scenario.advanceSeconds(60);
+    assertThat(scenario.listMissingKeys()).isEqualTo(Map.of(1, position));
+
+    scenario.repairRecord(1);
+    scenario.advanceSeconds(5);
+    assertThat(scenario.recordStatuses(5)).containsOnly(Status.LAGGING);
+  }
+
+  @Test
+  void blamesNoDelayOfStarvedAuditorOnTheCopy() {
+    for (long seed = 0; seed < 20; seed++) {
+      Scenario scenario =
+          new Scenario(seed, parameters -> parameters.writeIntervalMillis = 100).startNodes();
+
+      scenario.world.nodeFaults.starveAuditor(120_000);
+
+      assertThat(scenario.recordStatuses(120))
+          .as("seed=%d", seed)
+          .isSubsetOf(Status.CAUGHT_UP, Status.UNKNOWN);
+      scenario.advanceSeconds(20);
+      assertThat(scenario.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    }
+  }
+
+  private static Scenario startLaggingCopy(SourceKind sourceKind, int lagSeconds) {
+    Scenario scenario =
+        new Scenario(
+                0,
+                parameters -> {
+                  parameters.sourceKind = sourceKind;
+                  parameters.watermarkKind = WatermarkKind.CONTIGUOUS;
+                  parameters.hasPositions = !sourceKind.isTable();
+                })
+            .startNodes();
+    scenario.repeatWrite(250, count -> scenario.source.commitWrite(count % HOT_KEY_COUNT));
+    scenario.applier.setDelay(1_000L * lagSeconds);
+    scenario.advanceSeconds(lagSeconds + 10);
+    return scenario;
+  }
+}
