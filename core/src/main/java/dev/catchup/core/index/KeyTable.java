@@ -50,6 +50,11 @@ public final class KeyTable {
     return size;
   }
 
+  /** Makes room for the keys of {@code other}. In its slot order they would otherwise cluster. */
+  public void reserveCapacityOf(KeyTable other) {
+    resize(Math.max(capacity, other.capacity));
+  }
+
   /** Starts loading the slots in which some keys are most likely, without waiting for them. */
   public void prefetchKeys(long[] keyHighs, int keyCount) {
     // Few instructions per key let the processor overlap many cache misses.

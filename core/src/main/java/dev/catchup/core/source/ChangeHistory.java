@@ -26,26 +26,30 @@ public final class ChangeHistory {
   private static final int POSITION = 2;
   private static final int COMMIT_NANOS = 3;
   private static final int PREVIOUS_POSITION = 4;
+
+  /** The index of the key's previous entry, shifted left to make room for the flags. */
   private static final int PREVIOUS_INDEX = 5;
+
+  private static final int FLAG_BIT_COUNT = 2;
+  private static final long IS_DELETE = 1;
+  private static final long WAS_DELETED = 2;
 
   /** Per projection, the entry's fingerprint and then the previous one. */
   private static final int FINGERPRINTS = 6;
 
   private record Chunk(MemorySegment memory, boolean isPooled) {}
 
-  private final ChunkPool pool;
-  private final int entryWordCount;
-  private final int chunkShift;
   private final List<Chunk> chunks = new ArrayList<>();
+  private ChunkPool pool;
+  private int entryWordCount;
+  private int chunkShift;
   private long firstChunkNumber;
   private long firstIndex;
   private long endIndex;
 
   ChangeHistory(ChunkPool pool, int projectionCount) {
     this.pool = pool;
-    entryWordCount = FINGERPRINTS + 2 * projectionCount;
-    long entriesPerChunk = pool.getChunkByteCount() / Long.BYTES / entryWordCount;
-    chunkShift = Long.numberOfTrailingZeros(Long.highestOneBit(entriesPerChunk));
+    setLayout(projectionCount);
   }
 
   /** Returns the size of a chunk for {@code entryCount} entries, which is a power of two. */
@@ -86,7 +90,17 @@ public final class ChangeHistory {
   }
 
   public long getPreviousIndex(long index) {
-    return getWord(index, PREVIOUS_INDEX);
+    return getWord(index, PREVIOUS_INDEX) >> FLAG_BIT_COUNT;
+  }
+
+  /** Tells a delete from a write that every projection excludes. */
+  public boolean isDelete(long index) {
+    return (getWord(index, PREVIOUS_INDEX) & IS_DELETE) != 0;
+  }
+
+  /** Returns whether the source had no record of the key before the entry. */
+  public boolean wasDeleted(long index) {
+    return (getWord(index, PREVIOUS_INDEX) & WAS_DELETED) != 0;
   }
 
   public long getPreviousFingerprint(long index, int projection) {
@@ -132,15 +146,63 @@ public final class ChangeHistory {
       long position,
       long commitNanos,
       long previousPosition,
-      long previousIndex) {
+      long previousIndex,
+      boolean wasDeleted) {
     long index = endIndex++;
     setWord(index, KEY_HIGH, keyHigh);
     setWord(index, KEY_LOW, keyLow);
     setWord(index, POSITION, position);
     setWord(index, COMMIT_NANOS, commitNanos);
     setWord(index, PREVIOUS_POSITION, previousPosition);
-    setWord(index, PREVIOUS_INDEX, previousIndex);
+    setWord(
+        index, PREVIOUS_INDEX, previousIndex << FLAG_BIT_COUNT | (wasDeleted ? WAS_DELETED : 0));
     return index;
+  }
+
+  void setDelete(long index, boolean isDelete) {
+    long word = getWord(index, PREVIOUS_INDEX);
+    setWord(index, PREVIOUS_INDEX, isDelete ? word | IS_DELETE : word & ~IS_DELETE);
+  }
+
+  /** Moves the entries to the returned history. This one is empty, and has a new layout. */
+  ChangeHistory detachEntries(ChunkPool newPool, int projectionCount) {
+    ChangeHistory detached = new ChangeHistory(pool, (entryWordCount - FINGERPRINTS) / 2);
+    detached.chunks.addAll(chunks);
+    detached.firstChunkNumber = firstChunkNumber;
+    detached.firstIndex = firstIndex;
+    detached.endIndex = endIndex;
+    chunks.clear();
+    pool = newPool;
+    setLayout(projectionCount);
+    restartAt(firstIndex);
+    return detached;
+  }
+
+  /**
+   * Moves the first entry of {@code detached} here. Requires a successful {@link #reserveEntry}.
+   *
+   * @param oldProjections for each projection its index in {@code detached}, or -1
+   */
+  void moveFirstEntry(ChangeHistory detached, int[] oldProjections) {
+    long index = endIndex++;
+    for (int word = 0; word < FINGERPRINTS; word++) {
+      setWord(index, word, detached.getWord(index, word));
+    }
+    for (int projection = 0; projection < oldProjections.length; projection++) {
+      int old = oldProjections[projection];
+      setFingerprint(index, projection, old < 0 ? 0 : detached.getFingerprint(index, old));
+      setPreviousFingerprint(
+          index, projection, old < 0 ? 0 : detached.getPreviousFingerprint(index, old));
+    }
+    detached.dropEntriesBefore(endIndex);
+  }
+
+  /** Drops every entry. The next one gets {@code index}. */
+  void restartAt(long index) {
+    releaseMemory();
+    firstIndex = index;
+    endIndex = index;
+    firstChunkNumber = index >>> chunkShift;
   }
 
   void setFingerprint(long index, int projection, long fingerprint) {
@@ -166,26 +228,25 @@ public final class ChangeHistory {
     releaseChunks(chunks.size());
   }
 
-  /** Writes the entries from {@code startIndex} on. */
-  void writeCheckpoint(CheckpointOutput output, long startIndex) throws IOException {
-    output.writeLong(startIndex);
-    output.writeLong(endIndex - startIndex);
-    for (long index = startIndex; index < endIndex; index = getChunkEnd(index)) {
-      output.writeSegment(sliceChunk(index, endIndex));
+  /** Writes the number of the entries in a range, and then the entries. */
+  void writeEntries(CheckpointOutput output, long startIndex, long limitIndex) throws IOException {
+    output.writeLong(limitIndex - startIndex);
+    for (long index = startIndex; index < limitIndex; index = getChunkEnd(index)) {
+      output.writeSegment(sliceChunk(index, limitIndex));
     }
   }
 
-  /** Fills an empty history, and adds {@code shiftNanos} to each commit time. */
-  void readCheckpoint(CheckpointInput input, long shiftNanos) throws IOException {
-    long startIndex = input.readPosition();
-    CheckpointInput.checkValue(startIndex >= 0, "entry index", startIndex);
-    firstIndex = startIndex;
-    endIndex = startIndex;
-    firstChunkNumber = startIndex >>> chunkShift;
-    long savedEndIndex = startIndex + input.readCount((long) entryWordCount * Long.BYTES);
+  /**
+   * Appends what {@link #writeEntries} wrote, and adds {@code shiftNanos} to each commit time.
+   *
+   * @param chunkDropper drops the oldest chunk, if the pool is exhausted
+   */
+  void readEntries(CheckpointInput input, long shiftNanos, Runnable chunkDropper)
+      throws IOException {
+    long savedEndIndex = endIndex + input.readCount((long) entryWordCount * Long.BYTES);
     while (endIndex < savedEndIndex) {
-      if (!reserveEntry()) {
-        throw new IOException("its history exceeds history_max_size or the free disk space");
+      while (!reserveEntry()) {
+        chunkDropper.run();
       }
       input.readSegment(sliceChunk(endIndex, savedEndIndex));
       long chunkEnd = Math.min(getChunkEnd(endIndex), savedEndIndex);
@@ -202,6 +263,12 @@ public final class ChangeHistory {
     endIndex = index;
   }
 
+  private void setLayout(int projectionCount) {
+    entryWordCount = FINGERPRINTS + 2 * projectionCount;
+    long entriesPerChunk = pool.getChunkByteCount() / Long.BYTES / entryWordCount;
+    chunkShift = Long.numberOfTrailingZeros(Long.highestOneBit(entriesPerChunk));
+  }
+
   private long getChunkEnd(long index) {
     return ((index >>> chunkShift) + 1) << chunkShift;
   }
@@ -214,6 +281,9 @@ public final class ChangeHistory {
   }
 
   private void releaseChunks(int chunkCount) {
+    if (chunkCount == 0) {
+      return;
+    }
     List<Chunk> released = chunks.subList(0, chunkCount);
     released.stream().filter(Chunk::isPooled).map(Chunk::memory).forEach(pool::releaseChunk);
     released.clear();

@@ -3,14 +3,12 @@ package dev.catchup.core.source;
 import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
-import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
-import dev.catchup.core.index.KeyNameStore;
-import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,29 +18,21 @@ import org.jspecify.annotations.Nullable;
  * yields its state as of any position from {@link #getHistoryFloor} on. Not thread-safe.
  */
 public final class SourceShard {
-  private static final int POSITION = 0;
-
-  /** The entry index plus one, so that the zero of a new slot reads as no entry. */
-  private static final int ENTRY_NUMBER = 1;
-
-  /** The offset in {@code keyNames}, shifted left; the low bit is set for a deleted key. */
-  private static final int NAME = 2;
-
-  private static final int FINGERPRINTS = 3;
-
   private final String historyId;
   private final long firstPosition;
-  private final int projectionCount;
-  private final KeyTable index;
+  private final KeyIndex index;
   private final ChangeHistory history;
-  private KeyNameStore keyNames = new KeyNameStore();
+  private final UndecodableReasons reasons = new UndecodableReasons();
+  private List<Long> projectionIds;
+  private long layoutVersion;
   private long lastPosition = Positions.BEFORE_FIRST;
+  private long lastTruncationPosition = Positions.NONE;
   private long historyFloor = Positions.BEFORE_FIRST;
   private long floorCommitNanos;
   private long snapshotPosition = Positions.NONE;
 
   /** The index of the shard that a snapshot replaces, until that snapshot ends. */
-  private @Nullable KeyTable previousIndex;
+  private @Nullable KeyIndex previousIndex;
 
   /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
   private @Nullable Long retainedDeleteNanos;
@@ -51,13 +41,67 @@ public final class SourceShard {
    * Creates an empty shard.
    *
    * @param firstPosition 0, or the position below which the log was trimmed before it was read
+   * @param projectionIds by projection index; equal in two processes only for equal projections
    */
-  public SourceShard(String historyId, long firstPosition, int projectionCount, ChunkPool pool) {
+  public SourceShard(
+      String historyId, long firstPosition, List<Long> projectionIds, ChunkPool pool) {
     this.historyId = historyId;
     this.firstPosition = firstPosition;
-    this.projectionCount = projectionCount;
-    index = new KeyTable(FINGERPRINTS + projectionCount);
-    history = new ChangeHistory(pool, projectionCount);
+    this.projectionIds = List.copyOf(projectionIds);
+    index = new KeyIndex(projectionIds.size());
+    history = new ChangeHistory(pool, projectionIds.size());
+  }
+
+  /** Creates an empty shard in which the ID of a projection is its index. */
+  public SourceShard(String historyId, long firstPosition, int projectionCount, ChunkPool pool) {
+    this(historyId, firstPosition, createProjectionIds(projectionCount), pool);
+  }
+
+  public static List<Long> createProjectionIds(int projectionCount) {
+    return LongStream.range(0, projectionCount).boxed().toList();
+  }
+
+  public List<Long> getProjectionIds() {
+    return projectionIds;
+  }
+
+  /** Returns a number that changes when stored fingerprints move, become invalid or are freed. */
+  public long getLayoutVersion() {
+    return layoutVersion;
+  }
+
+  /** Returns false for a projection that awaits a {@link ProjectionBackfill}, or does not exist. */
+  public boolean isProjectionBuilt(int projection) {
+    return projection < projectionIds.size() && index.isBuilt(projection);
+  }
+
+  /** States that the stored fingerprints of a projection no longer describe the source. */
+  public void invalidateProjection(int projection) {
+    index.setBuilt(projection, false);
+    layoutVersion++;
+  }
+
+  /**
+   * Adopts other projections, and moves the history to {@code pool}. Those that the shard has keep
+   * their fingerprints, and the others are not built. Entry indexes stay valid.
+   */
+  public void changeProjections(List<Long> newIds, ChunkPool pool) {
+    if (newIds.equals(projectionIds)) {
+      return;
+    }
+    int[] oldProjections = newIds.stream().mapToInt(projectionIds::indexOf).toArray();
+    projectionIds = List.copyOf(newIds);
+    layoutVersion++;
+    index.changeProjections(oldProjections);
+    if (previousIndex != null) {
+      previousIndex.changeProjections(oldProjections);
+    }
+    ChangeHistory detached = history.detachEntries(pool, newIds.size());
+    while (history.getEndIndex() < detached.getEndIndex()) {
+      reserveEntry();
+      history.moveFirstEntry(detached, oldProjections);
+    }
+    detached.releaseMemory();
   }
 
   public String getHistoryId() {
@@ -93,10 +137,16 @@ public final class SourceShard {
   public void beginSnapshot(long position, @Nullable SourceShard previous) {
     snapshotPosition = position;
     if (previous != null) {
+      previous.layoutVersion++;
       previous.history.releaseMemory();
-      previous.releasePreviousIndex();
-      previousIndex = previous.index;
-      if (!previous.historyId.equals(historyId)) {
+      // An unfinished snapshot knows less than the shard that it was to replace.
+      if (previous.previousIndex == null) {
+        previousIndex = previous.index;
+      } else {
+        previousIndex = previous.previousIndex;
+        previous.index.releaseMemory();
+      }
+      if (!previous.historyId.equals(historyId) || !previous.projectionIds.equals(projectionIds)) {
         releasePreviousIndex();
       }
     }
@@ -107,19 +157,9 @@ public final class SourceShard {
    * the same. No entry may have written the key since that shard was read.
    */
   public void restorePosition(KeyId key) {
-    KeyTable previous = previousIndex;
-    long oldSlot = previous == null ? NO_SLOT : previous.findSlot(key.high(), key.low());
-    if (previous == null || oldSlot == NO_SLOT) {
-      return;
+    if (previousIndex != null) {
+      index.restorePosition(key, previousIndex);
     }
-    long slot = index.findSlot(key.high(), key.low());
-    for (int column = FINGERPRINTS; column < FINGERPRINTS + projectionCount; column++) {
-      if (index.getColumn(slot, column) != previous.getColumn(oldSlot, column)) {
-        return;
-      }
-    }
-    index.setColumn(
-        slot, POSITION, Math.min(snapshotPosition, previous.getColumn(oldSlot, POSITION)));
   }
 
   /** Returns when an entry was committed; for a dropped entry, a time that is no earlier. */
@@ -131,7 +171,7 @@ public final class SourceShard {
 
   /** Starts loading the slots of keys that are about to be written. */
   public void prefetchKeys(long[] keyHighs) {
-    index.prefetchKeys(keyHighs, keyHighs.length);
+    index.prefetchKeys(keyHighs);
   }
 
   /**
@@ -145,16 +185,49 @@ public final class SourceShard {
       return;
     }
     reserveEntry();
-    long slot = index.findOrInsertSlot(key.high(), key.low());
-    if (getEntryIndex(slot) == ChangeHistory.NO_ENTRY) {
-      index.setColumn(slot, POSITION, Positions.BEFORE_FIRST);
-      index.setColumn(slot, NAME, keyNames.addKey(keyBytes) << 1);
+    writeVersion(index.findOrInsertSlot(key, keyBytes), position, fingerprints, commitNanos);
+  }
+
+  /** Records why the latest version of {@code key} is undecodable in a projection. */
+  public void addUndecodableReason(KeyId key, int projection, String reason) {
+    reasons.addReason(key, projectionIds.get(projection), reason);
+  }
+
+  /**
+   * Continues a restored shard with the later entries of {@code follower}, which has been read at
+   * least as far. Returns false, and changes nothing, if that shard does not have them all.
+   */
+  public boolean appendEntriesOf(SourceShard follower) {
+    // A truncation has entries only for the keys that the follower knows.
+    if (!follower.historyId.equals(historyId)
+        || !follower.projectionIds.equals(projectionIds)
+        || Math.max(follower.historyFloor, follower.firstPosition - 1) > lastPosition
+        || follower.lastTruncationPosition > lastPosition) {
+      return false;
     }
-    writeVersion(slot, position, fingerprints, commitNanos);
+    ChangeHistory entries = follower.history;
+    long[] fingerprints = new long[projectionIds.size()];
+    for (long next = entries.findIndexAbove(lastPosition); next < entries.getEndIndex(); next++) {
+      long entry = next;
+      KeyId key = new KeyId(entries.getKeyHigh(entry), entries.getKeyLow(entry));
+      Arrays.setAll(fingerprints, projection -> entries.getFingerprint(entry, projection));
+      appendEntry(
+          entries.getPosition(entry),
+          key,
+          follower.index.getKeyBytes(follower.index.findSlot(key)),
+          entries.isDelete(entry) ? null : fingerprints,
+          entries.getCommitNanos(entry));
+    }
+    for (int projection = 0; projection < projectionIds.size(); projection++) {
+      index.setBuilt(projection, index.isBuilt(projection) && follower.index.isBuilt(projection));
+    }
+    reasons.addReasons(follower.reasons);
+    return true;
   }
 
   /** Deletes every live key at {@code position}. */
   public void deleteAllRecords(long position, long commitNanos) {
+    lastTruncationPosition = Math.max(lastTruncationPosition, position);
     // Reserving an entry can purge deleted keys and move slots, so repeat until none is live.
     boolean hasDeleted = position >= lastPosition;
     while (hasDeleted) {
@@ -162,7 +235,7 @@ public final class SourceShard {
       for (long slot = index.findNextSlot(0);
           slot != NO_SLOT;
           slot = index.findNextSlot(slot + 1)) {
-        if (!isDeleted(slot)) {
+        if (!index.isDeleted(slot)) {
           long high = index.getKeyHigh(slot);
           long low = index.getKeyLow(slot);
           reserveEntry();
@@ -205,24 +278,25 @@ public final class SourceShard {
 
   /** Returns all pooled memory. The shard must not be used afterwards. */
   public void releaseMemory() {
+    layoutVersion++;
     history.releaseMemory();
-    index.clear();
+    index.releaseMemory();
     releasePreviousIndex();
   }
 
   public SourceVersion getLatestVersion(KeyId key, int projection) {
-    long slot = index.findSlot(key.high(), key.low());
+    long slot = index.findSlot(key);
     return slot == NO_SLOT
         ? SourceVersion.UNWRITTEN
         : new SourceVersion(
-            index.getColumn(slot, POSITION),
-            index.getColumn(slot, FINGERPRINTS + projection),
-            getEntryIndex(slot));
+            index.getPosition(slot),
+            index.getFingerprint(slot, projection),
+            index.getEntryIndex(slot));
   }
 
   /** Returns why a version of {@code key} is undecodable in a projection. */
   public String describeUndecodable(KeyId key, int projection) {
-    return "the source record cannot be decoded for the view's projection";
+    return reasons.getReason(key, projectionIds.get(projection));
   }
 
   /** Returns the version that a retained entry wrote. */
@@ -260,14 +334,14 @@ public final class SourceShard {
 
   /** Returns null for a key that was never written, or was deleted before the history begins. */
   public byte @Nullable [] findKeyBytes(KeyId key) {
-    long slot = index.findSlot(key.high(), key.low());
-    return slot == NO_SLOT ? null : keyNames.getKey(getNameOffset(slot));
+    long slot = index.findSlot(key);
+    return slot == NO_SLOT ? null : index.getKeyBytes(slot);
   }
 
   /** Returns whether the latest retained write of {@code key} is a delete. */
   public boolean isKeyDeleted(KeyId key) {
-    long slot = index.findSlot(key.high(), key.low());
-    return slot != NO_SLOT && isDeleted(slot);
+    long slot = index.findSlot(key);
+    return slot != NO_SLOT && index.isDeleted(slot);
   }
 
   /**
@@ -284,17 +358,17 @@ public final class SourceShard {
     }
     return LongStream.iterate(
             index.findNextSlot(0), slot -> slot != NO_SLOT, slot -> index.findNextSlot(slot + 1))
-        .filter(slot -> index.getColumn(slot, POSITION) == position)
+        .filter(slot -> index.getPosition(slot) == position)
         .limit(maxCount)
-        .mapToObj(slot -> new KeyId(index.getKeyHigh(slot), index.getKeyLow(slot)))
+        .mapToObj(index::getKey)
         .toList();
   }
 
   /** Visits the records of a projection as of {@code position}, which is at or above the floor. */
   public void scanRecordsAsOf(long position, int projection, RecordVisitor visitor) {
     for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot + 1)) {
-      long written = index.getColumn(slot, POSITION);
-      long fingerprint = index.getColumn(slot, FINGERPRINTS + projection);
+      long written = index.getPosition(slot);
+      long fingerprint = index.getFingerprint(slot, projection);
       if (written <= position && fingerprint != Fingerprints.ABSENT) {
         visitor.addRecord(index.getKeyHigh(slot), index.getKeyLow(slot), written, fingerprint);
       }
@@ -309,32 +383,48 @@ public final class SourceShard {
     }
   }
 
-  /** Writes the shard, with its history from entry {@code startIndex} on. */
-  void writeCheckpoint(CheckpointOutput output, long startIndex) throws IOException {
-    boolean isShortened = startIndex > history.getFirstIndex();
-    output.writeLong(
-        isShortened ? Math.max(historyFloor, history.getPosition(startIndex - 1)) : historyFloor);
-    output.writeLong(getCommitNanos(startIndex - 1));
-    index.writeCheckpoint(output);
-    keyNames.writeCheckpoint(output);
-    history.writeCheckpoint(output, startIndex);
+  KeyIndex getIndex() {
+    return index;
   }
 
-  /** Fills an empty shard with the saved state as of {@code position}. */
+  UndecodableReasons getReasons() {
+    return reasons;
+  }
+
+  /** Returns the floor of the history that starts at a retained entry, or at the end. */
+  long getFloorBefore(long entryIndex) {
+    return entryIndex > history.getFirstIndex()
+        ? Math.max(historyFloor, history.getPosition(entryIndex - 1))
+        : historyFloor;
+  }
+
+  /** Fills an empty shard with what a {@link SourceShardWriter} saved, as of {@code position}. */
   void readCheckpoint(CheckpointInput input, long position, long shiftNanos) throws IOException {
-    historyFloor = input.readPosition();
-    CheckpointInput.checkValue(historyFloor <= position, "history floor", historyFloor);
-    floorCommitNanos = input.readLong() + shiftNanos;
+    snapshotPosition = input.readPosition();
+    reasons.readCheckpoint(input);
     index.readCheckpoint(input);
-    keyNames.readCheckpoint(input);
-    history.readCheckpoint(input, shiftNanos);
+    boolean isFirstBlock = true;
+    do {
+      long startIndex = input.readPosition();
+      CheckpointInput.checkValue(startIndex >= history.getEndIndex(), "entry index", startIndex);
+      long floor = input.readPosition();
+      long commitNanos = input.readLong() + shiftNanos;
+      if (isFirstBlock || startIndex > history.getEndIndex()) {
+        history.restartAt(startIndex);
+        historyFloor = floor;
+        floorCommitNanos = commitNanos;
+      }
+      isFirstBlock = false;
+      history.readEntries(input, shiftNanos, () -> raiseFloor(history.getOldestChunkEnd()));
+    } while (input.readBoolean());
+    CheckpointInput.checkValue(historyFloor <= position, "history floor", historyFloor);
     long endIndex = history.findIndexAbove(position);
     for (long entry = history.getEndIndex() - 1; entry >= endIndex; entry--) {
       undoEntry(entry);
     }
     history.dropEntriesFrom(endIndex);
     lastPosition = position;
-    validateIndex();
+    index.validateSlots(endIndex);
     // Undoing an insert leaves a key that was never written.
     purgeDeletedKeys(Positions.BEFORE_FIRST);
     retainedDeleteNanos = floorCommitNanos;
@@ -342,7 +432,7 @@ public final class SourceShard {
 
   private void releasePreviousIndex() {
     if (previousIndex != null) {
-      previousIndex.clear();
+      previousIndex.releaseMemory();
       previousIndex = null;
     }
   }
@@ -350,25 +440,14 @@ public final class SourceShard {
   private void undoEntry(long entry) throws IOException {
     long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
     CheckpointInput.checkValue(slot != NO_SLOT, "key of entry", entry);
-    boolean isAbsent = true;
-    for (int projection = 0; projection < projectionCount; projection++) {
-      long fingerprint = history.getPreviousFingerprint(entry, projection);
-      index.setColumn(slot, FINGERPRINTS + projection, fingerprint);
-      isAbsent &= fingerprint == Fingerprints.ABSENT;
+    for (int projection = 0; projection < projectionIds.size(); projection++) {
+      index.setFingerprint(slot, projection, history.getPreviousFingerprint(entry, projection));
     }
-    index.setColumn(slot, POSITION, history.getPreviousPosition(entry));
-    index.setColumn(slot, ENTRY_NUMBER, history.getPreviousIndex(entry) + 1);
-    index.setColumn(slot, NAME, getNameOffset(slot) << 1 | (isAbsent ? 1 : 0));
-  }
-
-  private void validateIndex() throws IOException {
-    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot + 1)) {
-      long entry = getEntryIndex(slot);
-      CheckpointInput.checkValue(entry < history.getEndIndex(), "entry index", entry);
-      long offset = getNameOffset(slot);
-      CheckpointInput.checkValue(
-          !isDeleted(slot) || keyNames.isValidOffset(offset), "name offset", offset);
-    }
+    index.setVersion(
+        slot,
+        history.getPreviousPosition(entry),
+        history.getPreviousIndex(entry),
+        history.wasDeleted(entry));
   }
 
   /**
@@ -376,10 +455,9 @@ public final class SourceShard {
    */
   private void purgeDeletedKeys(long maxPosition) {
     for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
-      if (isDeleted(slot)
-          && getEntryIndex(slot) < history.getFirstIndex()
-          && index.getColumn(slot, POSITION) <= maxPosition) {
-        keyNames.releaseKey(getNameOffset(slot));
+      if (index.isDeleted(slot)
+          && index.getEntryIndex(slot) < history.getFirstIndex()
+          && index.getPosition(slot) <= maxPosition) {
         index.removeSlot(slot);
       } else {
         slot++;
@@ -389,8 +467,9 @@ public final class SourceShard {
 
   private void writeVersion(
       long slot, long position, long @Nullable [] fingerprints, long commitNanos) {
-    long entry = getEntryIndex(slot);
-    long previousPosition = index.getColumn(slot, POSITION);
+    int projectionCount = projectionIds.size();
+    long entry = index.getEntryIndex(slot);
+    long previousPosition = index.getPosition(slot);
     // Of several writes to a key at one position, only the last is ever visible.
     if (previousPosition != position || entry < history.getFirstIndex()) {
       entry =
@@ -400,20 +479,19 @@ public final class SourceShard {
               position,
               commitNanos,
               previousPosition,
-              entry);
+              entry,
+              index.isDeleted(slot));
       for (int projection = 0; projection < projectionCount; projection++) {
-        history.setPreviousFingerprint(
-            entry, projection, index.getColumn(slot, FINGERPRINTS + projection));
+        history.setPreviousFingerprint(entry, projection, index.getFingerprint(slot, projection));
       }
     }
     for (int projection = 0; projection < projectionCount; projection++) {
       long fingerprint = fingerprints == null ? Fingerprints.ABSENT : fingerprints[projection];
       history.setFingerprint(entry, projection, fingerprint);
-      index.setColumn(slot, FINGERPRINTS + projection, fingerprint);
+      index.setFingerprint(slot, projection, fingerprint);
     }
-    index.setColumn(slot, POSITION, position);
-    index.setColumn(slot, ENTRY_NUMBER, entry + 1);
-    index.setColumn(slot, NAME, getNameOffset(slot) << 1 | (fingerprints == null ? 1 : 0));
+    history.setDelete(entry, fingerprints == null);
+    index.setVersion(slot, position, entry, fingerprints == null);
     lastPosition = position;
   }
 
@@ -428,7 +506,7 @@ public final class SourceShard {
       return;
     }
     for (long entry = history.getFirstIndex(); entry < end; entry++) {
-      if (history.getFingerprint(entry, 0) == Fingerprints.ABSENT) {
+      if (history.isDelete(entry)) {
         purgeIfDeleted(entry);
       }
     }
@@ -436,41 +514,21 @@ public final class SourceShard {
   }
 
   private void dropEntriesBefore(long end) {
-    historyFloor = Math.max(historyFloor, history.getPosition(end - 1));
+    raiseFloor(end);
+    index.compactKeyNames();
+  }
+
+  private void raiseFloor(long end) {
+    historyFloor = getFloorBefore(end);
     floorCommitNanos = history.getCommitNanos(end - 1);
     history.dropEntriesBefore(end);
-    if (keyNames.isMostlyReleased()) {
-      compactKeyNames();
-    }
   }
 
   /** Forgets a deleted key together with its last entry, so memory follows the live records. */
   private void purgeIfDeleted(long entry) {
     long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
-    if (getEntryIndex(slot) == entry && isDeleted(slot)) {
-      keyNames.releaseKey(getNameOffset(slot));
+    if (index.getEntryIndex(slot) == entry && index.isDeleted(slot)) {
       index.removeSlot(slot);
     }
-  }
-
-  private void compactKeyNames() {
-    KeyNameStore compacted = new KeyNameStore();
-    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot + 1)) {
-      long offset = compacted.addKey(keyNames.getKey(getNameOffset(slot)));
-      index.setColumn(slot, NAME, offset << 1 | (isDeleted(slot) ? 1 : 0));
-    }
-    keyNames = compacted;
-  }
-
-  private long getEntryIndex(long slot) {
-    return index.getColumn(slot, ENTRY_NUMBER) - 1;
-  }
-
-  private long getNameOffset(long slot) {
-    return index.getColumn(slot, NAME) >>> 1;
-  }
-
-  private boolean isDeleted(long slot) {
-    return (index.getColumn(slot, NAME) & 1) != 0;
   }
 }

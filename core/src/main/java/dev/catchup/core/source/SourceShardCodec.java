@@ -4,78 +4,98 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** Saves a source shard, and restores it in a process with another monotonic clock. */
 public final class SourceShardCodec {
   /** One instant, on the monotonic clock and on the wall clock. */
-  public record ClockReading(long nanos, long wallMillis) {}
+  public record ClockReading(long nanos, long wallMillis) {
+    /**
+     * Returns when {@code saved} was read, on this reading's monotonic clock. Only the host's wall
+     * clock spans a downtime; a step backwards counts as none, so no entry becomes younger.
+     */
+    public long convertToNanos(ClockReading saved) {
+      long downtimeMillis = Math.clamp(wallMillis - saved.wallMillis, 0, MAX_DOWNTIME_MILLIS);
+      return nanos - TimeUnit.MILLISECONDS.toNanos(downtimeMillis);
+    }
+  }
 
   /** A shard that holds no entry above its resume point. */
   public record RestoredShard(SourceShard shard, ResumePoint resumePoint) {}
 
-  /** Older entries would slow every restart, so they are saved only for a copy that needs them. */
-  private static final long SAVED_HISTORY_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  private static final long MIN_SAVED_ENTRY_COUNT = 1 << 16;
   private static final long MAX_DOWNTIME_MILLIS = TimeUnit.DAYS.toMillis(3650);
 
   private SourceShardCodec() {}
 
-  /**
-   * Writes a shard whose history floor does not exceed the position of {@code point}.
-   *
-   * @param slowestWatermark the history above it is saved, whatever its age
-   */
+  /** Writes a shard in one step; see {@link SourceShardWriter#writeIndex}. */
   public static void writeShard(
       CheckpointOutput output,
       SourceShard shard,
       ResumePoint point,
-      long slowestWatermark,
+      long requiredPosition,
       ClockReading now)
       throws IOException {
-    output.writeUTF(point.historyId());
-    output.writeLong(point.position());
-    output.writeUTF(point.token());
-    output.writeLong(shard.getFirstPosition());
-    output.writeLong(now.nanos());
-    output.writeLong(now.wallMillis());
-    long position = Math.min(slowestWatermark, point.position());
-    shard.writeCheckpoint(output, findStartIndex(shard.getHistory(), position, now.nanos()));
+    SourceShardWriter writer =
+        SourceShardWriter.writeIndex(output, shard, point, requiredPosition, now);
+    boolean hasNextBlock = true;
+    while (hasNextBlock) {
+      hasNextBlock = writer.writeHistoryBlock(output);
+    }
+  }
+
+  /** Restores a shard that this host saved, and whose projections have no IDs of their own. */
+  public static RestoredShard readShard(
+      CheckpointInput input, int projectionCount, ChunkPool pool, ClockReading now)
+      throws IOException {
+    return readShard(
+        input, SourceShard.createProjectionIds(projectionCount), pool, now::convertToNanos);
   }
 
   /**
    * Restores a shard exactly as of its resume point. A connector verifies the log only through that
    * point, so the entries above it are undone: the source may have lost them meanwhile.
    *
-   * <p>Each commit keeps the age that it had, plus the downtime. Only this host's wall clock spans
-   * the downtime; a step backwards counts as none, so no entry becomes younger.
+   * @param projectionIds those that the checkpoint lacks are not built
+   * @param saveTimeConverter places the time of the save on this process's monotonic clock
    */
   public static RestoredShard readShard(
-      CheckpointInput input, int projectionCount, ChunkPool pool, ClockReading now)
+      CheckpointInput input,
+      List<Long> projectionIds,
+      ChunkPool pool,
+      ToLongFunction<ClockReading> saveTimeConverter)
       throws IOException {
     ResumePoint point = new ResumePoint(input.readUTF(), input.readPosition(), input.readUTF());
+    long firstPosition = input.readPosition();
     SourceShard shard =
-        new SourceShard(point.historyId(), input.readPosition(), projectionCount, pool);
+        new SourceShard(point.historyId(), firstPosition, readProjectionIds(input, pool), pool);
     ClockReading saved = new ClockReading(input.readLong(), input.readLong());
-    long downtimeMillis = Math.clamp(now.wallMillis() - saved.wallMillis(), 0, MAX_DOWNTIME_MILLIS);
-    long shiftNanos = now.nanos() - TimeUnit.MILLISECONDS.toNanos(downtimeMillis) - saved.nanos();
     try {
-      shard.readCheckpoint(input, point.position(), shiftNanos);
-    } catch (IOException e) {
+      shard.readCheckpoint(
+          input, point.position(), saveTimeConverter.applyAsLong(saved) - saved.nanos());
+      shard.changeProjections(projectionIds, pool);
+    } catch (IOException | RuntimeException e) {
       shard.releaseMemory();
       throw e;
     }
     return new RestoredShard(shard, point);
   }
 
-  private static long findStartIndex(ChangeHistory history, long position, long nowNanos) {
-    long index =
-        Math.min(history.findIndexAbove(position), history.getEndIndex() - MIN_SAVED_ENTRY_COUNT);
-    while (index > history.getFirstIndex()
-        && nowNanos - history.getCommitNanos(index - 1) < SAVED_HISTORY_NANOS) {
-      index--;
+  private static List<Long> readProjectionIds(CheckpointInput input, ChunkPool pool)
+      throws IOException {
+    long count = input.readCount(Long.BYTES);
+    CheckpointInput.checkValue(
+        count > 0
+            && count < Short.MAX_VALUE
+            && ChangeHistory.computeChunkByteCount((int) count, 1) <= pool.getChunkByteCount(),
+        "projection count",
+        count);
+    List<Long> projectionIds = new ArrayList<>();
+    while (projectionIds.size() < count) {
+      projectionIds.add(input.readLong());
     }
-    return Math.max(index, history.getFirstIndex());
+    return projectionIds;
   }
 }

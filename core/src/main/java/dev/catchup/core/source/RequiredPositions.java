@@ -1,0 +1,64 @@
+package dev.catchup.core.source;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * For each view of a shard, the position above which its copy needs the history. An entry does not
+ * expire, because a copy whose agent is down needs the history all the more. Not thread-safe.
+ */
+public final class RequiredPositions {
+  /** A position, and when a round showed it to either source agent. */
+  public record Report(long position, long observedNanos) {}
+
+  /** Makes a saved report older than any that a running agent has observed lately. */
+  private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private final Map<String, Report> reportsByView = new TreeMap<>();
+
+  /** Keeps the later report, because a watermark can fall. */
+  public void addReport(String view, Report report) {
+    reportsByView.merge(
+        view,
+        report,
+        (known, added) -> added.observedNanos() - known.observedNanos() >= 0 ? added : known);
+  }
+
+  public Map<String, Report> getReportsByView() {
+    return Collections.unmodifiableMap(reportsByView);
+  }
+
+  /** Returns {@link Positions#MAX} if no copy has reported. */
+  public long getLowestPosition() {
+    return reportsByView.values().stream().mapToLong(Report::position).min().orElse(Positions.MAX);
+  }
+
+  public void retainViews(Set<String> views) {
+    reportsByView.keySet().retainAll(views);
+  }
+
+  public void writeCheckpoint(CheckpointOutput output) throws IOException {
+    output.writeLong(reportsByView.size());
+    for (Map.Entry<String, Report> entry : reportsByView.entrySet()) {
+      output.writeUTF(entry.getKey());
+      output.writeLong(entry.getValue().position());
+    }
+  }
+
+  public static RequiredPositions readCheckpoint(CheckpointInput input, long nowNanos)
+      throws IOException {
+    RequiredPositions restored = new RequiredPositions();
+    for (long remaining = input.readCount(Long.BYTES); remaining > 0; remaining--) {
+      restored.addReport(
+          input.readUTF(), new Report(input.readPosition(), nowNanos - RESTORED_AGE_NANOS));
+    }
+    return restored;
+  }
+}
