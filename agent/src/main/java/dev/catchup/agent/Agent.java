@@ -7,6 +7,7 @@ import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRole;
+import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
@@ -66,7 +67,8 @@ public final class Agent implements AutoCloseable {
     AccessPolicy accessPolicy = new AccessPolicy(cluster);
     ThrottleEndpoint throttles = new ThrottleEndpoint();
     CheckpointDirectory checkpoints = new CheckpointDirectory(config.dataDirectory());
-    SourceRole sourceRole = new SourceRole(throttles, checkpoints);
+    checkpoints.deleteTransferFiles();
+    SourceRole sourceRole = new SourceRole(transport, throttles, checkpoints);
     CopyRole copyRole = new CopyRole(transport, throttles, checkpoints);
     Address address = config.listenAddress();
     Server server =
@@ -76,6 +78,7 @@ public final class Agent implements AutoCloseable {
             accessPolicy,
             new AuditEndpoint(sourceRole, accessPolicy),
             new InspectionEndpoint(sourceRole),
+            new TransferEndpoint(sourceRole::findExchange),
             new StoreEndpoint(copyRole),
             throttles,
             new WitnessEndpoint(),

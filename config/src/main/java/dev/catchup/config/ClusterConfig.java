@@ -50,6 +50,11 @@ public record ClusterConfig(
     return agents.stream().filter(agent -> agent.name().equals(agentName)).findFirst();
   }
 
+  /** Returns the name under which an agent, present or removed, reads the source. */
+  public String formatReaderName(String agentName) {
+    return name + "." + agentName;
+  }
+
   public List<AgentConfig> listSourceAgents() {
     return agents.stream().filter(AgentConfig::isSource).toList();
   }

@@ -1,5 +1,7 @@
 package dev.catchup.agent.checkpoint;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ public final class CheckpointDirectory {
   private static final int SHORT_INTERVAL_ROUND_COUNT = 5;
 
   private final Path path;
+  private final Path transferPath;
   private final Set<CheckpointFile> files = ConcurrentHashMap.newKeySet();
   private final Map<CheckpointFile, Problem> failures = new ConcurrentHashMap<>();
   private volatile Duration roundInterval = Duration.ofSeconds(1);
@@ -36,6 +39,12 @@ public final class CheckpointDirectory {
 
   public CheckpointDirectory(Path dataDirectory) {
     path = dataDirectory.resolve("checkpoints");
+    transferPath = dataDirectory.resolve("transfers");
+  }
+
+  /** Returns a value that is equal only for an equal {@code binding} and an equal file format. */
+  public static long hashFormat(String binding) {
+    return CheckpointFormat.hashFormat(binding);
   }
 
   /** Returns the share of the write budget that a file of {@code byteCount} uses. */
@@ -59,6 +68,18 @@ public final class CheckpointDirectory {
   /** Opens a checkpoint whose name is {@code prefix} and the hash of {@code binding}. */
   public CheckpointFile openFileByBinding(String prefix, String binding) {
     return openFile("%s-%016x".formatted(prefix, CheckpointFormat.hashBinding(binding)), binding);
+  }
+
+  /** Creates an empty file for a checkpoint that is valid only for an equal {@code binding}. */
+  public TransferFile createTransferFile(String binding) throws IOException {
+    return new TransferFile(transferPath, CheckpointFormat.hashBinding(binding));
+  }
+
+  /** Deletes the files of the transfers that a crash has interrupted. */
+  public void deleteTransferFiles() throws IOException {
+    if (Files.isDirectory(transferPath)) {
+      MoreFiles.deleteDirectoryContents(transferPath, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /** Returns the time between two writes of each checkpoint at which all stay within the budget. */

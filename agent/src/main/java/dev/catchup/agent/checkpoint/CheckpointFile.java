@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,9 @@ public final class CheckpointFile {
   /** A connector's resume point can expire, so an unchanged state is also written this often. */
   private static final long REFRESH_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  /** Lengthens each interval by up to this share, so that agents do not all sync together. */
+  private static final double MAX_JITTER = 0.25;
+
   private final CheckpointDirectory directory;
   private final Path path;
   private final long bindingHash;
@@ -45,6 +49,8 @@ public final class CheckpointFile {
   private volatile @Nullable Object savedVersion;
   private volatile long lastWriteNanos = System.nanoTime() - REFRESH_NANOS;
   private volatile long byteCount;
+  private volatile double jitterFactor = 1 + ThreadLocalRandom.current().nextDouble(MAX_JITTER);
+  private boolean isOutdated;
 
   CheckpointFile(CheckpointDirectory directory, Path path, long bindingHash) {
     this.directory = directory;
@@ -83,7 +89,19 @@ public final class CheckpointFile {
     if (directory.hasFailed(this)) {
       return ageNanos >= directory.computeRetryDelay(byteCount).toNanos();
     }
-    return ageNanos >= (version.equals(savedVersion) ? REFRESH_NANOS : interval.toNanos());
+    return isOutdated
+        || ageNanos
+            >= (version.equals(savedVersion) ? REFRESH_NANOS : interval.toNanos() * jitterFactor);
+  }
+
+  /** Makes the next write due at once. */
+  public void markOutdated() {
+    isOutdated = true;
+  }
+
+  /** Returns whether the last write failed. */
+  public boolean hasFailed() {
+    return directory.hasFailed(this);
   }
 
   /** Appends to the open checkpoint, or begins one. Returns false if that discarded it. */
@@ -91,7 +109,7 @@ public final class CheckpointFile {
     try {
       if (writer == null) {
         waitForCommit();
-        writer = new CheckpointWriter(path, Path.of(path + TEMPORARY_SUFFIX), bindingHash);
+        writer = new CheckpointWriter(Path.of(path + TEMPORARY_SUFFIX), bindingHash);
       }
       encoder.writeBody(writer.getOutput());
       return true;
@@ -111,6 +129,7 @@ public final class CheckpointFile {
   public void startCommit(Object version) {
     CheckpointWriter committed = Objects.requireNonNull(writer, "no checkpoint is open");
     writer = null;
+    isOutdated = false;
     commitThread = Thread.ofPlatform().name("checkpoint").start(() -> commit(committed, version));
   }
 
@@ -144,9 +163,10 @@ public final class CheckpointFile {
 
   private void commit(CheckpointWriter committed, Object version) {
     try {
-      committed.commit();
+      committed.commit(path);
       byteCount = committed.getByteCount();
       savedVersion = version;
+      jitterFactor = 1 + ThreadLocalRandom.current().nextDouble(MAX_JITTER);
       lastWriteNanos = System.nanoTime();
       directory.recordSuccess(this);
     } catch (IOException e) {

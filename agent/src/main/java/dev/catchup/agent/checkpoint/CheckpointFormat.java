@@ -22,13 +22,17 @@ final class CheckpointFormat {
   private static final int MAGIC = 0x43434b50;
 
   /** Changes with the layout of any body, including that of the off-heap tables. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private CheckpointFormat() {}
 
   /** Hashes the settings on which a checkpoint depends. Tables are saved in native byte order. */
   static long hashBinding(String binding) {
     return Hashing.sha256().hashString(ByteOrder.nativeOrder() + binding, UTF_8).asLong();
+  }
+
+  static long hashFormat(String binding) {
+    return hashBinding(VERSION + binding);
   }
 
   static void writeHeader(CheckpointOutput output, long bindingHash) throws IOException {

@@ -75,6 +75,10 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
           Reason.CONFIGURATION_MISMATCH,
           "its projection or hash_seed differs from the copy agent's");
     }
+    Optional<Problem> stateProblem = findStateProblem(view, request.getView(), message);
+    if (stateProblem.isPresent()) {
+      return new Refusal(stateProblem.get());
+    }
     Optional<String> pathProblem = view.replica().findPathProblem(shard, view.sourcePaths());
     if (pathProblem.isPresent()) {
       return createRefusal(Reason.CONFIGURATION_MISMATCH, pathProblem.get());
@@ -98,6 +102,20 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       shard.discardSession(key);
       return createRefusal(Reason.INTERNAL_ERROR, "the round failed: " + e);
     }
+  }
+
+  /** Returns a problem if the projection is not built, or a peer has more history for the copy. */
+  private static Optional<Problem> findStateProblem(
+      AuditedView view, String viewName, CopyMessageProto message) {
+    SourceReplica replica = view.replica();
+    int shard = message.getShard();
+    return replica
+        .findProjectionProblem(shard, view.policy().projection(), view.projectionFingerprint())
+        .or(
+            () ->
+                message.hasSnapshot()
+                    ? replica.getExchange().findRedirect(viewName, shard)
+                    : Optional.empty());
   }
 
   private static Refusal createRefusal(Reason reason, String detail) {

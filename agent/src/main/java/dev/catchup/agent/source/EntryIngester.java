@@ -2,11 +2,10 @@ package dev.catchup.agent.source;
 
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.source.ChunkPool;
-import dev.catchup.core.source.SourceShard;
-import dev.catchup.projection.Projection;
+import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.TransferResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +33,8 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   private static final int ENTRY_BYTE_COUNT = 128;
 
   private final Map<Integer, FollowedShard> shards;
-  private final ChunkPool pool;
-  private final int projectionCount;
+  private final ProjectionLayout layout;
+  private final ShardRecovery recovery;
   private final OrderedPipeline<EntryProjector> pipeline;
   private @Nullable Duration compactionAge;
 
@@ -45,16 +45,22 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   private int runByteCount;
 
   EntryIngester(
-      Map<Integer, FollowedShard> shards, List<Projection> projections, long seed, ChunkPool pool) {
+      Map<Integer, FollowedShard> shards, ProjectionLayout layout, ShardRecovery recovery) {
     this.shards = shards;
-    this.pool = pool;
-    projectionCount = projections.size();
+    this.layout = layout;
+    this.recovery = recovery;
     // With analyzed text, projecting is nearly 90% of the work. One core is left for the rest.
     int workerCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_WORKER_COUNT);
     pipeline =
         new OrderedPipeline<>(
-            "projection", workerCount, () -> new EntryProjector(projections, seed));
+            "projection",
+            workerCount,
+            () -> new EntryProjector(layout.projections(), layout.hashSeed()));
+  }
+
+  ProjectionLayout getLayout() {
+    return layout;
   }
 
   /** See {@link OrderedPipeline#awaitTasks}. */
@@ -69,20 +75,45 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public TransferResult requestTransfer(int shard, String historyId, long minPosition) {
+    awaitCalls();
+    TransferResult result = recovery.requestTransfer(shard, historyId, minPosition);
+    if (result instanceof TransferResult.Completed) {
+      // The projections may have changed during the transfer.
+      getShard(shard).changeProjections(layout.projectionIds(), layout.pool());
+    }
+    return result;
+  }
+
+  @Override
+  public void requestCheckpoint(int shard) {
+    getShard(shard).requestCheckpoint();
+  }
+
+  @Override
+  public void updateSchema(int shard, Set<String> memberNames, Set<String> changedMemberNames) {
+    List<Integer> staleProjections =
+        IntStream.range(0, layout.projections().size())
+            .filter(
+                projection ->
+                    changedMemberNames.stream()
+                        .anyMatch(
+                            new SourcePaths(layout.projections().get(projection))::readsMember))
+            .boxed()
+            .toList();
+    addCall(shard, target -> target.updateSchema(memberNames, staleProjections));
+  }
+
+  @Override
   public void beginHistory(int shard, String historyId, long firstPosition) {
-    addCall(
-        shard,
-        target ->
-            target.beginHistory(new SourceShard(historyId, firstPosition, projectionCount, pool)));
+    addCall(shard, target -> target.beginHistory(layout.createShard(historyId, firstPosition)));
   }
 
   @Override
   public void beginSnapshot(int shard, String historyId, long position, Set<String> memberNames) {
     addCall(
         shard,
-        target ->
-            target.beginSnapshot(
-                new SourceShard(historyId, 0, projectionCount, pool), position, memberNames));
+        target -> target.beginSnapshot(layout.createShard(historyId, 0), position, memberNames));
   }
 
   @Override
@@ -109,6 +140,20 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void appendUndecodableEntry(
+      int shard, long position, byte[] key, String reason, long commitTimeMillis) {
+    submitRun();
+    pipeline.addTask(
+        shard,
+        ENTRY_BYTE_COUNT + key.length,
+        projector -> {
+          ProjectedEntry entry =
+              projector.rejectEntry(shard, position, key, reason, commitTimeMillis);
+          return () -> getShard(shard).appendEntries(List.of(entry));
+        });
+  }
+
+  @Override
   public void deleteAllRecords(int shard, long position, long commitTimeMillis) {
     addCall(shard, target -> target.deleteAllRecords(position, commitTimeMillis));
   }
@@ -120,6 +165,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void markSynchronized(int shard, long head, long headRequestedNanos, String resumeToken) {
+    recovery.cancelTransfer(shard);
     addCall(shard, target -> target.markSynchronized(head, headRequestedNanos, resumeToken));
   }
 
@@ -163,13 +209,8 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   private static ProjectedEntry projectEntry(EntryProjector projector, int shard, Entry entry) {
-    byte[] document = entry.document();
-    return new ProjectedEntry(
-        entry.position(),
-        projector.hashKey(entry.key()),
-        entry.key(),
-        document == null ? null : projector.computeFingerprints(shard, entry.position(), document),
-        entry.commitTimeMillis());
+    return projector.projectEntry(
+        shard, entry.position(), entry.key(), entry.document(), entry.commitTimeMillis());
   }
 
   private void addCall(int shard, Consumer<FollowedShard> call) {

@@ -8,6 +8,7 @@ import dev.catchup.projection.Projection;
 import dev.catchup.projection.RowSink;
 import dev.catchup.spi.KeyId;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class EntryProjector implements RowSink {
   private final long[] fingerprints;
   private final boolean[] hasTtl;
   private final RateLimiter warningLimiter = RateLimiter.create(1);
-  private @Nullable String rejectionCause;
+  private final Map<Integer, String> reasons = new HashMap<>();
 
   EntryProjector(List<Projection> projections, long seed) {
     projector = new DocumentProjector(projections, seed);
@@ -34,19 +35,24 @@ final class EntryProjector implements RowSink {
     return projector.hashKey(key);
   }
 
-  /** Returns one fingerprint per projection; {@code shard} and {@code position} are for the log. */
-  long[] computeFingerprints(int shard, long position, byte[] document) {
+  /** Hashes an entry; {@code shard} is for the log, and a null {@code document} is a delete. */
+  ProjectedEntry projectEntry(
+      int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {
     Arrays.fill(fingerprints, Fingerprints.ABSENT);
-    rejectionCause = null;
-    projector.projectDocument(document, this);
-    if (rejectionCause != null && warningLimiter.tryAcquire()) {
-      LOGGER.warn(
-          "Cannot project the record at shard {}, position {}: {}",
-          shard,
-          position,
-          rejectionCause);
+    reasons.clear();
+    if (document != null) {
+      projector.projectDocument(document, this);
     }
-    return fingerprints.clone();
+    return createEntry(shard, position, key, document == null, commitTimeMillis);
+  }
+
+  /** Creates an entry that is undecodable in every projection. */
+  ProjectedEntry rejectEntry(
+      int shard, long position, byte[] key, String reason, long commitTimeMillis) {
+    for (int projection = 0; projection < fingerprints.length; projection++) {
+      rejectDocument(projection, reason);
+    }
+    return createEntry(shard, position, key, false, commitTimeMillis);
   }
 
   Map<String, Boolean> drainPathUsage() {
@@ -64,6 +70,24 @@ final class EntryProjector implements RowSink {
   @Override
   public void rejectDocument(int projectionIndex, String cause) {
     fingerprints[projectionIndex] = Fingerprints.UNDECODABLE;
-    rejectionCause = cause;
+    reasons.put(projectionIndex, cause);
+  }
+
+  private ProjectedEntry createEntry(
+      int shard, long position, byte[] key, boolean isDelete, long commitTimeMillis) {
+    if (!reasons.isEmpty() && warningLimiter.tryAcquire()) {
+      LOGGER.warn(
+          "Cannot project the record at shard {}, position {}: {}",
+          shard,
+          position,
+          reasons.values().iterator().next());
+    }
+    return new ProjectedEntry(
+        position,
+        hashKey(key),
+        key,
+        isDelete ? null : fingerprints.clone(),
+        commitTimeMillis,
+        Map.copyOf(reasons));
   }
 }

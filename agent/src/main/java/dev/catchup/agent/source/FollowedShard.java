@@ -15,12 +15,15 @@ import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
+import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +93,12 @@ public final class FollowedShard {
   private final Environment environment;
   private final Map<SessionKey, Session> sessions = new HashMap<>();
   private final PathUsage pathUsage = new PathUsage();
+  private RequiredPositions requiredPositions = new RequiredPositions();
+  private boolean isCheckpointRequested;
+
+  /** The history floor of the last checkpoint. */
+  private long savedFloor = Positions.NONE;
+
   private @Nullable SourceShard state;
   private @Nullable Synchronization synchronization;
   private @Nullable ResumePoint restoredPoint;
@@ -104,22 +114,60 @@ public final class FollowedShard {
   }
 
   public synchronized void beginHistory(SourceShard newState) {
-    sessions.values().forEach(Session::discard);
-    sessions.clear();
-    if (state != null) {
-      state.releaseMemory();
-    }
-    state = newState;
+    retainRequiredPositions(newState);
+    replaceState(newState);
     restoredPoint = null;
     synchronization = null;
     failure = null;
   }
 
   synchronized void beginSnapshot(SourceShard newState, long position, Set<String> newMemberNames) {
+    retainRequiredPositions(newState);
     newState.beginSnapshot(position, state);
     state = null;
     beginHistory(newState);
     memberNames = newMemberNames;
+  }
+
+  /** Adopts a state that holds every entry which the reader has delivered. */
+  synchronized void replaceState(SourceShard newState) {
+    sessions.values().forEach(Session::discard);
+    sessions.clear();
+    if (state != null) {
+      state.releaseMemory();
+    }
+    state = newState;
+    isCheckpointRequested = true;
+  }
+
+  /** Adopts a checkpoint. The shard judges no copy until its reader has reached a new head. */
+  synchronized void restoreState(SavedShard saved) {
+    beginHistory(saved.state());
+    restoredPoint = saved.resumePoint();
+    saved.requiredPositions().getReportsByView().forEach(requiredPositions::addReport);
+    pathUsage.addUsage(saved.pathUsage());
+  }
+
+  /** See {@link SourceShard#changeProjections}. The sessions of unchanged indexes continue. */
+  synchronized void changeProjections(List<Long> projectionIds, ChunkPool pool) {
+    if (state != null) {
+      List<Long> oldIds = state.getProjectionIds();
+      state.changeProjections(projectionIds, pool);
+      discardSessions(projection -> !oldIds.get(projection).equals(projectionIds.get(projection)));
+    }
+  }
+
+  synchronized void updateSchema(Set<String> newMemberNames, List<Integer> staleProjections) {
+    memberNames = newMemberNames;
+    staleProjections.forEach(getState()::invalidateProjection);
+    discardSessions(staleProjections::contains);
+  }
+
+  /** Returns whether the shard has a state that cannot yet judge the projection at an index. */
+  synchronized boolean lacksProjection(int projection, long projectionId) {
+    return state != null
+        && !(state.isProjectionBuilt(projection)
+            && state.getProjectionIds().get(projection) == projectionId);
   }
 
   synchronized void restorePosition(KeyId key) {
@@ -142,7 +190,8 @@ public final class FollowedShard {
       long @Nullable [] fingerprints,
       long commitTimeMillis) {
     appendEntries(
-        List.of(new ProjectedEntry(position, key, keyBytes, fingerprints, commitTimeMillis)));
+        List.of(
+            new ProjectedEntry(position, key, keyBytes, fingerprints, commitTimeMillis, Map.of())));
   }
 
   /** Adds a few consecutive entries, whose cache misses then overlap. */
@@ -159,6 +208,10 @@ public final class FollowedShard {
           entry.keyBytes(),
           entry.fingerprints(),
           estimateCommitNanos(entry.commitTimeMillis(), now));
+      entry
+          .reasonsByProjection()
+          .forEach(
+              (projection, reason) -> target.addUndecodableReason(entry.key(), projection, reason));
     }
   }
 
@@ -205,27 +258,94 @@ public final class FollowedShard {
             point -> synchronization != null && getState().getHistoryFloor() <= point.position());
   }
 
-  /** Requires {@link #findCheckpointPoint}, under the same hold of this object's lock. */
-  synchronized void writeCheckpoint(CheckpointOutput output) throws IOException {
-    long slowestWatermark =
-        sessions.values().stream()
-            .mapToLong(session -> session.audit.getLastWatermark())
-            .min()
-            .orElse(Positions.MAX);
-    SourceShardCodec.writeShard(
-        output, getState(), findCheckpointPoint().orElseThrow(), slowestWatermark, readClocks());
-    pathUsage.writeCheckpoint(output);
+  synchronized Optional<Problem> findFailure() {
+    return Optional.ofNullable(failure);
   }
 
-  /** Restores the shard. It judges no copy until its reader has reached a new head. */
+  /** Returns false if the shard has not been read through {@code position} in time. */
+  synchronized boolean waitForHead(long position, Duration timeout) throws InterruptedException {
+    long deadlineNanos = environment.readNanos() + timeout.toNanos();
+    while (synchronization == null || synchronization.head() < position) {
+      long remainingNanos = deadlineNanos - environment.readNanos();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+
+  synchronized void requestCheckpoint() {
+    isCheckpointRequested = true;
+  }
+
+  /** Returns whether a checkpoint was requested, or the last one lacks history that is needed. */
+  synchronized boolean drainCheckpointRequest() {
+    boolean isRequested =
+        isCheckpointRequested
+            || Math.max(getRequiredPosition(), getState().getHistoryFloor()) < savedFloor;
+    isCheckpointRequested = false;
+    return isRequested;
+  }
+
+  synchronized void setSavedFloor(long position) {
+    savedFloor = position;
+  }
+
+  /** Returns the position above which a copy needs the history, on this agent or on a peer. */
+  synchronized long getRequiredPosition() {
+    return streamSessions()
+        .mapToLong(AuditSession::getLastWatermark)
+        .reduce(requiredPositions.getLowestPosition(), Math::min);
+  }
+
+  /** The caller must hold this object's lock while it uses the result. */
+  RequiredPositions getRequiredPositions() {
+    return requiredPositions;
+  }
+
+  /**
+   * Writes a checkpoint, and releases this object's lock between the blocks of the history.
+   *
+   * @throws CancellationException if the shard has no state to save, or lost it meanwhile
+   */
+  SourceShardWriter writeCheckpoint(CheckpointOutput output) throws IOException {
+    SourceShardWriter writer;
+    synchronized (this) {
+      ResumePoint point =
+          findCheckpointPoint()
+              .orElseThrow(() -> new CancellationException("the shard has reached no head"));
+      requiredPositions.writeCheckpoint(output);
+      pathUsage.writeCheckpoint(output);
+      writer =
+          SourceShardWriter.writeIndex(
+              output, getState(), point, getRequiredPosition(), readClocks());
+    }
+    ByteArrayOutputStream block = new ByteArrayOutputStream();
+    CheckpointOutput blockOutput = new CheckpointOutput(block);
+    for (boolean hasNextBlock = true; hasNextBlock; block.reset()) {
+      synchronized (this) {
+        hasNextBlock = writer.writeHistoryBlock(blockOutput);
+      }
+      block.writeTo(output);
+    }
+    return writer;
+  }
+
   void readCheckpoint(CheckpointInput input, int projectionCount, ChunkPool pool)
       throws IOException {
-    SourceShardCodec.RestoredShard restored =
-        SourceShardCodec.readShard(input, projectionCount, pool, readClocks());
-    pathUsage.readCheckpoint(input);
+    readCheckpoint(input, SourceShard.createProjectionIds(projectionCount), pool);
+  }
+
+  /** Restores the shard from a checkpoint of this host. */
+  void readCheckpoint(CheckpointInput input, List<Long> projectionIds, ChunkPool pool)
+      throws IOException {
+    SourceShardCodec.ClockReading now = readClocks();
+    SavedShard saved =
+        SavedShard.readShard(input, projectionIds, pool, now.nanos(), now::convertToNanos);
     synchronized (this) {
-      beginHistory(restored.shard());
-      restoredPoint = restored.resumePoint();
+      restoreState(saved);
+      isCheckpointRequested = false;
     }
   }
 
@@ -258,6 +378,9 @@ public final class FollowedShard {
     if (last == null) {
       String origin = restoredPoint == null ? "the start" : "its checkpoint";
       return new Refusal(new Problem(Reason.REBUILDING, "it is reading the shard from " + origin));
+    }
+    if (!getState().isProjectionBuilt(policy.projection())) {
+      return new Refusal(ProjectionBuilder.BUILDING);
     }
     if (last.requestedNanos() - arrivalNanos >= 0
         && getState().getHistoryFloor() <= last.head()
@@ -345,13 +468,29 @@ public final class FollowedShard {
     for (Map.Entry<SessionKey, Session> entry : Map.copyOf(sessions).entrySet()) {
       if (environment.readNanos() - entry.getValue().lastUseNanos > SESSION_TIMEOUT_NANOS) {
         discardSession(entry.getKey());
-      } else if (keepsNeeded) {
-        maxPosition = Math.min(maxPosition, entry.getValue().audit.getLastWatermark());
       }
     }
     if (state != null) {
-      state.trimHistory(cutoffNanos, maxPosition);
+      state.trimHistory(
+          cutoffNanos, keepsNeeded ? Math.min(maxPosition, getRequiredPosition()) : maxPosition);
     }
+  }
+
+  /** Positions of another history mean nothing in the new one. */
+  private void retainRequiredPositions(SourceShard newState) {
+    if (state != null && !state.getHistoryId().equals(newState.getHistoryId())) {
+      requiredPositions = new RequiredPositions();
+    }
+  }
+
+  private void discardSessions(IntPredicate isProjectionChanged) {
+    Map.copyOf(sessions)
+        .forEach(
+            (key, session) -> {
+              if (isProjectionChanged.test(session.audit.getPolicy().projection())) {
+                discardSession(key);
+              }
+            });
   }
 
   private SourceShardCodec.ClockReading readClocks() {
@@ -379,7 +518,13 @@ public final class FollowedShard {
     session.isBusy = true;
     session.slice.beginSlice();
     try {
-      return call.apply(session.audit);
+      SourceMessage reply = call.apply(session.audit);
+      if (reply instanceof SourceMessage.Judgement) {
+        requiredPositions.addReport(
+            key.view(),
+            new RequiredPositions.Report(session.audit.getLastWatermark(), session.lastUseNanos));
+      }
+      return reply;
     } catch (CancellationException _) {
       if (!session.isDiscarded) {
         discardSession(key);
@@ -402,6 +547,11 @@ public final class FollowedShard {
     return synchronization == null
         ? nowNanos - ageNanos
         : nowNanos - Math.min(ageNanos, nowNanos - synchronization.requestedNanos());
+  }
+
+  /** The caller must hold this object's lock while it uses the state. */
+  Optional<SourceShard> findState() {
+    return Optional.ofNullable(state);
   }
 
   /** The caller must hold this object's lock while it uses the state. */

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,7 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
   private volatile @Nullable Problem failure;
 
   HistoryFile(Path dataDirectory, long maxByteCount) {
-    path = dataDirectory.resolve("history.tmp");
+    path = dataDirectory.resolve("history-" + UUID.randomUUID() + ".tmp");
     this.maxByteCount = maxByteCount;
   }
 

@@ -18,6 +18,10 @@ final class PathUsage {
         (path, isResolved) -> resolutionsByPath.merge(path, isResolved, Boolean::logicalOr));
   }
 
+  void addUsage(PathUsage other) {
+    addUsage(other.resolutionsByPath);
+  }
+
   /** Returns whether records of this shard lack {@code path}, and no shard has a record with it. */
   boolean isUnresolved(String path, Stream<PathUsage> allShards) {
     return !resolutionsByPath.getOrDefault(path, true)

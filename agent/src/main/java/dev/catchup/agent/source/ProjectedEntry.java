@@ -1,12 +1,14 @@
 package dev.catchup.agent.source;
 
 import dev.catchup.spi.KeyId;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A source entry whose document has been hashed.
  *
  * @param fingerprints one per projection, or null for a delete
+ * @param reasonsByProjection why a fingerprint is undecodable
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ProjectedEntry(
@@ -14,4 +16,5 @@ record ProjectedEntry(
     KeyId key,
     byte[] keyBytes,
     long @Nullable [] fingerprints,
-    long commitTimeMillis) {}
+    long commitTimeMillis,
+    Map<Integer, String> reasonsByProjection) {}

@@ -3,60 +3,79 @@ package dev.catchup.agent.source;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.agent.support.PeriodicThread;
-import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.SourceShardWriter;
+import dev.catchup.spi.Source.ResumePoint;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 
 /** Keeps one checkpoint per shard of a source replica, and writes them in turn. */
 final class SourceCheckpoints implements AutoCloseable {
-  /** A shard's checkpoint is determined by the head that it was written at. */
-  private record Version(String historyId, long position) {}
+  /** What determines a shard's checkpoint. */
+  private record Version(String historyId, long position, long requiredPosition) {}
 
-  private record SavedShard(FollowedShard shard, CheckpointFile file) {}
+  private record ShardFile(int number, FollowedShard shard, CheckpointFile file) {}
 
   private final CheckpointDirectory directory;
-  private final ChunkPool pool;
-  private final int projectionCount;
-  private final Map<Integer, SavedShard> shards = new TreeMap<>();
+  private final List<ShardFile> files = new ArrayList<>();
+  private final Map<Integer, ResumePoint> syncedPoints = new ConcurrentHashMap<>();
   private final PeriodicThread thread = new PeriodicThread("source-checkpoint", this::writeShards);
+  private volatile boolean isLoading = true;
 
   SourceCheckpoints(
       CheckpointDirectory directory,
-      SourceReplica.Definition definition,
-      Map<Integer, FollowedShard> followedShards,
-      ChunkPool pool) {
+      IntFunction<String> bindings,
+      Map<Integer, FollowedShard> shards) {
     this.directory = directory;
-    this.pool = pool;
-    projectionCount = definition.projections().size();
-    long seed = definition.hashSeed();
-    List<Long> fingerprints =
-        definition.projections().stream().map(each -> each.computeFingerprint(seed)).toList();
-    followedShards.forEach(
-        (number, shard) -> {
-          String binding =
-              List.of(definition.sourceSignature(), seed, fingerprints, number).toString();
-          shards.put(
-              number, new SavedShard(shard, directory.openFile("source-" + number, binding)));
-        });
+    shards.forEach(
+        (number, shard) ->
+            files.add(
+                new ShardFile(
+                    number,
+                    shard,
+                    directory.openFile("source-" + number, bindings.apply(number)))));
   }
 
   void start() {
     thread.start();
   }
 
-  /** Loads the checkpoints of {@code numbers}. Their follower calls this before its first read. */
-  void restoreShards(Set<Integer> numbers) {
-    numbers.parallelStream().map(shards::get).forEach(this::restoreShard);
+  void restoreShards(ProjectionLayout layout) {
+    files.parallelStream()
+        .forEach(
+            saved ->
+                saved
+                    .file()
+                    .load(
+                        input ->
+                            saved
+                                .shard()
+                                .readCheckpoint(input, layout.projectionIds(), layout.pool())));
+    isLoading = false;
   }
 
-  /** Writes the final checkpoints. The followers must have stopped. */
+  boolean isLoading() {
+    return isLoading;
+  }
+
+  /** See {@link ShardRecovery#drainSyncedPoints}. */
+  Map<Integer, ResumePoint> drainSyncedPoints() {
+    Map<Integer, ResumePoint> points = new HashMap<>(syncedPoints);
+    points.forEach(syncedPoints::remove);
+    return points;
+  }
+
+  /** Writes the final checkpoints. The follower must have stopped. */
   @Override
   public void close() {
     thread.close();
-    shards.values().parallelStream()
+    files.parallelStream()
         .forEach(
             saved -> {
               writeIfDue(saved, Duration.ZERO);
@@ -64,13 +83,9 @@ final class SourceCheckpoints implements AutoCloseable {
             });
   }
 
-  private void restoreShard(SavedShard saved) {
-    saved.file().load(input -> saved.shard().readCheckpoint(input, projectionCount, pool));
-  }
-
   private Duration writeShards() throws InterruptedException {
     Duration interval = directory.computeInterval();
-    for (SavedShard saved : shards.values()) {
+    for (ShardFile saved : files) {
       if (writeIfDue(saved, interval)) {
         Thread.sleep(CheckpointDirectory.computeWriteDuration(saved.file().getByteCount()));
       }
@@ -78,24 +93,38 @@ final class SourceCheckpoints implements AutoCloseable {
     return directory.getShortInterval();
   }
 
-  private static boolean writeIfDue(SavedShard saved, Duration interval) {
+  private boolean writeIfDue(ShardFile saved, Duration interval) {
+    FollowedShard shard = saved.shard();
     CheckpointFile file = saved.file();
-    // The lock covers the copy to the page cache, but not the fsync.
-    synchronized (saved.shard()) {
-      Version version =
-          saved
-              .shard()
-              .findCheckpointPoint()
-              .map(point -> new Version(point.historyId(), point.position()))
-              .orElse(null);
-      if (version == null
-          || !file.isDue(version, interval)
-          || !file.append(saved.shard()::writeCheckpoint)) {
+    Version version;
+    synchronized (shard) {
+      ResumePoint point = shard.findCheckpointPoint().orElse(null);
+      if (point == null) {
         return false;
       }
-      file.startCommit(version);
+      version = new Version(point.historyId(), point.position(), shard.getRequiredPosition());
+      if (shard.drainCheckpointRequest()) {
+        file.markOutdated();
+      }
     }
+    if (!file.isDue(version, interval)) {
+      return false;
+    }
+    AtomicReference<SourceShardWriter> writer = new AtomicReference<>();
+    try {
+      if (!file.append(output -> writer.set(shard.writeCheckpoint(output)))) {
+        return false;
+      }
+    } catch (CancellationException _) {
+      file.discardAppended();
+      return false;
+    }
+    file.startCommit(version);
     file.waitForCommit();
+    if (!file.hasFailed()) {
+      shard.setSavedFloor(writer.get().getSavedFloor());
+      syncedPoints.put(saved.number(), writer.get().getResumePoint());
+    }
     return true;
   }
 }

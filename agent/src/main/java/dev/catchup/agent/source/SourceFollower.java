@@ -11,45 +11,59 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the shards of the source on one thread, at a fixed pace that spares the store. */
 final class SourceFollower implements AutoCloseable {
+  /** {@link Source#openReader} or {@link Source#openDurableReader}. */
+  interface ReaderOpener {
+    SourceReader openReader(
+        String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints)
+        throws IOException;
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceFollower.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final String name;
-  private final Source source;
+  private final ReaderOpener opener;
   private final Map<Integer, FollowedShard> shards;
-  private final EntryIngester sink;
+  private final Supplier<ProjectionLayout> layout;
+  private final ShardRecovery recovery;
   private final Duration readInterval;
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
+  private EntryIngester sink;
   private @Nullable SourceReader reader;
   private @Nullable Problem lastFailure;
 
   SourceFollower(
       String name,
-      Source source,
+      ReaderOpener opener,
       Map<Integer, FollowedShard> shards,
-      EntryIngester sink,
+      Supplier<ProjectionLayout> layout,
+      ShardRecovery recovery,
       Duration readInterval,
       BooleanSupplier isPaused) {
     this.isPaused = isPaused;
     this.name = name;
-    this.source = source;
+    this.opener = opener;
     this.shards = shards;
-    this.sink = sink;
+    this.layout = layout;
+    this.recovery = recovery;
+    sink = new EntryIngester(shards, layout.get(), recovery);
     this.readInterval = readInterval;
     thread = new PeriodicThread(name, this::readEntries, this::closeReader);
   }
 
-  /** Starts the thread, which first restores its shards from {@code checkpoints}. */
-  void start(SourceCheckpoints checkpoints) {
-    thread.start(() -> checkpoints.restoreShards(shards.keySet()));
+  /** Starts the thread, which first restores its shards. */
+  void start() {
+    thread.start(recovery::restoreShards);
   }
 
   @Override
@@ -59,6 +73,7 @@ final class SourceFollower implements AutoCloseable {
   }
 
   private Duration readEntries() {
+    adoptLayout();
     if (isPaused.getAsBoolean()) {
       Problem problem =
           new Problem(Reason.PAUSED, "every view is paused, so it does not read the source");
@@ -67,12 +82,15 @@ final class SourceFollower implements AutoCloseable {
     }
     try {
       if (reader == null) {
-        reader = source.openReader(name, shards.keySet(), collectResumePoints());
+        reader = opener.openReader(name, shards.keySet(), collectResumePoints());
       }
       try {
         reader.readEntries(sink, READ_TIMEOUT);
       } finally {
         sink.awaitCalls();
+      }
+      for (Map.Entry<Integer, ResumePoint> synced : recovery.drainSyncedPoints().entrySet()) {
+        reader.acknowledge(synced.getKey(), synced.getValue());
       }
       lastFailure = null;
     } catch (ConfigurationMismatchException e) {
@@ -84,6 +102,18 @@ final class SourceFollower implements AutoCloseable {
       closeReader();
     }
     return readInterval;
+  }
+
+  /** Changes the projections between two reads, so that the reader and the histories continue. */
+  private void adoptLayout() {
+    ProjectionLayout present = layout.get();
+    if (!present.equals(sink.getLayout())) {
+      shards
+          .values()
+          .forEach(each -> each.changeProjections(present.projectionIds(), present.pool()));
+      sink.close();
+      sink = new EntryIngester(shards, present, recovery);
+    }
   }
 
   private Map<Integer, ResumePoint> collectResumePoints() {

@@ -1,20 +1,30 @@
 package dev.catchup.agent.source;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Maps;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.source.peer.LocalShard;
+import dev.catchup.agent.source.peer.PeerExchange;
+import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.Environment;
-import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ViewConfig;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.Problem;
-import dev.catchup.core.source.ChangeHistory;
-import dev.catchup.core.source.ChunkPool;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.projection.SourcePaths;
+import dev.catchup.protocol.Transport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.TransferResult;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,77 +35,141 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The fingerprints and the change history of a fixed set of shards, in a fixed set of projections.
- */
+/** The fingerprints and the change history of a fixed set of shards. */
 final class SourceReplica implements AutoCloseable {
-  /** Everything whose change makes the stored fingerprints useless. */
-  record Definition(
-      String sourceSignature, long hashSeed, Set<Integer> shards, List<Projection> projections) {
-    /** Returns whether a replica of this definition can serve {@code other}. */
-    boolean covers(Definition other) {
-      return sourceSignature.equals(other.sourceSignature)
-          && hashSeed == other.hashSeed
-          && shards.equals(other.shards)
-          && projections.containsAll(other.projections);
+  /** Everything whose change needs a new replica. */
+  record Definition(SourceBinding binding, Set<Integer> shards) {}
+
+  private final class Recovery implements ShardRecovery {
+    @Override
+    public void restoreShards() {
+      checkpoints.restoreShards(layout);
+    }
+
+    @Override
+    public TransferResult requestTransfer(int shard, String historyId, long minPosition) {
+      return exchange.requestTransfer(shard, historyId, minPosition);
+    }
+
+    @Override
+    public void cancelTransfer(int shard) {
+      exchange.cancelTransfer(shard);
+    }
+
+    @Override
+    public Map<Integer, ResumePoint> drainSyncedPoints() {
+      return checkpoints.drainSyncedPoints();
     }
   }
 
-  private static final int ENTRIES_PER_CHUNK = 256;
-  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
-  private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
-
   private final Definition definition;
   private final AuditConfig audit;
-  private final HistoryFile historyFile;
-  private final ChunkPool pool;
+  private final Path dataDirectory;
   private final CheckpointDirectory checkpointDirectory;
   private final SourceCheckpoints checkpoints;
   private final RowHasher keyHasher;
+  private final GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 3);
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
   private final SourceFollower follower;
-  private final PeriodicThread trimThread = new PeriodicThread("history-trim", this::trimHistory);
-  private final long startNanos = System.nanoTime();
+  private final PeerExchange exchange;
+  private final ProjectionBuilder builder;
+  private final HistoryTrimmer trimmer;
+  private volatile ProjectionLayout layout;
 
   SourceReplica(
       Definition definition,
       ClusterConfig cluster,
       AgentConfig agent,
+      Transport transport,
       CheckpointDirectory checkpointDirectory,
       BooleanSupplier isPaused) {
-    keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, definition.hashSeed());
     this.definition = definition;
     this.checkpointDirectory = checkpointDirectory;
+    keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, cluster.hashSeed());
     audit = cluster.audit();
-    historyFile = new HistoryFile(agent.dataDirectory(), audit.historyMaxByteCount());
-    pool =
-        new ChunkPool(
-            historyFile,
-            ChangeHistory.computeChunkByteCount(
-                definition.projections().size(), ENTRIES_PER_CHUNK));
-    GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 3);
-    definition
-        .shards()
-        .forEach(shard -> shards.put(shard, new FollowedShard(limits, Environment.SYSTEM)));
-    checkpoints = new SourceCheckpoints(checkpointDirectory, definition, shards, pool);
+    dataDirectory = agent.dataDirectory();
+    layout = createLayout(listProjections(cluster));
+    definition.shards().forEach(shard -> shards.put(shard, createShard()));
+    checkpoints =
+        new SourceCheckpoints(checkpointDirectory, definition.binding()::formatBinding, shards);
+    exchange =
+        new PeerExchange(
+            Map.copyOf(
+                Maps.<Integer, FollowedShard, LocalShard>transformValues(
+                    shards,
+                    shard -> new SharedShard(shard, this::getLayout, checkpoints::isLoading))),
+            transport,
+            checkpointDirectory,
+            definition.binding(),
+            audit.roundInterval());
+    Source source = cluster.source().source();
+    String readerName = cluster.formatReaderName(agent.name());
+    Duration readInterval = audit.roundInterval().dividedBy(2);
     follower =
         new SourceFollower(
-            agent.name(),
-            cluster.source().source(),
+            readerName,
+            source::openDurableReader,
             shards,
-            new EntryIngester(shards, definition.projections(), definition.hashSeed(), pool),
-            audit.roundInterval().dividedBy(2),
+            this::getLayout,
+            new Recovery(),
+            readInterval,
             isPaused);
+    builder =
+        new ProjectionBuilder(
+            shards,
+            this::getLayout,
+            this::createShard,
+            (donors, projections) -> {
+              ProjectionLayout donorLayout = createLayout(projections);
+              return new SourceFollower(
+                  readerName + ".build",
+                  source::openReader,
+                  donors,
+                  () -> donorLayout,
+                  ShardRecovery.NONE,
+                  readInterval,
+                  isPaused);
+            },
+            readInterval);
+    trimmer = new HistoryTrimmer(shards.values(), this::getLayout, audit);
   }
 
+  /** Adopts the views and the peers of a configuration that has this replica's definition. */
+  void applyConfig(ClusterConfig cluster, AgentConfig agent) {
+    List<Projection> projections = layout.mergeProjections(listProjections(cluster));
+    if (!projections.equals(layout.projections())) {
+      layout = createLayout(projections);
+    }
+    trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
+    exchange.setPeers(new SourceAssignment(cluster).listSharedShards(agent));
+  }
+
+  /** Requires {@link #applyConfig}. */
   void start() {
-    follower.start(checkpoints);
+    exchange.start();
+    follower.start();
     checkpoints.start();
-    trimThread.start();
+    builder.start();
+    trimmer.start();
   }
 
   Definition getDefinition() {
     return definition;
+  }
+
+  ProjectionLayout getLayout() {
+    return layout;
+  }
+
+  PeerExchange getExchange() {
+    return exchange;
+  }
+
+  /** Returns why a shard cannot judge the projection with an index and a fingerprint yet. */
+  Optional<Problem> findProjectionProblem(int shard, int projection, long projectionId) {
+    return Optional.ofNullable(shards.get(shard))
+        .filter(followed -> followed.lacksProjection(projection, projectionId))
+        .map(followed -> followed.findFailure().orElseGet(() -> builder.describeBuild(shard)));
   }
 
   @Nullable FollowedShard findShard(int shard) {
@@ -120,32 +194,29 @@ final class SourceReplica implements AutoCloseable {
 
   /** Returns what keeps the replica from judging any shard. */
   @Nullable Problem getProblem() {
-    Problem problem = historyFile.getProblem();
+    Problem problem = layout.historyFile().getProblem();
     return problem != null ? problem : checkpointDirectory.findProblem();
   }
 
   @Override
   public void close() {
-    trimThread.close();
+    trimmer.close();
+    builder.close();
     follower.close();
+    exchange.close();
     checkpoints.close();
   }
 
-  private Duration trimHistory() {
-    long nowNanos = System.nanoTime();
-    long retentionNanos = audit.historyRetention().toNanos();
-    // Just after the start, the slowest copy may not have reported its watermark yet.
-    if (nowNanos - startNanos > retentionNanos) {
-      shards.values().forEach(shard -> shard.trimHistory(nowNanos - retentionNanos, true));
-    }
-    // Near the size limit the oldest entries go first, whichever copy still needs them.
-    long ageNanos = MAX_FORCED_RETENTION_NANOS;
-    while (pool.getUsedByteCount() > 0.9 * audit.historyMaxByteCount()
-        && ageNanos > TRIM_INTERVAL.toNanos()) {
-      long cutoffNanos = nowNanos - ageNanos;
-      shards.values().forEach(shard -> shard.trimHistory(cutoffNanos, false));
-      ageNanos -= ageNanos / 4;
-    }
-    return TRIM_INTERVAL;
+  private static List<Projection> listProjections(ClusterConfig cluster) {
+    return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
+  }
+
+  private ProjectionLayout createLayout(List<Projection> projections) {
+    return ProjectionLayout.createLayout(
+        projections, definition.binding().hashSeed(), dataDirectory, audit.historyMaxByteCount());
+  }
+
+  private FollowedShard createShard() {
+    return new FollowedShard(limits, Environment.SYSTEM);
   }
 }

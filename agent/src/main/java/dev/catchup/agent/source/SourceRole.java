@@ -1,6 +1,8 @@
 package dev.catchup.agent.source;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.source.peer.PeerExchange;
+import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
@@ -8,12 +10,12 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.audit.ViewPolicy;
-import dev.catchup.projection.Projection;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
+import dev.catchup.protocol.Transport;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,33 +28,40 @@ public final class SourceRole {
       long projectionFingerprint,
       SourcePaths sourcePaths) {}
 
+  private final Transport transport;
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
   private volatile @Nullable SourceReplica replica;
   private volatile Map<String, AuditedView> viewsByName = Map.of();
 
-  public SourceRole(ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+  public SourceRole(
+      Transport transport, ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
+    this.transport = transport;
     this.checkpoints = checkpoints;
     this.throttles = throttles;
   }
 
   /**
-   * A new projection or source causes a rebuild. A shard that stays resumes from its checkpoint.
+   * A new source causes a rebuild. If the shards change, those that stay resume from their
+   * checkpoints. A new projection is built beside the running ones.
    */
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     Set<Integer> shards =
         agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
-    List<Projection> projections =
-        cluster.views().stream().map(ViewConfig::projection).distinct().toList();
     SourceReplica.Definition definition =
         new SourceReplica.Definition(
-            cluster.source().signature(), cluster.hashSeed(), shards, projections);
-    if (replica == null || !replica.getDefinition().covers(definition)) {
+            new SourceBinding(cluster.source().signature(), cluster.hashSeed()), shards);
+    if (replica != null && replica.getDefinition().equals(definition)) {
+      replica.applyConfig(cluster, agent);
+    } else {
       stopFollowing();
-      if (shards.isEmpty() || projections.isEmpty()) {
+      if (shards.isEmpty() || cluster.views().isEmpty()) {
         return;
       }
-      replica = new SourceReplica(definition, cluster, agent, checkpoints, this::areAllViewsPaused);
+      replica =
+          new SourceReplica(
+              definition, cluster, agent, transport, checkpoints, this::areAllViewsPaused);
+      replica.applyConfig(cluster, agent);
       replica.start();
     }
     Map<String, AuditedView> views = new HashMap<>();
@@ -60,7 +69,7 @@ public final class SourceRole {
       Ttl ttl = view.projection().ttl();
       ViewPolicy policy =
           new ViewPolicy(
-              replica.getDefinition().projections().indexOf(view.projection()),
+              replica.getLayout().projections().indexOf(view.projection()),
               view.watermark() == WatermarkMode.CONTIGUOUS,
               view.gapTimeout(),
               ttl == null ? null : ttl.clockTolerance());
@@ -78,6 +87,11 @@ public final class SourceRole {
       replica.close();
       replica = null;
     }
+  }
+
+  /** Waits for a reload in progress, during which the agent's state is not lost. */
+  public synchronized Optional<PeerExchange> findExchange() {
+    return Optional.ofNullable(replica).map(SourceReplica::getExchange);
   }
 
   @Nullable AuditedView findView(String name) {

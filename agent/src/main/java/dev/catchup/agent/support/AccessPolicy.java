@@ -5,6 +5,7 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.tls.NodeIdentity;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
+import dev.catchup.protocol.v1.CheckpointTransferGrpc;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,9 +24,13 @@ public final class AccessPolicy implements Transport.Authorizer {
     cluster = newCluster;
   }
 
-  /** Agents may open audit rounds. Every other service is for monitors. */
+  /** Agents may open audit rounds, and source agents transfer shards. The rest is for monitors. */
   @Override
   public boolean permitsCall(NodeIdentity caller, String serviceName) {
+    if (serviceName.equals(CheckpointTransferGrpc.SERVICE_NAME)) {
+      return caller.role() == NodeIdentity.Role.AGENT
+          && cluster.findAgent(caller.name()).filter(AgentConfig::isSource).isPresent();
+    }
     boolean isAuditService = serviceName.equals(AuditServiceGrpc.SERVICE_NAME);
     return switch (caller.role()) {
       case AGENT -> isAuditService && cluster.findAgent(caller.name()).isPresent();

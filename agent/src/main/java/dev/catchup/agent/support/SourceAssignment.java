@@ -4,8 +4,12 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.NodeAddress;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +47,19 @@ public final class SourceAssignment {
         .filter(shard -> listAgents(shard).contains(agent))
         .boxed()
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns, for each other source agent, the shards that it and {@code agent} both follow. */
+  public Map<NodeAddress, Set<Integer>> listSharedShards(AgentConfig agent) {
+    Map<NodeAddress, Set<Integer>> shardsByPeer = new HashMap<>();
+    for (int shard : listShards(agent)) {
+      for (AgentConfig peer : listAgents(shard)) {
+        if (!peer.equals(agent)) {
+          shardsByPeer.computeIfAbsent(peer.getNodeAddress(), _ -> new HashSet<>()).add(shard);
+        }
+      }
+    }
+    return shardsByPeer;
   }
 
   private static long computeScore(AgentConfig agent, int shard) {

@@ -1,0 +1,65 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.config.AuditConfig;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Drops the history that no copy needs, and the oldest history near {@code history_max_size}. */
+final class HistoryTrimmer implements AutoCloseable {
+  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
+  private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
+
+  private final Collection<FollowedShard> shards;
+  private final Supplier<ProjectionLayout> layout;
+  private final AuditConfig audit;
+  private final PeriodicThread thread = new PeriodicThread("history-trim", this::trimHistory);
+  private final long startNanos = System.nanoTime();
+  private volatile Set<String> viewNames = Set.of();
+
+  HistoryTrimmer(
+      Collection<FollowedShard> shards, Supplier<ProjectionLayout> layout, AuditConfig audit) {
+    this.shards = shards;
+    this.layout = layout;
+    this.audit = audit;
+  }
+
+  /** Names the views whose copies may hold history back. */
+  void setViewNames(Set<String> names) {
+    viewNames = names;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration trimHistory() {
+    long nowNanos = System.nanoTime();
+    long retentionNanos = audit.historyRetention().toNanos();
+    // Just after the start, the slowest copy may not have reported its watermark yet.
+    if (nowNanos - startNanos > retentionNanos) {
+      for (FollowedShard shard : shards) {
+        synchronized (shard) {
+          shard.getRequiredPositions().retainViews(viewNames);
+          shard.trimHistory(nowNanos - retentionNanos, true);
+        }
+      }
+    }
+    // Near the size limit the oldest entries go first, whichever copy still needs them.
+    long ageNanos = MAX_FORCED_RETENTION_NANOS;
+    while (layout.get().pool().getUsedByteCount() > 0.9 * audit.historyMaxByteCount()
+        && ageNanos > TRIM_INTERVAL.toNanos()) {
+      long cutoffNanos = nowNanos - ageNanos;
+      shards.forEach(shard -> shard.trimHistory(cutoffNanos, false));
+      ageNanos -= ageNanos / 4;
+    }
+    return TRIM_INTERVAL;
+  }
+}

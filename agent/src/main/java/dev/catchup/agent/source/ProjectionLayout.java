@@ -1,0 +1,54 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.projection.Projection;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The projections that some shards store, by index, and the memory for their histories.
+ *
+ * @param projectionIds the fingerprint of each projection
+ */
+record ProjectionLayout(
+    List<Projection> projections,
+    List<Long> projectionIds,
+    long hashSeed,
+    HistoryFile historyFile,
+    ChunkPool pool) {
+  private static final int ENTRIES_PER_CHUNK = 256;
+
+  static ProjectionLayout createLayout(
+      List<Projection> projections, long hashSeed, Path dataDirectory, long maxByteCount) {
+    HistoryFile file = new HistoryFile(dataDirectory, maxByteCount);
+    return new ProjectionLayout(
+        List.copyOf(projections),
+        projections.stream().map(each -> each.computeFingerprint(hashSeed)).toList(),
+        hashSeed,
+        file,
+        new ChunkPool(
+            file, ChangeHistory.computeChunkByteCount(projections.size(), ENTRIES_PER_CHUNK)));
+  }
+
+  /**
+   * Returns projections that include {@code required}. Those in use keep their indexes, on which
+   * their audit sessions depend, and a new one replaces an unused one if it can.
+   */
+  List<Projection> mergeProjections(List<Projection> required) {
+    List<Projection> added = new ArrayList<>(required);
+    added.removeAll(projections);
+    List<Projection> merged = new ArrayList<>();
+    for (Projection present : projections) {
+      merged.add(required.contains(present) || added.isEmpty() ? present : added.removeFirst());
+    }
+    merged.addAll(added);
+    return merged;
+  }
+
+  SourceShard createShard(String historyId, long firstPosition) {
+    return new SourceShard(historyId, firstPosition, projectionIds, pool);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.TransferResult;
+import java.util.Map;
+
+/** How a follower's shards outlive its process and its reader. Called on the follower's thread. */
+interface ShardRecovery {
+  /** For shards that are read from the start, and then dropped. */
+  ShardRecovery NONE = new ShardRecovery() {};
+
+  /** Loads the checkpoints, before the first read. */
+  default void restoreShards() {}
+
+  /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. The shard has no call in progress. */
+  default TransferResult requestTransfer(int shard, String historyId, long minPosition) {
+    return new TransferResult.Unavailable();
+  }
+
+  /** States that the reader has reached a head of the shard, and so awaits no transfer. */
+  default void cancelTransfer(int shard) {}
+
+  /** Returns, by shard, the checkpoints that have been synced since the last call. */
+  default Map<Integer, ResumePoint> drainSyncedPoints() {
+    return Map.of();
+  }
+}

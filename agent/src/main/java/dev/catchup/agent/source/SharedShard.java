@@ -1,0 +1,108 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.source.peer.LocalShard;
+import dev.catchup.agent.source.peer.ShardStatus;
+import dev.catchup.agent.source.peer.ShardStatus.Phase;
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.RequiredPositions.Report;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.Source.ResumePoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A followed shard, as the exchange with its other source agents uses it.
+ *
+ * @param isLoading whether the agent is still loading its checkpoints
+ */
+record SharedShard(
+    FollowedShard shard, Supplier<ProjectionLayout> layout, BooleanSupplier isLoading)
+    implements LocalShard {
+  /** The time in which this agent's reader must reach the head that its peer had. */
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
+
+  @Override
+  public ShardStatus getStatus() {
+    synchronized (shard) {
+      Optional<ResumePoint> point = shard.findResumePoint();
+      if (point.isEmpty()) {
+        return ShardStatus.createStateless(isLoading.getAsBoolean() ? Phase.RESUMING : Phase.EMPTY);
+      }
+      SourceShard state = shard.getState();
+      return new ShardStatus(
+          shard.findCheckpointPoint().isPresent() ? Phase.FOLLOWING : Phase.RESUMING,
+          state.getHistoryId(),
+          state.getFirstPosition(),
+          state.getHistoryFloor(),
+          point.get().position(),
+          Map.copyOf(shard.getRequiredPositions().getReportsByView()));
+    }
+  }
+
+  @Override
+  public void addReports(String historyId, Map<String, Report> reportsByView) {
+    synchronized (shard) {
+      if (shard.findState().filter(state -> state.getHistoryId().equals(historyId)).isPresent()) {
+        reportsByView.forEach(shard.getRequiredPositions()::addReport);
+      }
+    }
+  }
+
+  @Override
+  public void markAwaitingTransfer() {
+    shard.markUnavailable(
+        new Problem(Reason.REBUILDING, "it is asking another source agent for the shard"));
+  }
+
+  @Override
+  public void writeCheckpoint(CheckpointOutput output) throws IOException {
+    shard.writeCheckpoint(output);
+  }
+
+  @Override
+  public ReceivedState readCheckpoint(CheckpointInput input, long savedNanos) throws IOException {
+    ProjectionLayout present = layout.get();
+    return new ReceivedShard(
+        this,
+        SavedShard.readShard(
+            input, present.projectionIds(), present.pool(), System.nanoTime(), _ -> savedNanos));
+  }
+
+  private record ReceivedShard(SharedShard target, SavedShard saved) implements ReceivedState {
+    @Override
+    public ResumePoint getResumePoint() {
+      return saved.resumePoint();
+    }
+
+    @Override
+    public void replaceState() {
+      target.shard.restoreState(saved);
+    }
+
+    @Override
+    public boolean extendHistory() throws InterruptedException {
+      FollowedShard shard = target.shard;
+      synchronized (shard) {
+        if (!shard.waitForHead(saved.resumePoint().position(), HEAD_TIMEOUT)
+            || !saved.state().appendEntriesOf(shard.getState())) {
+          return false;
+        }
+        shard.replaceState(saved.state());
+        shard.getPathUsage().addUsage(saved.pathUsage());
+        return true;
+      }
+    }
+
+    @Override
+    public void releaseMemory() {
+      saved.state().releaseMemory();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.catchup.agent.source.peer;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.TransferFile;
+import dev.catchup.agent.source.peer.LocalShard.ReceivedState;
+import dev.catchup.config.NodeAddress;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CheckpointChunk;
+import dev.catchup.protocol.v1.CheckpointTransferGrpc;
+import dev.catchup.protocol.v1.DescribeShardsRequest;
+import dev.catchup.protocol.v1.DescribeShardsResponse;
+import dev.catchup.protocol.v1.FetchCheckpointRequest;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Calls the other source agents, over one channel each. Thread-safe. */
+final class PeerClient implements AutoCloseable {
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The channel's keepalive ends a transfer from a dead peer much sooner. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(10);
+
+  private final Map<NodeAddress, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Transport transport;
+  private final CheckpointDirectory directory;
+  private final SourceBinding binding;
+
+  PeerClient(Transport transport, CheckpointDirectory directory, SourceBinding binding) {
+    this.transport = transport;
+    this.directory = directory;
+    this.binding = binding;
+  }
+
+  ListenableFuture<DescribeShardsResponse> describeShards(NodeAddress peer, Set<Integer> shards) {
+    return CheckpointTransferGrpc.newFutureStub(getChannel(peer))
+        .withDeadlineAfter(DESCRIBE_TIMEOUT)
+        .describeShards(
+            DescribeShardsRequest.newBuilder()
+                .setCompatibilityHash(binding.computeCompatibilityHash())
+                .addAllShards(shards)
+                .build());
+  }
+
+  /** Downloads a new checkpoint of a shard, verifies its checksum, and decodes it. */
+  ReceivedState fetchState(NodeAddress peer, int number, LocalShard shard) throws IOException {
+    try (TransferFile file = directory.createTransferFile(binding.formatBinding(number))) {
+      long savedNanos = downloadCheckpoint(peer, number, file);
+      AtomicReference<ReceivedState> state = new AtomicReference<>();
+      file.readCheckpoint(input -> state.set(shard.readCheckpoint(input, savedNanos)));
+      return state.get();
+    } catch (StatusRuntimeException e) {
+      throw new IOException(Transport.describeError(e), e);
+    }
+  }
+
+  /** Closes the channels to all other agents than {@code peers}. */
+  void retainChannels(Set<NodeAddress> peers) {
+    channels.forEach(
+        (peer, channel) -> {
+          if (!peers.contains(peer) && channels.remove(peer, channel)) {
+            channel.shutdownNow();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    retainChannels(Set.of());
+  }
+
+  /** Returns when the checkpoint was written, on this process's monotonic clock. */
+  private long downloadCheckpoint(NodeAddress peer, int number, TransferFile file)
+      throws IOException {
+    FetchCheckpointRequest request =
+        FetchCheckpointRequest.newBuilder()
+            .setCompatibilityHash(binding.computeCompatibilityHash())
+            .setShard(number)
+            .build();
+    // Closing the context cancels the call if the file cannot be written.
+    try (Context.CancellableContext context = Context.current().withCancellation();
+        OutputStream output = file.openOutput()) {
+      Context previous = context.attach();
+      Iterator<CheckpointChunk> chunks;
+      try {
+        chunks =
+            CheckpointTransferGrpc.newBlockingStub(getChannel(peer))
+                .withDeadlineAfter(FETCH_TIMEOUT)
+                .fetchCheckpoint(request);
+      } finally {
+        context.detach(previous);
+      }
+      long savedNanos = 0;
+      for (boolean isFirst = true; chunks.hasNext(); isFirst = false) {
+        CheckpointChunk chunk = chunks.next();
+        if (isFirst) {
+          savedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(chunk.getAgeMillis());
+        }
+        chunk.getData().writeTo(output);
+      }
+      return savedNanos;
+    }
+  }
+
+  private ManagedChannel getChannel(NodeAddress peer) {
+    return channels.computeIfAbsent(
+        peer,
+        _ -> transport.openChannel(peer.name(), peer.address().host(), peer.address().port()));
+  }
+}

@@ -1,0 +1,55 @@
+package dev.catchup.agent.source.peer;
+
+import dev.catchup.agent.source.peer.ShardStatus.Phase;
+import dev.catchup.config.NodeAddress;
+import dev.catchup.protocol.v1.DescribeShardsResponse;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+
+/** What the reachable peers answered to one poll, which began at {@code requestedNanos}. */
+record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statusesByShard) {
+  record PeerStatus(NodeAddress peer, ShardStatus status) {}
+
+  /** Asks all peers at once. One that is slow to answer counts as resuming. */
+  static PeerStatuses pollPeers(PeerClient client, Map<NodeAddress, Set<Integer>> shardsByPeer)
+      throws InterruptedException {
+    PeerStatuses result = new PeerStatuses(System.nanoTime(), new HashMap<>());
+    Map<NodeAddress, Future<DescribeShardsResponse>> calls = new HashMap<>();
+    shardsByPeer.forEach((peer, shards) -> calls.put(peer, client.describeShards(peer, shards)));
+    for (Map.Entry<NodeAddress, Set<Integer>> entry : shardsByPeer.entrySet()) {
+      NodeAddress peer = entry.getKey();
+      try {
+        calls
+            .get(peer)
+            .get()
+            .getStatusesMap()
+            .forEach(
+                (shard, proto) ->
+                    result.addStatus(
+                        shard, peer, ShardStatus.decodeStatus(proto, result.requestedNanos)));
+      } catch (ExecutionException e) {
+        if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          ShardStatus status = ShardStatus.createStateless(Phase.RESUMING);
+          entry.getValue().forEach(shard -> result.addStatus(shard, peer, status));
+        }
+      }
+    }
+    return result;
+  }
+
+  List<PeerStatus> listStatuses(int shard) {
+    return statusesByShard.getOrDefault(shard, List.of());
+  }
+
+  private void addStatus(int shard, NodeAddress peer, ShardStatus status) {
+    statusesByShard
+        .computeIfAbsent(shard, _ -> new ArrayList<>())
+        .add(new PeerStatus(peer, status));
+  }
+}

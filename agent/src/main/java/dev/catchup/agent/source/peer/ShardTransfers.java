@@ -1,0 +1,193 @@
+package dev.catchup.agent.source.peer;
+
+import dev.catchup.agent.source.peer.LocalShard.ReceivedState;
+import dev.catchup.agent.source.peer.PeerStatuses.PeerStatus;
+import dev.catchup.agent.source.peer.ShardStatus.Phase;
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.config.NodeAddress;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.TransferResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the states of shards from peers, one at a time, on its own thread. */
+final class ShardTransfers implements AutoCloseable {
+  /** A reader's request. Its result is empty if no peer has such a state. */
+  private record Request(
+      String historyId,
+      long minPosition,
+      long startNanos,
+      CompletableFuture<Optional<ReceivedState>> result) {
+    boolean isSatisfiedBy(ShardStatus status) {
+      return status.phase() == Phase.FOLLOWING
+          && status.historyId().equals(historyId)
+          && status.head() >= minPosition;
+    }
+
+    boolean mayBeSatisfiedBy(ShardStatus status) {
+      return status.phase() != Phase.EMPTY
+          && (status.historyId().isEmpty() || status.historyId().equals(historyId));
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardTransfers.class);
+
+  /** A shard has no verdict while it waits, and can still extend its history later. */
+  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
+
+  private final Map<Integer, LocalShard> shards;
+  private final PeerClient client;
+  private final Map<Integer, Request> requests = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeAddress> extensions = new ConcurrentHashMap<>();
+  private final PeriodicThread thread = new PeriodicThread("shard-transfer", this::runTransfers);
+  private volatile @Nullable PeerStatuses statuses;
+
+  ShardTransfers(Map<Integer, LocalShard> shards, PeerClient client) {
+    this.shards = shards;
+    this.client = client;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. Called on the reader's thread. */
+  TransferResult requestTransfer(int shard, String historyId, long minPosition) {
+    getShard(shard).markAwaitingTransfer();
+    Request request =
+        requests.computeIfAbsent(
+            shard,
+            _ -> new Request(historyId, minPosition, System.nanoTime(), new CompletableFuture<>()));
+    if (!request.result().isDone()) {
+      return new TransferResult.Pending();
+    }
+    requests.remove(shard);
+    ReceivedState state = request.result().join().orElse(null);
+    if (state == null) {
+      return new TransferResult.Unavailable();
+    }
+    ResumePoint point = state.getResumePoint();
+    if (!point.historyId().equals(historyId) || point.position() < minPosition) {
+      // The store or the peer has changed during the transfer.
+      state.releaseMemory();
+      return requestTransfer(shard, historyId, minPosition);
+    }
+    state.replaceState();
+    return new TransferResult.Completed(point);
+  }
+
+  /** Drops a request whose reader has reached a head without waiting for the result. */
+  void cancelRequest(int shard) {
+    Request request = requests.remove(shard);
+    if (request != null && !request.result().complete(Optional.empty())) {
+      request.result().join().ifPresent(ReceivedState::releaseMemory);
+    }
+  }
+
+  /** Replaces the history of a running shard by the longer one of {@code peer}. */
+  void requestExtension(int shard, NodeAddress peer) {
+    extensions.put(shard, peer);
+  }
+
+  boolean isRequested(int shard) {
+    return requests.containsKey(shard);
+  }
+
+  boolean hasPendingRequests() {
+    return requests.values().stream().anyMatch(request -> !request.result().isDone());
+  }
+
+  void acceptStatuses(PeerStatuses polled) {
+    statuses = polled;
+    thread.wakeUp();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration runTransfers() throws InterruptedException {
+    for (Map.Entry<Integer, Request> entry : requests.entrySet()) {
+      PeerStatuses latest = statuses;
+      Request request = entry.getValue();
+      if (latest != null
+          && latest.requestedNanos() - request.startNanos() >= 0
+          && !request.result().isDone()) {
+        advanceRequest(entry.getKey(), request, latest);
+      }
+    }
+    for (Map.Entry<Integer, NodeAddress> entry : extensions.entrySet()) {
+      if (hasPendingRequests()) {
+        break;
+      }
+      extendHistory(entry.getKey(), entry.getValue());
+      extensions.remove(entry.getKey());
+    }
+    return IDLE_INTERVAL;
+  }
+
+  private void advanceRequest(int shard, Request request, PeerStatuses latest) {
+    List<PeerStatus> peers = latest.listStatuses(shard);
+    ReceivedState state =
+        peers.stream()
+            .filter(peer -> request.isSatisfiedBy(peer.status()))
+            .min(
+                Comparator.comparingLong((PeerStatus peer) -> peer.status().firstPosition())
+                    .thenComparingLong(peer -> peer.status().historyFloor()))
+            .flatMap(peer -> fetchState(shard, peer.peer()))
+            .orElse(null);
+    if (state != null) {
+      if (!request.result().complete(Optional.of(state))) {
+        state.releaseMemory();
+      }
+    } else if (latest.requestedNanos() - request.startNanos() >= WAIT_TIMEOUT_NANOS
+        || peers.stream().noneMatch(peer -> request.mayBeSatisfiedBy(peer.status()))) {
+      request.result().complete(Optional.empty());
+    }
+  }
+
+  private void extendHistory(int shard, NodeAddress peer) throws InterruptedException {
+    ReceivedState state = fetchState(shard, peer).orElse(null);
+    if (state != null && !state.extendHistory()) {
+      state.releaseMemory();
+      LOGGER.info("The history of shard {} does not continue that of {}", shard, peer.name());
+    }
+  }
+
+  private Optional<ReceivedState> fetchState(int shard, NodeAddress peer) {
+    long startNanos = System.nanoTime();
+    try {
+      ReceivedState state = client.fetchState(peer, shard, getShard(shard));
+      LOGGER.info(
+          "Fetched shard {} as of position {} from {} in {} ms",
+          shard,
+          state.getResumePoint().position(),
+          peer.name(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      return Optional.of(state);
+    } catch (IOException | RuntimeException e) {
+      if (!thread.isClosed()) {
+        LOGGER.warn("Cannot fetch shard {} from {}: {}", shard, peer.name(), e.toString());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private LocalShard getShard(int shard) {
+    return Objects.requireNonNull(shards.get(shard), "the connector requested an unassigned shard");
+  }
+}

@@ -1,0 +1,16 @@
+package dev.catchup.agent.source.peer;
+
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import java.util.List;
+
+/** The settings on which a source checkpoint depends, whichever agent wrote it. */
+public record SourceBinding(String sourceSignature, long hashSeed) {
+  public String formatBinding(int shard) {
+    return List.of(sourceSignature, hashSeed, shard).toString();
+  }
+
+  /** Returns a value that is equal in two agents only if each can load the other's checkpoints. */
+  long computeCompatibilityHash() {
+    return CheckpointDirectory.hashFormat(formatBinding(0));
+  }
+}
