@@ -77,7 +77,11 @@ public interface SourceSink {
     appendEntry(shard, position, key, new byte[0], commitTimeMillis);
   }
 
-  /** Deletes every record of a shard at {@code position}. */
+  /**
+   * Deletes every record of a shard at {@code position}. If the deletion is logged in another
+   * shard, it takes the position of this shard's next entry, which may thus follow a head at its
+   * position.
+   */
   void deleteAllRecords(int shard, long position, long commitTimeMillis);
 
   /**

@@ -3,6 +3,7 @@ package dev.catchup.connector.contract;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.spi.OpenTransaction;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,12 @@ public final class RecordingSourceSink implements SourceSink {
     /** Each entry as {@code key=document}; the document of a delete is {@code null}. */
     public final List<String> entries = new ArrayList<>();
 
+    /** The key of each write above the head, by its position. */
+    public final NavigableMap<Long, String> pendingKeys = new TreeMap<>();
+
+    public @Nullable OpenTransaction openTransaction;
+    private @Nullable OpenTransaction nextOpenTransaction;
+    private long truncationPosition = Positions.NONE;
     public String historyId = "";
     public long firstPosition;
     public long lastPosition = Positions.BEFORE_FIRST;
@@ -100,6 +109,17 @@ public final class RecordingSourceSink implements SourceSink {
   @Override
   public void deleteAllRecords(int shard, long position, long commitTimeMillis) {
     addEntry(shard, position, "*=null");
+    getShard(shard).truncationPosition = position;
+  }
+
+  @Override
+  public void appendPendingEntry(int shard, long position, byte[] key) {
+    getShard(shard).pendingKeys.put(position, new String(key, UTF_8));
+  }
+
+  @Override
+  public void markOpenTransaction(int shard, OpenTransaction transaction) {
+    getShard(shard).nextOpenTransaction = transaction;
   }
 
   @Override
@@ -112,6 +132,9 @@ public final class RecordingSourceSink implements SourceSink {
     ShardState state = getShard(shard);
     assertThat(head).as("head of shard %d", shard).isGreaterThanOrEqualTo(state.head);
     state.head = head;
+    state.pendingKeys.headMap(head, true).clear();
+    state.openTransaction = state.nextOpenTransaction;
+    state.nextOpenTransaction = null;
     state.headRequestedNanos = headRequestedNanos;
     state.resumeToken = resumeToken;
     state.unavailableDetail = null;
@@ -129,7 +152,10 @@ public final class RecordingSourceSink implements SourceSink {
 
   private void addEntry(int shard, long position, String entry) {
     ShardState state = getShard(shard);
-    assertThat(position).isGreaterThanOrEqualTo(state.lastPosition).isGreaterThan(state.head);
+    assertThat(position).isGreaterThanOrEqualTo(state.lastPosition);
+    assertThat(position > state.head || position == state.truncationPosition)
+        .as("position %d is above head %d, or that of a truncation", position, state.head)
+        .isTrue();
     state.lastPosition = position;
     state.entries.add(entry);
   }

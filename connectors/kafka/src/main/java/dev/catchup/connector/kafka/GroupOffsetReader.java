@@ -1,34 +1,39 @@
 package dev.catchup.connector.kafka;
 
 import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the committed offsets of one consumer group, without joining it. */
 final class GroupOffsetReader implements WatermarkSource.Reader {
   private final String group;
-  private final ListConsumerGroupOffsetsSpec request;
+  private final String topic;
+  private final Set<Integer> shards;
   private final Admin admin;
 
   GroupOffsetReader(KafkaSettings settings, String group, Set<Integer> shards) throws IOException {
     this.group = group;
-    request =
-        new ListConsumerGroupOffsetsSpec()
-            .topicPartitions(
-                shards.stream()
-                    .map(shard -> new TopicPartition(settings.getTopic(), shard))
-                    .toList());
+    topic = settings.getTopic();
+    this.shards = Set.copyOf(shards);
     try {
       admin = settings.createAdmin("catchup-watermarks");
     } catch (KafkaException e) {
@@ -36,17 +41,39 @@ final class GroupOffsetReader implements WatermarkSource.Reader {
     }
   }
 
+  /**
+   * A group commits no offset for a partition from which it has read nothing. That is a claim of
+   * nothing if the group reads the topic, or the partition is empty. Otherwise the group's name may
+   * be wrong, and no skipped record would ever be found.
+   */
   @Override
   public Map<Integer, Long> readWatermarks() throws IOException {
-    Map<Integer, Long> watermarks = new HashMap<>();
-    fetchOffsets()
-        .forEach(
-            (partition, committed) -> {
-              if (committed != null) {
-                // A committed offset is the next one to read; a watermark is the last one applied.
-                watermarks.put(partition.partition(), committed.offset() - 1);
-              }
-            });
+    Map<Integer, Long> watermarks =
+        fetchWatermarks(
+            new ListConsumerGroupOffsetsSpec().topicPartitions(listPartitions(shards.stream())));
+    List<TopicPartition> unclaimed =
+        listPartitions(shards.stream().filter(shard -> !watermarks.containsKey(shard)));
+    if (unclaimed.isEmpty()) {
+      return watermarks;
+    }
+    boolean readsTopic =
+        !watermarks.isEmpty() || !fetchWatermarks(new ListConsumerGroupOffsetsSpec()).isEmpty();
+    ListOffsetsResult starts = listOffsets(unclaimed, OffsetSpec.earliest());
+    ListOffsetsResult ends = listOffsets(unclaimed, OffsetSpec.latest());
+    for (TopicPartition partition : unclaimed) {
+      try {
+        long startOffset = awaitResult(starts.partitionResult(partition)).offset();
+        if (startOffset == awaitResult(ends.partitionResult(partition)).offset()) {
+          watermarks.put(partition.partition(), startOffset - 1);
+        } else if (readsTopic) {
+          watermarks.put(partition.partition(), Positions.BEFORE_FIRST);
+        }
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException _) {
+        // A partition without a leader has no watermark, which leaves the others their verdicts.
+      }
+    }
     return watermarks;
   }
 
@@ -55,12 +82,36 @@ final class GroupOffsetReader implements WatermarkSource.Reader {
     admin.close(Duration.ZERO);
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> fetchOffsets() throws IOException {
+  private List<TopicPartition> listPartitions(Stream<Integer> indexes) {
+    return indexes.map(index -> new TopicPartition(topic, index)).toList();
+  }
+
+  private Map<Integer, Long> fetchWatermarks(ListConsumerGroupOffsetsSpec request)
+      throws IOException {
+    Map<Integer, Long> watermarks = new HashMap<>();
+    awaitResult(
+            admin
+                .listConsumerGroupOffsets(Map.of(group, request))
+                .partitionsToOffsetAndMetadata(group))
+        .forEach(
+            (partition, committed) -> {
+              if (committed != null && partition.topic().equals(topic)) {
+                // A committed offset is the next one to read; a watermark is the last one applied.
+                watermarks.put(partition.partition(), committed.offset() - 1);
+              }
+            });
+    return watermarks;
+  }
+
+  private ListOffsetsResult listOffsets(List<TopicPartition> partitions, OffsetSpec spec) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
+        new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+  }
+
+  private <T> T awaitResult(KafkaFuture<T> result) throws IOException {
     try {
-      return admin
-          .listConsumerGroupOffsets(Map.of(group, request))
-          .partitionsToOffsetAndMetadata(group)
-          .get();
+      return result.get();
     } catch (ExecutionException e) {
       throw createReadException(e);
     } catch (InterruptedException e) {

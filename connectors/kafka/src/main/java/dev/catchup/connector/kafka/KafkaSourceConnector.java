@@ -2,7 +2,7 @@ package dev.catchup.connector.kafka;
 
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
-import dev.catchup.connector.kafka.source.KafkaSourceReader;
+import dev.catchup.connector.kafka.source.KafkaSource;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
@@ -21,15 +21,17 @@ public final class KafkaSourceConnector implements SourceConnector {
 
   @Override
   public Source configure(Options options, int shardCount) {
-    RecordFormat format = RecordFormat.parseOptions(options);
-    KafkaSettings settings = new KafkaSettings(options);
-    return (readerName, shards, resumePoints) ->
-        new KafkaSourceReader(
-            settings, format, shardCount, "catchup-" + readerName, shards, resumePoints);
+    return new KafkaSource(
+        new KafkaSettings(options), RecordFormat.parseOptions(options), shardCount);
   }
 
   @Override
   public boolean hasCrossShardEntries(Options options) {
-    return RecordFormat.parseOptions(options).hasTruncations();
+    return RecordFormat.Name.parseOptions(options) == RecordFormat.Name.DEBEZIUM;
+  }
+
+  @Override
+  public boolean distinguishesJsonNull(Options options) {
+    return RecordFormat.decodesJsonColumns(options);
   }
 }

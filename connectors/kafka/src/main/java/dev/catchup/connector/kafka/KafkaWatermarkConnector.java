@@ -4,6 +4,9 @@ import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 
 /** Takes the committed offsets of a consumer group as the watermarks of the copy that it writes. */
 public final class KafkaWatermarkConnector implements WatermarkConnector {
@@ -14,8 +17,22 @@ public final class KafkaWatermarkConnector implements WatermarkConnector {
 
   @Override
   public WatermarkSource configure(Options options) {
-    KafkaSettings settings = new KafkaSettings(options);
-    String group = options.getString("group");
-    return shards -> new GroupOffsetReader(settings, group, shards);
+    return new ConsumerGroup(new KafkaSettings(options), options.getString("group"));
+  }
+
+  private record ConsumerGroup(KafkaSettings settings, String name) implements WatermarkSource {
+    @Override
+    public Reader openReader(Set<Integer> shards) throws IOException {
+      return new GroupOffsetReader(settings, name, shards);
+    }
+
+    @Override
+    public List<String> listNotes() {
+      return List.of(
+          ("A skipped record is found only after the group '%s' commits past it. A Kafka Connect sink"
+                  + " commits every 60 s by default, which with a gap_timeout of 45 s makes up to 105 s;"
+                  + " lower the worker's offset.flush.interval.ms to find it sooner.")
+              .formatted(name));
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.contract.StoreProxy;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Kafka brokers in child processes on loopback. Broker 0 is also the only controller. Each has a
@@ -24,6 +26,8 @@ public final class TestCluster implements AutoCloseable {
   private static final String PASSWORD = "test-password";
 
   private final int securePort = findFreePort();
+  private final int proxiedPort = findFreePort();
+  private final StoreProxy proxy = new StoreProxy(proxiedPort);
   private final Path directory;
   private final List<Integer> ports = new ArrayList<>();
   private final Process[] processes;
@@ -46,6 +50,11 @@ public final class TestCluster implements AutoCloseable {
 
   public String getBootstrapServers() {
     return ports.stream().map(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
+  }
+
+  /** Returns the proxy in front of a listener that only broker 0 has. */
+  public StoreProxy getProxy() {
+    return proxy;
   }
 
   public String getSecureServer() {
@@ -99,6 +108,7 @@ public final class TestCluster implements AutoCloseable {
     for (int id = 0; id < processes.length; id++) {
       killBroker(id);
     }
+    Utils.closeQuietly(proxy, "proxy");
   }
 
   private Path getKeyStore() {
@@ -127,11 +137,12 @@ public final class TestCluster implements AutoCloseable {
         """
         node.id=%d
         process.roles=%s
-        listeners=PLAINTEXT://127.0.0.1:%d,SECURE://127.0.0.1:%d%s
+        listeners=%s%s
+        advertised.listeners=%3$s%s
         controller.quorum.voters=0@127.0.0.1:%d
         log.dirs=%s
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:SASL_SSL
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:SASL_SSL,PROXIED:PLAINTEXT
         sasl.enabled.mechanisms=PLAIN
         listener.name.secure.plain.sasl.jaas.config=%s
         ssl.keystore.location=%s
@@ -151,9 +162,13 @@ public final class TestCluster implements AutoCloseable {
             .formatted(
                 id,
                 id == 0 ? "broker,controller" : "broker",
-                ports.get(id),
-                id == 0 ? securePort : findFreePort(),
-                id == 0 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
+                "PLAINTEXT://127.0.0.1:%d,SECURE://127.0.0.1:%d"
+                    .formatted(ports.get(id), id == 0 ? securePort : findFreePort()),
+                id == 0
+                    ? ",CONTROLLER://127.0.0.1:%d,PROXIED://127.0.0.1:%d"
+                        .formatted(controllerPort, proxiedPort)
+                    : "",
+                id == 0 ? ",PROXIED://127.0.0.1:" + proxy.getPort() : "",
                 controllerPort,
                 getLogDirectory(id),
                 formatLogin("user_auditor"),

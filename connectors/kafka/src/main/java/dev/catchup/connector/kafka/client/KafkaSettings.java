@@ -44,6 +44,8 @@ public final class KafkaSettings {
   private static final Set<String> RESERVED_PROPERTY_NAMES =
       Set.of("bootstrap.servers", "client.id", "client.rack", "group.id", "interceptor.classes");
 
+  private static final int LOOKUP_FETCH_BYTE_COUNT = 128 << 10;
+
   private final String bootstrapServers;
   private final String topic;
   private final Map<String, Object> properties = new HashMap<>(DEFAULT_PROPERTIES);
@@ -99,6 +101,14 @@ public final class KafkaSettings {
   public Consumer<byte[], byte[]> createConsumer(String clientId) {
     Map<String, Object> consumerProperties = new HashMap<>(properties);
     consumerProperties.put("client.id", clientId);
+    return new KafkaConsumer<>(consumerProperties);
+  }
+
+  /** Returns a consumer whose fetches are small, because most serve a single record. */
+  Consumer<byte[], byte[]> createLookupConsumer(String clientId) {
+    Map<String, Object> consumerProperties = new HashMap<>(properties);
+    consumerProperties.put("client.id", clientId);
+    consumerProperties.put("max.partition.fetch.bytes", LOOKUP_FETCH_BYTE_COUNT);
     return new KafkaConsumer<>(consumerProperties);
   }
 

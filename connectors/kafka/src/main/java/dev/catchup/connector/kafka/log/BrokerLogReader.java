@@ -3,8 +3,11 @@ package dev.catchup.connector.kafka.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.connector.kafka.client.RecordFetcher;
+import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -19,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the replicas in one log directory. It keeps no file open between calls. */
 final class BrokerLogReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 1;
+  private static final int CHECKPOINT_VERSION = 2;
 
   private final BrokerLog log;
+  private final RowHasher hasher;
+  private final @Nullable RecordFetcher fetcher;
   private final DecoderPool decoders;
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
   private final @Nullable LeaderHeads leaderHeads;
@@ -30,8 +35,10 @@ final class BrokerLogReader implements CopyReader {
 
   BrokerLogReader(BrokerLog log, Set<Integer> shards, RowHasher hasher) {
     this.log = log;
+    this.hasher = hasher;
+    fetcher = log.cluster() == null ? null : new RecordFetcher(log.cluster(), "catchup-log");
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
-    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard)));
+    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, fetcher)));
     leaderHeads = log.cluster() == null ? null : new LeaderHeads(log.cluster());
     scrubber = new LogScrubber(List.copyOf(replicas.values()));
   }
@@ -44,7 +51,7 @@ final class BrokerLogReader implements CopyReader {
     }
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       int shard = input.readInt();
-      replicas.getOrDefault(shard, new ReplicaFollower(log, shard)).readCheckpoint(input);
+      replicas.getOrDefault(shard, new ReplicaFollower(log, shard, fetcher)).readCheckpoint(input);
     }
   }
 
@@ -83,6 +90,11 @@ final class BrokerLogReader implements CopyReader {
         sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
       } else if (replica.hasBacklog()) {
         sink.markUnavailable(shard, "the agent has yet to reach the end of the replica's log");
+      } else if (replica.countIncompleteRecords() > 0) {
+        sink.markUnavailable(
+            shard,
+            "%d records have a TOAST placeholder whose value the topic no longer holds; set REPLICA IDENTITY FULL on the table"
+                .formatted(replica.countIncompleteRecords()));
       } else if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
         sink.markUnavailable(
             shard,
@@ -102,13 +114,25 @@ final class BrokerLogReader implements CopyReader {
 
   @Override
   public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
-    getReplica(shard).listKeys(consumer);
+    getReplica(shard).createSearch().listKeys(consumer);
+  }
+
+  @Override
+  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    byte[] document =
+        getReplica(shard)
+            .createSearch()
+            .findDocument(key, new PartitionDecoder(log.format(), fetcher, shard));
+    return document == null ? List.of() : List.of(RowWriter.hashFields(hasher, document));
   }
 
   @Override
   public void close() {
     if (leaderHeads != null) {
       leaderHeads.close();
+    }
+    if (fetcher != null) {
+      fetcher.close();
     }
   }
 

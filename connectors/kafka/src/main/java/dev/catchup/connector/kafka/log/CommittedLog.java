@@ -1,7 +1,5 @@
 package dev.catchup.connector.kafka.log;
 
-import dev.catchup.connector.kafka.format.Change;
-import dev.catchup.connector.kafka.format.RecordFormat;
 import java.io.DataInput;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * second cursor reads ahead for transaction markers, so that no record is buffered.
  */
 final class CommittedLog {
-  interface ChangeConsumer {
-    void acceptChange(long offset, Change change, boolean isDamaged);
+  interface RecordConsumer {
+    void acceptRecord(
+        long offset, byte @Nullable [] key, byte @Nullable [] value, boolean isDamaged)
+        throws IOException;
   }
 
   private record Marker(long offset, boolean isCommit) {}
@@ -32,7 +32,6 @@ final class CommittedLog {
   /** A read covers at least this many offsets before it yields. */
   static final int MIN_READ_OFFSET_COUNT = 16_384;
 
-  private final RecordFormat format;
   private final LogCursor cursor;
   private final Map<Long, Deque<Marker>> markersByProducer = new HashMap<>();
   private int markerCount;
@@ -43,8 +42,7 @@ final class CommittedLog {
   private volatile List<SegmentChecksum> checksums = List.of();
   private volatile boolean isOutdated;
 
-  CommittedLog(Path directory, RecordFormat format) {
-    this.format = format;
+  CommittedLog(Path directory) {
     cursor = new LogCursor(directory);
   }
 
@@ -89,7 +87,7 @@ final class CommittedLog {
   }
 
   /** Continues to {@code committedOffset}. After an exception this object must be discarded. */
-  void readChanges(long committedOffset, ChangeConsumer consumer, BooleanSupplier mustYield)
+  void readChanges(long committedOffset, RecordConsumer consumer, BooleanSupplier mustYield)
       throws IOException {
     endOffset = Math.max(endOffset, committedOffset);
     isAwaitingMarker = false;
@@ -104,7 +102,7 @@ final class CommittedLog {
     checksums = cursor.listChecksums();
   }
 
-  private boolean deliverBatch(StoredBatch batch, ChangeConsumer consumer) throws IOException {
+  private boolean deliverBatch(StoredBatch batch, RecordConsumer consumer) throws IOException {
     if (batch.isControlBatch()) {
       removeMarker(batch);
       return true;
@@ -118,10 +116,10 @@ final class CommittedLog {
     }
     batch.readRecords(
         (record, isDamaged) ->
-            consumer.acceptChange(
+            consumer.acceptRecord(
                 record.offset(),
-                format.decodeRecord(
-                    Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value())),
+                Utils.toNullableArray(record.key()),
+                Utils.toNullableArray(record.value()),
                 isDamaged));
     return true;
   }

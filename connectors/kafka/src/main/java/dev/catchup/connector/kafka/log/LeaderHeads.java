@@ -126,7 +126,7 @@ final class LeaderHeads implements AutoCloseable {
           result.partitionResult(partition).toCompletionStage(),
           end -> {
             pendingShards.remove(shard);
-            heads.put(shard, Head.createHead(end, 0, nowNanos));
+            heads.put(shard, Head.createHead(end, end.offset(), 0, nowNanos));
           },
           cause -> {
             pendingShards.remove(shard);

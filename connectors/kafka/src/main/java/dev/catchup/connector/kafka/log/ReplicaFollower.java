@@ -1,8 +1,10 @@
 package dev.catchup.connector.kafka.log;
 
 import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.connector.kafka.client.RecordFetcher;
+import dev.catchup.connector.kafka.format.Change;
+import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.connector.kafka.format.RecordFormat;
-import dev.catchup.connector.kafka.log.CommittedLog.ChangeConsumer;
 import dev.catchup.connector.kafka.log.LogCursor.LogReplacedException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,8 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +37,10 @@ final class ReplicaFollower {
   private final int shard;
   private final Path directory;
   private final RecordFormat format;
+  private final PartitionDecoder decoder;
+
+  /** The keys whose latest record has a TOAST placeholder that a source agent may have replaced. */
+  private final Set<ByteBuffer> incompleteKeys = new HashSet<>();
 
   /** Null if the next read starts over. The scrub's thread reads it too. */
   private volatile @Nullable CommittedLog log;
@@ -52,15 +56,16 @@ final class ReplicaFollower {
   /** The time of the first checkpoint that exceeded the readable end of the log. */
   private @Nullable FileTime shortfallTime;
 
-  ReplicaFollower(BrokerLog brokerLog, int shard) {
+  ReplicaFollower(BrokerLog brokerLog, int shard, @Nullable RecordFetcher fetcher) {
     this.shard = shard;
     directory = brokerLog.directory().resolve(brokerLog.topic() + "-" + shard);
     format = brokerLog.format();
+    decoder = new PartitionDecoder(format, fetcher, shard);
   }
 
   void readCheckpoint(DataInput input) throws IOException {
     if (input.readBoolean()) {
-      CommittedLog restored = new CommittedLog(directory, format);
+      CommittedLog restored = new CommittedLog(directory);
       restored.readCheckpoint(input);
       log = restored;
     }
@@ -68,8 +73,9 @@ final class ReplicaFollower {
 
   void writeCheckpoint(DataOutput output) throws IOException {
     CommittedLog current = log;
-    output.writeBoolean(current != null);
-    if (current != null) {
+    boolean canResume = current != null && incompleteKeys.isEmpty();
+    output.writeBoolean(canResume);
+    if (current != null && canResume) {
       current.getCursor().writeCheckpoint(output);
     }
   }
@@ -143,30 +149,30 @@ final class ReplicaFollower {
     }
   }
 
-  /** Lists nothing while the files are being replaced; the keys only serve as names. */
-  void listKeys(Consumer<byte[]> consumer) throws IOException {
+  /** Returns how many live records cannot be compared, because they lack a column's value. */
+  int countIncompleteRecords() {
+    return incompleteKeys.size();
+  }
+
+  /** Returns a search of the records that have been delivered. */
+  LogSearch createSearch() {
     CommittedLog current = log;
-    if (current == null) {
-      return;
+    return new LogSearch(directory, format, current == null ? 0 : current.getEndOffset());
+  }
+
+  private Change decodeRecord(
+      long offset, byte @Nullable [] key, byte @Nullable [] value, boolean isDamaged)
+      throws IOException {
+    Change change =
+        isDamaged ? format.decodeRecord(key, value) : decoder.decodeRecord(offset, key, value);
+    if (change.kind == Change.Kind.TRUNCATION) {
+      incompleteKeys.clear();
+    } else if (!isDamaged && !change.omittedColumns.isEmpty()) {
+      incompleteKeys.add(ByteBuffer.wrap(change.key));
+    } else if (!incompleteKeys.isEmpty()) {
+      incompleteKeys.remove(ByteBuffer.wrap(change.key));
     }
-    Set<ByteBuffer> keys = new HashSet<>();
-    ChangeConsumer collector =
-        (_, change, isDamaged) -> {
-          if (change.isTruncation()) {
-            keys.clear();
-          } else if (change.document == null && !isDamaged) {
-            keys.remove(ByteBuffer.wrap(change.key));
-          } else {
-            keys.add(ByteBuffer.wrap(change.key));
-          }
-        };
-    try {
-      new CommittedLog(directory, format)
-          .readChanges(current.getEndOffset(), collector, () -> false);
-    } catch (LogReplacedException | NoSuchFileException _) {
-      return;
-    }
-    keys.forEach(key -> consumer.accept(Utils.toArray(key)));
+    return change;
   }
 
   private void readLog(
@@ -178,17 +184,21 @@ final class ReplicaFollower {
     CommittedLog current = log;
     if (current == null) {
       writer.resetShard(shard);
+      decoder.seekToOffset(0);
+      incompleteKeys.clear();
       replicaEpoch = Head.NO_EPOCH;
       shortfallTime = null;
       hasChanged = true;
-      current = new CommittedLog(directory, format);
+      current = new CommittedLog(directory);
     }
     long readOffset = current.getCursor().getNextOffset();
     long checkpointOffset = checkpoint.findOffsetAbove(shard, readOffset, directory);
     if (hasChanged || checkpointOffset > readOffset) {
       current.readChanges(
           Math.max(checkpointOffset, findCommittedOffset(head)),
-          (offset, change, isDamaged) -> writer.writeChange(shard, offset, change, isDamaged),
+          (offset, key, value, isDamaged) ->
+              writer.writeChange(
+                  shard, offset, decodeRecord(offset, key, value, isDamaged), isDamaged),
           mustYield);
     }
     log = current;

@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka.log;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,18 +39,25 @@ final class RowWriter {
   }
 
   void writeChange(int shard, long offset, Change change, boolean isDamaged) {
-    if (change.isTruncation() && !isDamaged) {
+    if (change.kind == Change.Kind.TRUNCATION && !isDamaged) {
       resetShard(shard);
       return;
     }
     KeyId key = hasher.hashKey(change.key, 0, change.key.length);
     byte[] document = isDamaged ? DAMAGED_DOCUMENT : change.document;
-    if (document == null) {
+    if (change.kind == Change.Kind.DELETE && !isDamaged) {
       addCall(() -> sink.deleteRecord(shard, key));
     } else {
       long rowHash = jsonHasher.hashRow(document, 0, document.length).hash();
       addCall(() -> sink.putRecord(shard, key, offset, rowHash));
     }
+  }
+
+  /** Hashes each field of a stored document; see {@code CopyReader.readRecord}. */
+  static RowFields hashFields(RowHasher hasher, byte[] document) {
+    return hasher
+        .createJsonRowHasher(NO_POSITION_FIELD, new BitSet())
+        .hashFields(document, 0, document.length);
   }
 
   void flushCalls() {

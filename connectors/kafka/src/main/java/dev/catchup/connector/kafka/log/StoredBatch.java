@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A batch in a segment file. One with a flipped bit is decoded from a corrected copy. */
 final class StoredBatch {
   interface RecordConsumer {
-    void acceptRecord(Record record, boolean isDamaged);
+    void acceptRecord(Record record, boolean isDamaged) throws IOException;
   }
 
   private static final int INTACT = -1;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -48,18 +49,26 @@ final class HeadClient implements AutoCloseable {
     long requestedNanos = System.nanoTime();
     ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
     ListOffsetsResult starts = admin.listOffsets(startSpecs, options);
+    // In this order, the high watermark exceeds the end only if a transaction is open.
+    ListOffsetsResult highWatermarks = admin.listOffsets(endSpecs);
     ListOffsetsResult ends = admin.listOffsets(endSpecs, options);
     Map<PartitionLog, CompletionStage<Head>> heads = new HashMap<>();
     for (PartitionLog log : logs) {
-      var end = ends.partitionResult(log.getPartition()).toCompletionStage();
+      TopicPartition partition = log.getPartition();
+      CompletionStage<Long> start =
+          log.needsStartOffset()
+              ? getOffset(starts, partition)
+              : CompletableFuture.completedStage(0L);
       heads.put(
           log,
-          log.needsStartOffset()
-              ? end.thenCombine(
-                  starts.partitionResult(log.getPartition()).toCompletionStage(),
-                  (endInfo, startInfo) ->
-                      Head.createHead(endInfo, startInfo.offset(), requestedNanos))
-              : end.thenApply(endInfo -> Head.createHead(endInfo, 0, requestedNanos)));
+          start.thenCompose(
+              startOffset ->
+                  ends.partitionResult(partition)
+                      .toCompletionStage()
+                      .thenCombine(
+                          getOffset(highWatermarks, partition),
+                          (end, highWatermark) ->
+                              Head.createHead(end, highWatermark, startOffset, requestedNanos))));
     }
     return heads;
   }
@@ -75,5 +84,10 @@ final class HeadClient implements AutoCloseable {
   @Override
   public void close() {
     adminsByLeader.values().forEach(admin -> admin.close(Duration.ZERO));
+  }
+
+  private static CompletionStage<Long> getOffset(
+      ListOffsetsResult result, TopicPartition partition) {
+    return result.partitionResult(partition).toCompletionStage().thenApply(info -> info.offset());
   }
 }

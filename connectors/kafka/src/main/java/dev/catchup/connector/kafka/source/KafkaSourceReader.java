@@ -4,6 +4,7 @@ import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a topic by name, and starts new histories when it is re-created. */
-public final class KafkaSourceReader implements SourceReader {
+final class KafkaSourceReader implements SourceReader {
   private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
 
   private final KafkaSettings settings;
@@ -29,7 +30,7 @@ public final class KafkaSourceReader implements SourceReader {
   private Map<Integer, ResumePoint> resumePoints;
   private @Nullable TopicReader topicReader;
 
-  public KafkaSourceReader(
+  KafkaSourceReader(
       KafkaSettings settings,
       RecordFormat format,
       int shardCount,
@@ -116,8 +117,8 @@ public final class KafkaSourceReader implements SourceReader {
     int partitionCount = snapshot.description().partitions().size();
     if (partitionCount > shardCount) {
       watcher.requestSnapshot();
-      throw new IOException(
-          "topic '%s' has %d partitions, but source.shards is %d"
+      throw new ConfigurationMismatchException(
+          "topic '%s' has %d partitions, but source.shards is %d; set it to %2$d"
               .formatted(settings.getTopic(), partitionCount, shardCount));
     }
   }

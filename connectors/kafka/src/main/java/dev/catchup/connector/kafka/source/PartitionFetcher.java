@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
-import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
 import dev.catchup.spi.SourceSink;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +34,7 @@ final class PartitionFetcher implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
   private final HoleInspector holeInspector;
   private final FollowerReader followerReader;
+  private final PendingReader pendingReader;
   private final String topic;
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
@@ -49,35 +50,28 @@ final class PartitionFetcher implements AutoCloseable {
   PartitionFetcher(
       Consumer<byte[], byte[]> consumer,
       BatchClient batchClient,
-      RecordFormat format,
       String topic,
-      String topicId,
-      Set<Integer> shards) {
+      Collection<PartitionLog> partitionLogs) {
     this.consumer = consumer;
     holeInspector = new HoleInspector(batchClient);
     followerReader = new FollowerReader(batchClient);
     this.topic = topic;
-    for (int shard : shards) {
-      TopicPartition partition = new TopicPartition(topic, shard);
-      logs.put(partition, new PartitionLog(partition, topicId, consumer, format));
-    }
+    pendingReader = new PendingReader(batchClient);
+    partitionLogs.forEach(log -> logs.put(log.getPartition(), log));
     consumer.assign(logs.keySet());
     consumer.pause(logs.keySet());
     // A poll fails while any partition has no position, even a paused one.
     logs.keySet().forEach(partition -> consumer.seek(partition, 0));
   }
 
-  Collection<PartitionLog> getLogs() {
-    return logs.values();
-  }
-
   /** Polls once. Returns false, without any request, if no partition needs records. */
   boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
     TopicDescription description = snapshot.description();
     checkSuspectPartitions(description, sink);
+    boolean hasPendingEntries = pendingReader.readPages(logs.values(), description, sink);
     updatePausedPartitions();
     if (resumedPartitions.isEmpty()) {
-      return !deferredPartitions.isEmpty();
+      return hasPendingEntries || !deferredPartitions.isEmpty();
     }
     ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, sink);
     CleanupPolicy policy = snapshot.policy();
@@ -85,6 +79,7 @@ final class PartitionFetcher implements AutoCloseable {
     for (var next : records.nextOffsets().entrySet()) {
       PartitionLog log = getLog(next.getKey());
       holes.put(log, log.findHoles(records.records(next.getKey()), next.getValue(), policy));
+      log.getWriter().announceTruncations(records.records(next.getKey()));
     }
     var holesByLeader = groupByLeader(holes, description);
     holesByLeader.forEach(holeInspector::inspectHoles);
@@ -100,8 +95,13 @@ final class PartitionFetcher implements AutoCloseable {
         reportFailure(partition, inspection.getFailure(), description, sink);
         continue;
       }
-      log.acceptRecords(
-          records.records(partition), next.getValue(), inspection, fill, policy, sink);
+      try {
+        log.acceptRecords(
+            records.records(partition), next.getValue(), inspection, fill, policy, sink);
+      } catch (IOException e) {
+        log.resetPosition();
+        reportFailure(partition, String.valueOf(e.getMessage()), description, sink);
+      }
       if (fill != null && !fill.coversRange() && fill.getByteCount() == 0) {
         deferredPartitions.add(partition);
       }
@@ -230,12 +230,12 @@ final class PartitionFetcher implements AutoCloseable {
     }
   }
 
-  private static @Nullable Node findLeader(TopicPartition partition, TopicDescription description) {
+  static @Nullable Node findLeader(TopicPartition partition, TopicDescription description) {
     Node node = description.partitions().get(partition.partition()).leader();
     return node == null || node.isEmpty() ? null : node;
   }
 
-  private static void reportFailure(
+  static void reportFailure(
       TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
     Node leader = findLeader(partition, description);
     String location = leader == null ? "" : " on broker " + leader.id();

@@ -4,10 +4,12 @@ import static dev.catchup.connector.kafka.client.Head.NO_EPOCH;
 
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Head;
-import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.spi.OpenTransaction;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.TransferResult;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,8 @@ final class PartitionLog {
   private final String topicId;
   private final Consumer<byte[], byte[]> consumer;
   private final RecordFormat format;
+  private final EntryWriter writer;
+  private PendingLog pending;
   private final FollowerSelection followers = new FollowerSelection();
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
@@ -43,7 +47,11 @@ final class PartitionLog {
 
   private long logStartOffset;
   private int headEpoch = NO_EPOCH;
-  private boolean hasTableTruncation;
+  private boolean hasRequestedTransfer;
+
+  /** The offset that a truncation in another partition has taken before any record; or -1. */
+  private long truncationOffset = -1;
+
   private boolean isRereadingLastEntry;
   private @Nullable Head target;
   private long lastReadNanos;
@@ -52,11 +60,14 @@ final class PartitionLog {
       TopicPartition partition,
       String topicId,
       Consumer<byte[], byte[]> consumer,
-      RecordFormat format) {
+      RecordFormat format,
+      EntryWriter writer) {
     this.partition = partition;
     this.topicId = topicId;
     this.consumer = consumer;
     this.format = format;
+    this.writer = writer;
+    pending = new PendingLog(partition, format);
     historyId = topicId;
   }
 
@@ -72,9 +83,12 @@ final class PartitionLog {
     return nextOffset;
   }
 
-  /** Returns whether an entry that deletes every record has been delivered. */
-  boolean hasTableTruncation() {
-    return hasTableTruncation;
+  EntryWriter getWriter() {
+    return writer;
+  }
+
+  PendingLog getPendingLog() {
+    return pending;
   }
 
   boolean needsStartOffset() {
@@ -85,21 +99,30 @@ final class PartitionLog {
     return target != null && (isRereadingLastEntry || nextOffset < target.endOffset());
   }
 
+  boolean needsPendingEntries() {
+    return target != null && !needsRecords() && pending.getNextOffset() < target.highWatermark();
+  }
+
   boolean isAtHead() {
-    return target != null && !needsRecords();
+    return target != null && !needsRecords() && !needsPendingEntries();
   }
 
   /** Continues from {@code point}, unless it belongs to another topic or token format. */
   void resumeFrom(ResumePoint point) {
-    Optional<ResumeToken> token = ResumeToken.parseToken(point.token());
-    if (token.isEmpty() || !point.historyId().startsWith(topicId)) {
+    ResumeToken token =
+        ResumeToken.parseToken(point.token(), !format.hasTruncations()).orElse(null);
+    if (token == null || !point.historyId().startsWith(topicId)) {
       return;
     }
     historyId = point.historyId();
     hasHistory = true;
-    nextOffset = point.position() + 1;
-    lastEpoch = token.get().nextOffset() == nextOffset ? token.get().leaderEpoch() : NO_EPOCH;
-    long ageMillis = Math.max(0, System.currentTimeMillis() - token.get().timeMillis());
+    isTruncated = false;
+    hasSeenCorruption = false;
+    truncationOffset = token.nextOffset() == point.position() ? point.position() : -1;
+    moveToOffset(truncationOffset < 0 ? point.position() + 1 : truncationOffset);
+    lastEpoch = token.nextOffset() == nextOffset ? token.leaderEpoch() : NO_EPOCH;
+    writer.seekToOffset(nextOffset, token.lastTruncation(), token.lastEvent());
+    long ageMillis = Math.max(0, System.currentTimeMillis() - token.timeMillis());
     compaction.recordHeadReached(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
   }
 
@@ -119,6 +142,9 @@ final class PartitionLog {
     }
     if (!isPositioned) {
       logStartOffset = head.startOffset();
+    }
+    if (!hasHistory && awaitsTransfer(head, sink)) {
+      return;
     }
     if (!hasHistory) {
       beginHistory(head, policy, sink);
@@ -164,7 +190,8 @@ final class PartitionLog {
       HoleInspection holes,
       @Nullable HoleFill fill,
       CleanupPolicy policy,
-      SourceSink sink) {
+      SourceSink sink)
+      throws IOException {
     if (hasSeenCorruption
         || (holes.hasCompaction() && compaction.canTombstonesHaveExpired(policy))) {
       discardHistory();
@@ -201,14 +228,27 @@ final class PartitionLog {
       return;
     }
     // Entries past the target are committed too; including them keeps the token exact.
-    long position = nextOffset - 1;
+    if (writer.applyLastTruncation(nextOffset, sink)) {
+      truncationOffset = nextOffset;
+    }
+    long position = Math.max(nextOffset - 1, truncationOffset);
     if (compaction.recordSynchronization()) {
       sink.markCompacted(partition.partition(), position);
     }
     followers.resetSelection();
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - head.requestedNanos());
     ResumeToken token =
-        new ResumeToken(nextOffset, lastEpoch, System.currentTimeMillis() - ageMillis);
+        new ResumeToken(
+            nextOffset,
+            lastEpoch,
+            System.currentTimeMillis() - ageMillis,
+            writer.getLastTruncation(),
+            writer.getLastEvent());
+    OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
+    if (transaction != null) {
+      sink.markOpenTransaction(partition.partition(), transaction);
+    }
+    hasRequestedTransfer = false;
     sink.markSynchronized(
         partition.partition(), position, head.requestedNanos(), token.formatToken());
   }
@@ -233,22 +273,53 @@ final class PartitionLog {
   /** Rebuilds the shard from the log start, after the next head. */
   void discardHistory() {
     hasHistory = false;
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
     resetPosition();
   }
 
-  private void beginHistory(Head head, CleanupPolicy policy, SourceSink sink) {
-    if (isTruncated) {
-      // Every reader that sees this truncation under the same leader derives the same ID.
-      String epochId = topicId + "." + head.leaderEpoch();
-      historyId = historyId.startsWith(epochId) ? historyId + "+" : epochId;
+  /**
+   * Returns true until a peer's state is in the sink and a new head can verify it, or none has one.
+   */
+  private boolean awaitsTransfer(Head head, SourceSink sink) {
+    if (hasRequestedTransfer) {
+      return false;
     }
+    TransferResult result =
+        sink.requestTransfer(partition.partition(), deriveHistoryId(head), head.startOffset() - 1);
+    hasRequestedTransfer = !(result instanceof TransferResult.Pending);
+    if (result instanceof TransferResult.Completed(ResumePoint point)) {
+      resumeFrom(point);
+    }
+    resetPosition();
+    return !(result instanceof TransferResult.Unavailable);
+  }
+
+  private String deriveHistoryId(Head head) {
+    if (!isTruncated) {
+      return historyId;
+    }
+    // Every reader that sees this truncation under the same leader derives the same ID.
+    String epochId = topicId + "." + head.leaderEpoch();
+    return historyId.startsWith(epochId) ? historyId + "+" : epochId;
+  }
+
+  private void moveToOffset(long offset) {
+    nextOffset = offset;
+    followers.unpinFollower();
+    compaction = new CompactionTracker();
+    pending = new PendingLog(partition, format);
+    pending.advanceTo(offset);
+  }
+
+  private void beginHistory(Head head, CleanupPolicy policy, SourceSink sink) {
+    historyId = deriveHistoryId(head);
     isTruncated = false;
     hasSeenCorruption = false;
     hasHistory = true;
-    nextOffset = head.startOffset();
+    truncationOffset = -1;
+    moveToOffset(head.startOffset());
     lastEpoch = NO_EPOCH;
-    followers.unpinFollower();
-    compaction = new CompactionTracker();
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
     compaction.recordRebuildStart(head);
     if (head.startOffset() > 0 && policy.isCompacted()) {
       compaction.recordHole();
@@ -275,7 +346,8 @@ final class PartitionLog {
    * marker, without which a fetch from below it drops committed batches.
    */
   private void deliverPrefix(
-      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceSink sink) {
+      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceSink sink)
+      throws IOException {
     OffsetAndMetadata end = new OffsetAndMetadata(endOffset);
     deliverRecords(
         records.stream().filter(record -> record.offset() < endOffset).toList(), end, sink);
@@ -284,10 +356,13 @@ final class PartitionLog {
   }
 
   private void deliverRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, SourceSink sink) {
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, SourceSink sink)
+      throws IOException {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() >= nextOffset) {
-        deliverRecord(record, sink);
+        writer.writeRecord(record, sink);
+        nextOffset = record.offset() + 1;
+        lastEpoch = record.leaderEpoch().orElse(NO_EPOCH);
       } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {
         recordTruncation();
         return;
@@ -298,18 +373,7 @@ final class PartitionLog {
       lastEpoch = next.leaderEpoch().orElse(lastEpoch);
       isRereadingLastEntry = false;
     }
+    pending.advanceTo(nextOffset);
     lastReadNanos = System.nanoTime();
-  }
-
-  private void deliverRecord(ConsumerRecord<byte[], byte[]> record, SourceSink sink) {
-    Change change = format.decodeRecord(record.key(), record.value());
-    if (change.isTruncation()) {
-      hasTableTruncation = true;
-      sink.deleteAllRecords(partition.partition(), record.offset(), record.timestamp());
-    } else {
-      sink.appendEntry(
-          partition.partition(), record.offset(), change.key, change.document, record.timestamp());
-    }
-    nextOffset = record.offset() + 1;
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka.source;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
 import dev.catchup.spi.Source.ResumePoint;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -29,6 +31,7 @@ final class TopicReader implements AutoCloseable {
   private final TopicWatcher watcher;
   private final Completions completions;
   private final BatchClient batchClient;
+  private final RecordFetcher recordFetcher;
   private final PartitionFetcher fetcher;
   private final HeadRequests headRequests;
   private final Collection<PartitionLog> logs;
@@ -46,16 +49,22 @@ final class TopicReader implements AutoCloseable {
     this.watcher = watcher;
     this.completions = completions;
     batchClient = settings.createBatchClient(clientId);
-    fetcher =
-        new PartitionFetcher(
-            settings.createConsumer(clientId),
-            batchClient,
-            format,
-            settings.getTopic(),
-            topicId.toString(),
-            shards);
+    recordFetcher = new RecordFetcher(settings, clientId);
+    Consumer<byte[], byte[]> consumer = settings.createConsumer(clientId);
+    TableTruncations truncations = new TableTruncations();
+    logs =
+        shards.stream()
+            .map(
+                shard ->
+                    new PartitionLog(
+                        new TopicPartition(settings.getTopic(), shard),
+                        topicId.toString(),
+                        consumer,
+                        format,
+                        new EntryWriter(shard, format, recordFetcher, truncations)))
+            .toList();
+    fetcher = new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs);
     headRequests = new HeadRequests(new HeadClient(settings, clientId), completions);
-    logs = fetcher.getLogs();
   }
 
   boolean isReaderOf(Snapshot snapshot) {
@@ -111,20 +120,24 @@ final class TopicReader implements AutoCloseable {
     headRequests.close();
     fetcher.close();
     batchClient.close();
+    recordFetcher.close();
   }
 
   /**
-   * A table's truncation is in one partition only, and has no position in the others. No head is
-   * reported after it, so that a restarted reader reads it again.
+   * Rebuilds each shard that has passed a truncation. No head is reported after one that cannot be
+   * ordered, so that a restarted reader reads it again.
    */
   private void checkTableTruncations(Snapshot snapshot) throws IOException {
     int partitionCount = snapshot.description().partitions().size();
     for (PartitionLog log : logs) {
-      if (partitionCount > 1 && log.hasTableTruncation()) {
+      if (partitionCount > 1 && log.getWriter().hasUnorderedTruncation()) {
         watcher.requestSnapshot();
         throw new IOException(
-            "partition %s truncates the table, which has no order among %d partitions; re-create the topic"
+            "partition %s truncates the table, and the event has no source.lsn to order it among %d partitions; re-create the topic"
                 .formatted(log.getPartition(), partitionCount));
+      }
+      if (log.getWriter().hasMissedTruncation()) {
+        log.discardHistory();
       }
     }
   }

@@ -52,7 +52,7 @@ class DecoderPoolTest {
     logs.setHighWatermark(0, recordCount);
     BrokerLog log = (BrokerLog) logs.configureCopy();
     var checkpoint = HighWatermarkCheckpoint.EMPTY.readIfChanged(log.directory(), log.topic());
-    ReplicaFollower replica = new ReplicaFollower(log, 0);
+    ReplicaFollower replica = new ReplicaFollower(log, 0, null);
     RecordingCopySink sink = new RecordingCopySink();
     RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), sink);
 
@@ -71,7 +71,9 @@ class DecoderPoolTest {
   private static RecordingCopySink readShards(Path directory, int coreCount) throws IOException {
     BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
     List<ReplicaFollower> replicas =
-        IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new ReplicaFollower(log, shard)).toList();
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new ReplicaFollower(log, shard, null))
+            .toList();
     RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
     RecordingCopySink sink = new RecordingCopySink();
     Map<Integer, IOException> failures =
@@ -88,7 +90,7 @@ class DecoderPoolTest {
     writer.resetShard(replica.getShard());
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
       String key = replica.getShard() + "-" + offset;
-      Change change = new Change(key.getBytes(UTF_8), createDocument(key).getBytes(UTF_8));
+      Change change = Change.createChange(key.getBytes(UTF_8), createDocument(key).getBytes(UTF_8));
       writer.writeChange(replica.getShard(), offset, change, false);
     }
   }

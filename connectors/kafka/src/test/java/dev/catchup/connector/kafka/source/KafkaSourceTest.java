@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.contract.SourceConnectorContract;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
@@ -57,6 +59,7 @@ class KafkaSourceTest extends SourceConnectorContract {
   private static Admin admin;
 
   private String topic;
+  private boolean usesProxy;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
@@ -88,6 +91,12 @@ class KafkaSourceTest extends SourceConnectorContract {
     try (KafkaProducer<String, String> producer = cluster.createProducer(Map.of())) {
       producer.send(new ProducerRecord<>(topic, shard, key, document)).get();
     }
+  }
+
+  @Override
+  protected Optional<ServerProbe> findServerProbe() {
+    usesProxy = true;
+    return Optional.of(new BrokerProbe(cluster.getProxy()));
   }
 
   @Override
@@ -151,7 +160,7 @@ class KafkaSourceTest extends SourceConnectorContract {
     waitForCompaction();
     ShardState oldShard = sink.getShard(0);
     long timeMillis = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
-    String token = new ResumeToken(1, 0, timeMillis).formatToken();
+    String token = "v1:1:0:" + timeMillis;
     ShardState shard = readAndClose(Map.of(0, new ResumePoint(historyId, 0, token)));
     assertThat(shard).isNotSameAs(oldShard);
     assertThat(shard.entries).startsWith("a=" + DOCUMENT).endsWith("key=" + DOCUMENT);
@@ -246,36 +255,6 @@ class KafkaSourceTest extends SourceConnectorContract {
   }
 
   @Test
-  void reportsNoDebeziumHeadWhileAnotherPartitionIsUnread() throws Exception {
-    useNewTopic(List.of(0), Map.of());
-    commitEntry(0, "damaged-key", DOCUMENT);
-    Path segment = cluster.getFirstSegment(0, topic, 0);
-    LogDirectory.flipBit(segment, "damaged-key");
-    Source source = configureDebeziumSource();
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
-      sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
-      reader.readEntries(sink, Duration.ofSeconds(1));
-      assertThat(sink.getShard(1).head).isEqualTo(Positions.NONE);
-
-      LogDirectory.flipBit(segment, "damagdd-key");
-      assertThat(sink.readToHead(reader, 1).head).isEqualTo(Positions.BEFORE_FIRST);
-    }
-  }
-
-  @Test
-  void failsEveryShardAfterTableTruncationInOneOfSeveralPartitions() throws Exception {
-    useNewTopic(List.of(0), Map.of());
-    commitEntry(0, null, "{\"op\":\"t\"}");
-    Source source = configureDebeziumSource();
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
-      sink.readUntil(reader, () -> sink.getLastFailure() != null);
-      assertThatThrownBy(() -> reader.readEntries(sink, TIMEOUT))
-          .hasMessageContaining("truncates the table");
-    }
-    assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
-  }
-
-  @Test
   void reportsRejectedPassword() throws Exception {
     Map<String, String> properties = new HashMap<>(cluster.createSecureProperties());
     properties.compute("sasl.jaas.config", (_, login) -> login.replace("test-", "wrong-"));
@@ -360,24 +339,27 @@ class KafkaSourceTest extends SourceConnectorContract {
     }
   }
 
+  @Nested
+  class DebeziumTopic extends DebeziumTopicCases {
+    DebeziumTopic() {
+      super(KafkaSourceTest.this, cluster, admin);
+    }
+  }
+
+  @Nested
+  class Transactions extends TransactionCases {
+    Transactions() {
+      super(KafkaSourceTest.this, cluster, admin);
+    }
+  }
+
   Source configureSource(Map<String, String> properties) {
-    String servers = cluster.getBootstrapServers();
+    String servers =
+        usesProxy ? "127.0.0.1:" + cluster.getProxy().getPort() : cluster.getBootstrapServers();
     return new KafkaSourceConnector()
         .configure(
             new MapOptions(
                 Map.of("bootstrap_servers", servers, "topic", topic, "properties", properties)));
-  }
-
-  private Source configureDebeziumSource() {
-    Map<String, Object> options =
-        Map.of(
-            "bootstrap_servers",
-            cluster.getBootstrapServers(),
-            "topic",
-            topic,
-            "format",
-            "debezium");
-    return new KafkaSourceConnector().configure(new MapOptions(options));
   }
 
   /** Commits batches of four records and equal size, one per timestamp; returns the entries. */

@@ -1,0 +1,170 @@
+package dev.catchup.connector.kafka.format;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Reads the records of one Avro schema, after a header of a zero byte and a 32-bit schema ID, into
+ * the notation of the JSON converter. Thread-safe.
+ */
+final class AvroDecoder {
+  private static final int HEADER_BYTE_COUNT = 1 + Integer.BYTES;
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  /** The equivalent of each logical type of Avro, for a schema that Kafka Connect did not write. */
+  private static final Map<String, String> NAMES_BY_LOGICAL_TYPE =
+      Map.ofEntries(
+          Map.entry("decimal", "org.apache.kafka.connect.data.Decimal"),
+          Map.entry("date", "io.debezium.time.Date"),
+          Map.entry("time-millis", "io.debezium.time.Time"),
+          Map.entry("time-micros", "io.debezium.time.MicroTime"),
+          Map.entry("timestamp-millis", "io.debezium.time.Timestamp"),
+          Map.entry("timestamp-micros", "io.debezium.time.MicroTimestamp"),
+          Map.entry("timestamp-nanos", "io.debezium.time.NanoTimestamp"),
+          Map.entry("local-timestamp-millis", "io.debezium.time.Timestamp"),
+          Map.entry("local-timestamp-micros", "io.debezium.time.MicroTimestamp"),
+          Map.entry("local-timestamp-nanos", "io.debezium.time.NanoTimestamp"));
+
+  private final Schema schema;
+  private final JsonNode connectSchema;
+
+  AvroDecoder(Schema schema) {
+    this.schema = schema;
+    connectSchema = convertSchema(schema, new IdentityHashMap<>());
+  }
+
+  static boolean hasHeader(byte[] bytes) {
+    return bytes.length >= HEADER_BYTE_COUNT && bytes[0] == 0;
+  }
+
+  static int readSchemaId(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getInt(1);
+  }
+
+  Message decodeMessage(byte[] bytes) throws UndecodableException {
+    var decoder =
+        DecoderFactory.get()
+            .binaryDecoder(bytes, HEADER_BYTE_COUNT, bytes.length - HEADER_BYTE_COUNT, null);
+    try {
+      JsonNode payload =
+          convertDatum(
+              new GenericDatumReader<>(schema, schema, createDataModel()).read(null, decoder));
+      if (decoder.isEnd()) {
+        return new Message(connectSchema, payload);
+      }
+    } catch (IOException | RuntimeException | StackOverflowError _) {
+      // Avro reports malformed data with exceptions of many types, and does not limit nesting.
+    }
+    throw new UndecodableException(
+        "the record does not fit the Avro schema with ID " + readSchemaId(bytes));
+  }
+
+  /** The fast reader would load the classes that a schema's properties name. */
+  private static GenericData createDataModel() {
+    return new GenericData().setFastReaderEnabled(false);
+  }
+
+  private static JsonNode convertDatum(@Nullable Object datum) {
+    return switch (datum) {
+      case null -> NODES.nullNode();
+      case GenericRecord record -> {
+        ObjectNode object = NODES.objectNode();
+        record
+            .getSchema()
+            .getFields()
+            .forEach(field -> object.set(field.name(), convertDatum(record.get(field.pos()))));
+        yield object;
+      }
+      case Map<?, ?> map -> {
+        ObjectNode object = NODES.objectNode();
+        map.forEach((key, value) -> object.set(key.toString(), convertDatum(value)));
+        yield object;
+      }
+      case List<?> list ->
+          NODES.arrayNode().addAll(list.stream().map(AvroDecoder::convertDatum).toList());
+      case ByteBuffer buffer -> NODES.binaryNode(Utils.toArray(buffer));
+      case GenericFixed fixed -> NODES.binaryNode(fixed.bytes());
+      case Boolean value -> NODES.booleanNode(value);
+      case Integer value -> NODES.numberNode(value);
+      case Long value -> NODES.numberNode(value);
+      case Float value ->
+          Float.isFinite(value) ? NODES.numberNode(value) : NODES.stringNode(value.toString());
+      case Double value ->
+          Double.isFinite(value) ? NODES.numberNode(value) : NODES.stringNode(value.toString());
+      default -> NODES.stringNode(datum.toString());
+    };
+  }
+
+  /** The schema of a recursive record has a cycle, so it must not be printed or compared. */
+  private static ObjectNode convertSchema(
+      Schema schema, IdentityHashMap<Schema, ArrayNode> fieldsByRecord) {
+    if (schema.isUnion()) {
+      List<Schema> branches =
+          schema.getTypes().stream()
+              .filter(branch -> branch.getType() != Schema.Type.NULL)
+              .toList();
+      return branches.size() == 1
+          ? convertSchema(branches.getFirst(), fieldsByRecord)
+          : NODES.objectNode();
+    }
+    ObjectNode converted = NODES.objectNode();
+    String name = schema.getProp("connect.name");
+    converted.put(
+        "name",
+        name != null
+            ? name
+            : NAMES_BY_LOGICAL_TYPE.getOrDefault(
+                String.valueOf(schema.getProp("logicalType")), schema.getFullName()));
+    ObjectNode parameters =
+        converted
+            .putObject("parameters")
+            .put("scale", Objects.toString(schema.getObjectProp("scale"), "0"));
+    if (schema.getObjectProp("connect.parameters") instanceof Map<?, ?> map) {
+      map.forEach((key, value) -> parameters.put(key.toString(), String.valueOf(value)));
+    }
+    switch (schema.getType()) {
+      case RECORD ->
+          converted.put("type", "struct").set("fields", convertFields(schema, fieldsByRecord));
+      case ARRAY ->
+          converted
+              .put("type", "array")
+              .set("items", convertSchema(schema.getElementType(), fieldsByRecord));
+      case MAP ->
+          converted
+              .put("type", "map")
+              .set("values", convertSchema(schema.getValueType(), fieldsByRecord));
+      case FIXED -> converted.put("type", "bytes");
+      default -> converted.put("type", schema.getType().getName());
+    }
+    return converted;
+  }
+
+  private static ArrayNode convertFields(
+      Schema record, IdentityHashMap<Schema, ArrayNode> fieldsByRecord) {
+    ArrayNode fields = fieldsByRecord.get(record);
+    if (fields == null) {
+      fields = NODES.arrayNode();
+      fieldsByRecord.put(record, fields);
+      for (Schema.Field field : record.getFields()) {
+        fields.add(convertSchema(field.schema(), fieldsByRecord).put("field", field.name()));
+      }
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.catchup.connector.kafka.format;
+
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.NullNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Rows of Kafka Connect, and Debezium's change events, which may have been flattened to rows. */
+final class ConnectFormat implements RecordFormat {
+  private final boolean hasEnvelopes;
+  private final MessageParser parser;
+  private final ValueDecoder values;
+  private final KeyDecoder keys;
+  private final Set<String> excludedColumns;
+  private final ToastPlaceholder placeholder;
+
+  ConnectFormat(Options options, boolean hasEnvelopes) {
+    this.hasEnvelopes = hasEnvelopes;
+    parser = new MessageParser(SchemaRegistry.parseOptions(options));
+    values = new ValueDecoder(ValueDecoder.isEnabled(options));
+    keys = new KeyDecoder(options, parser, values);
+    excludedColumns = Set.copyOf(options.getStringList("excluded_columns"));
+    placeholder = new ToastPlaceholder(options);
+  }
+
+  @Override
+  public Change decodeRecord(byte @Nullable [] key, byte @Nullable [] value) throws IOException {
+    Message message;
+    try {
+      message =
+          value == null
+              ? new Message(MissingNode.getInstance(), NullNode.getInstance())
+              : parser.parseMessage(value);
+    } catch (UndecodableException e) {
+      return decodeChange(key, id -> Change.createUndecodable(id, e.getReason()));
+    }
+    if (!hasEnvelopes || !isEnvelope(message)) {
+      return decodeChange(
+          key,
+          id ->
+              message.payload().isNull()
+                  ? Change.createChange(id, null)
+                  : decodeRow(id, message, false));
+    }
+    String operation = message.payload().path("op").asString("");
+    Change change =
+        operation.equals("t")
+            ? Change.createTruncation()
+            : decodeChange(key, id -> decodeEvent(id, operation, message));
+    JsonNode lsn = message.payload().path("source").path("lsn");
+    return lsn.isIntegralNumber() && lsn.canConvertToLong()
+        ? change.withSourceLsn(lsn.longValue())
+        : change;
+  }
+
+  @Override
+  public boolean hasTruncations() {
+    return hasEnvelopes;
+  }
+
+  @Override
+  public KeyDecoder getKeyDecoder() {
+    return keys;
+  }
+
+  /** A flattened row may have a column {@code op} too. */
+  private static boolean isEnvelope(Message message) {
+    JsonNode payload = message.payload();
+    return payload.path("op").isString()
+        && (message.getTypeName().endsWith(".Envelope")
+            || (!message.getTypeName().endsWith(".Value")
+                && (payload.size() == 1
+                    || payload.path("source").isObject()
+                    || isImage(payload.path("after"))
+                    || isImage(payload.path("before")))));
+  }
+
+  private static boolean isImage(JsonNode member) {
+    return member.isObject() || member.isNull();
+  }
+
+  private Change decodeChange(byte @Nullable [] key, Function<byte[], Change> decoder)
+      throws IOException {
+    if (key == null) {
+      return Change.WITHOUT_KEY;
+    }
+    try {
+      return decoder.apply(keys.decodeKey(key));
+    } catch (UndecodableException e) {
+      return Change.createUndecodable(key, "cannot decode the key: " + e.getReason());
+    }
+  }
+
+  private Change decodeEvent(byte[] id, String operation, Message event) {
+    return switch (operation) {
+      case "d" -> Change.createChange(id, null);
+      case "c", "r", "u" -> decodeRow(id, event.getField("after"), !operation.equals("u"));
+      default -> Change.createUndecodable(id, "the event's op is none of c, r, u, d and t");
+    };
+  }
+
+  private Change decodeRow(byte[] id, Message row, boolean isInsert) {
+    if (!row.payload().isObject()) {
+      return Change.createUndecodable(id, "the value holds no row");
+    }
+    ObjectNode document = MessageParser.JSON.createObjectNode();
+    Set<String> omittedColumns = new HashSet<>();
+    Map<String, Message> columns = row.listFields();
+    columns.keySet().removeAll(excludedColumns);
+    try {
+      for (var column : columns.entrySet()) {
+        if (placeholder.matchesValue(column.getValue().payload())) {
+          omittedColumns.add(column.getKey());
+        } else {
+          document.set(column.getKey(), values.decodeValue(column.getKey(), column.getValue()));
+        }
+      }
+      return Change.createWrite(
+          id, MessageParser.JSON.writeValueAsBytes(document), omittedColumns, isInsert);
+    } catch (UndecodableException e) {
+      return Change.createUndecodable(id, e.getReason());
+    } catch (JacksonException _) {
+      return Change.createUndecodable(id, "the row cannot be written as JSON");
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.catchup.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.InvalidKeyException;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+
+/** Turns the key of a Kafka record into the ID that a sink gives the row. Thread-safe. */
+public final class KeyDecoder {
+  private static final Pattern TEMPLATE_COLUMN = Pattern.compile("\\{([^{}]+)}");
+
+  private final MessageParser parser;
+  private final ValueDecoder values;
+  private final @Nullable String template;
+  private final List<String> keyColumns;
+
+  KeyDecoder(Options options, MessageParser parser, ValueDecoder values) {
+    this.parser = parser;
+    this.values = values;
+    template = options.findString("key_template").orElse(null);
+    keyColumns = options.getStringList("key_columns");
+    if (template != null && !TEMPLATE_COLUMN.matcher(template).find()) {
+      throw new InvalidOptionException(
+          "key_template",
+          "key_template must name a key column, as in '{id}', but is '" + template + "'");
+    }
+    if (template != null && !keyColumns.isEmpty()) {
+      throw new InvalidOptionException("key_columns", "set key_columns or key_template, not both");
+    }
+  }
+
+  boolean hasDeclaredColumns() {
+    return template != null || !keyColumns.isEmpty();
+  }
+
+  byte[] decodeKey(byte[] key) throws IOException, UndecodableException {
+    Message message = parseKey(key);
+    return message == null ? key : formatKey(message).getBytes(UTF_8);
+  }
+
+  /**
+   * Returns the ID for a key that an operator typed, either as the ID itself or as a JSON object of
+   * the key columns.
+   *
+   * @param sampleKey the key of any record of the topic, which shows the columns and their types
+   */
+  public byte[] normalizeKey(String typedKey, byte[] sampleKey) throws IOException {
+    try {
+      Message sample = parseKey(sampleKey);
+      return (sample == null || !sample.payload().isObject()
+              ? typedKey
+              : normalizeKey(typedKey, sample.listFields()))
+          .getBytes(UTF_8);
+    } catch (UndecodableException e) {
+      throw new InvalidKeyException(e.getReason());
+    }
+  }
+
+  private String normalizeKey(String typedKey, Map<String, Message> sampleColumns)
+      throws UndecodableException {
+    Map<String, String> typedColumns = new HashMap<>();
+    Message object = parseJsonKey(typedKey.getBytes(UTF_8));
+    if (object != null && object.payload().isObject()) {
+      object.payload().forEachEntry((name, value) -> typedColumns.put(name, formatValue(value)));
+    } else if (template != null) {
+      return typedKey;
+    } else {
+      List<String> names = keyColumns.isEmpty() ? List.copyOf(sampleColumns.keySet()) : keyColumns;
+      List<String> parts = names.size() == 1 ? List.of(typedKey) : splitColumns(typedKey);
+      for (int index = 0; parts.size() == names.size() && index < names.size(); index++) {
+        typedColumns.put(names.get(index), parts.get(index));
+      }
+    }
+    if (typedColumns.isEmpty()
+        || (!hasDeclaredColumns() && !typedColumns.keySet().equals(sampleColumns.keySet()))) {
+      throw new UndecodableException(
+          "a key has the columns %s; join their values with commas, or give a JSON object"
+              .formatted(sampleColumns.keySet()));
+    }
+    ObjectNode columns = MessageParser.JSON.createObjectNode();
+    for (var column : sampleColumns.entrySet()) {
+      String text = typedColumns.get(column.getKey());
+      if (text != null) {
+        columns.set(column.getKey(), parseTypedValue(column.getKey(), text, column.getValue()));
+      }
+    }
+    return formatColumns(columns);
+  }
+
+  private JsonNode parseTypedValue(String name, String text, Message sample)
+      throws UndecodableException {
+    if (values.decodeValue(name, sample).isNumber()) {
+      JsonNode number =
+          text.strip().matches("[+-]?\\d{1,999}(\\.\\d{1,999})?")
+              ? MessageParser.JSON.getNodeFactory().numberNode(new BigDecimal(text.strip()))
+              : null;
+      if (number == null) {
+        throw new UndecodableException("the key column '" + name + "' is a number");
+      }
+      return number;
+    }
+    return sample.payload().isBoolean()
+        ? MessageParser.JSON.getNodeFactory().booleanNode(text.regionMatches(true, 0, "t", 0, 1))
+        : StringNode.valueOf(
+            sample.getTypeName().equals("io.debezium.data.Uuid")
+                ? text.strip().toLowerCase(Locale.ROOT)
+                : text);
+  }
+
+  /** Returns null for a key that keeps its bytes. */
+  private @Nullable Message parseKey(byte[] key) throws IOException, UndecodableException {
+    return parser.isAvro(key) ? parser.parseMessage(key) : parseJsonKey(key);
+  }
+
+  /** Only an object or a quoted string is parsed, so that no text is mistaken for a number. */
+  private static @Nullable Message parseJsonKey(byte[] key) {
+    try {
+      return key.length > 0 && (key[0] == '{' || key[0] == '"')
+          ? MessageParser.parseJson(key)
+          : null;
+    } catch (UndecodableException _) {
+      return null;
+    }
+  }
+
+  private String formatKey(Message key) throws UndecodableException {
+    JsonNode decoded = values.decodeValue("key", key);
+    return decoded.isObject() ? formatColumns(decoded) : formatValue(decoded);
+  }
+
+  private String formatColumns(JsonNode columns) throws UndecodableException {
+    if (template != null) {
+      Matcher matcher = TEMPLATE_COLUMN.matcher(template);
+      checkColumns(columns, matcher.results().map(column -> column.group(1)).toList());
+      return matcher.replaceAll(
+          column -> Matcher.quoteReplacement(formatValue(columns.get(column.group(1)))));
+    }
+    if (keyColumns.isEmpty()) {
+      return formatValue(columns.size() == 1 ? columns.iterator().next() : columns);
+    }
+    checkColumns(columns, keyColumns);
+    // The form in which the PostgreSQL connector names a row.
+    return keyColumns.stream()
+        .map(columns::get)
+        .map(value -> value.isBoolean() ? formatValue(value).substring(0, 1) : formatValue(value))
+        .map(text -> keyColumns.size() == 1 ? text : text.replace("\\", "\\\\").replace(",", "\\,"))
+        .collect(Collectors.joining(","));
+  }
+
+  private static void checkColumns(JsonNode columns, List<String> names)
+      throws UndecodableException {
+    for (String name : names) {
+      if (!columns.has(name)) {
+        throw new UndecodableException(
+            "the key has the columns %s, and lacks '%s' of key_template or key_columns"
+                .formatted(columns.propertyNames(), name));
+      }
+    }
+  }
+
+  private static List<String> splitColumns(String text) {
+    List<String> parts = new ArrayList<>();
+    StringBuilder part = new StringBuilder();
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) == ',') {
+        parts.add(part.toString());
+        part.setLength(0);
+      } else {
+        boolean isEscape = text.charAt(index) == '\\' && index + 1 < text.length();
+        part.append(text.charAt(isEscape ? ++index : index));
+      }
+    }
+    parts.add(part.toString());
+    return parts;
+  }
+
+  private static String formatValue(JsonNode value) {
+    if (value.isBigDecimal()
+        && value.decimalValue().scale() >= 0
+        && value.decimalValue().scale() <= NumberText.MAX_SCALE) {
+      return value.decimalValue().toPlainString();
+    }
+    return value.isString() ? value.stringValue() : value.toString();
+  }
+}

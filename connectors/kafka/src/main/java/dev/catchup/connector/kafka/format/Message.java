@@ -1,0 +1,45 @@
+package dev.catchup.connector.kafka.format;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * A key or a value of Kafka Connect, in the notation of its JSON converter.
+ *
+ * @param schema a missing node if the record has no schema
+ */
+record Message(JsonNode schema, JsonNode payload) {
+  /** Returns a member of a struct; both of its parts may be missing nodes. */
+  Message getField(String name) {
+    for (JsonNode field : schema.path("fields")) {
+      if (name.equals(field.path("field").asString(""))) {
+        return new Message(field, payload.path(name));
+      }
+    }
+    return new Message(MissingNode.getInstance(), payload.path(name));
+  }
+
+  /** Returns the members of a struct, in the order of the payload. */
+  Map<String, Message> listFields() {
+    Map<String, JsonNode> schemas = new HashMap<>();
+    schema.path("fields").forEach(field -> schemas.put(field.path("field").asString(""), field));
+    Map<String, Message> fields = new LinkedHashMap<>();
+    payload.forEachEntry(
+        (name, value) ->
+            fields.put(
+                name, new Message(schemas.getOrDefault(name, MissingNode.getInstance()), value)));
+    return fields;
+  }
+
+  /** Returns the name of the logical type or of the struct, or an empty string. */
+  String getTypeName() {
+    return schema.path("name").asString("");
+  }
+
+  JsonNode getParameter(String name) {
+    return schema.path("parameters").path(name);
+  }
+}

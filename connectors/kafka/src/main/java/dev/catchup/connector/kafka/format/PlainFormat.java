@@ -1,0 +1,43 @@
+package dev.catchup.connector.kafka.format;
+
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Values without a schema. Keys keep their bytes, unless an option names their columns. */
+final class PlainFormat implements RecordFormat {
+  private final UnaryOperator<byte[]> documentEncoder;
+  private final @Nullable KeyDecoder keyDecoder;
+
+  PlainFormat(Options options, UnaryOperator<byte[]> documentEncoder) {
+    this.documentEncoder = documentEncoder;
+    KeyDecoder decoder = new KeyDecoder(options, new MessageParser(null), new ValueDecoder(true));
+    keyDecoder = decoder.hasDeclaredColumns() ? decoder : null;
+  }
+
+  /** Returns a document whose member {@code value} has the text form of a {@code bytea}. */
+  static byte[] wrapBinaryValue(byte[] value) {
+    return MessageParser.JSON.writeValueAsBytes(Map.of("value", ValueDecoder.formatBytes(value)));
+  }
+
+  @Override
+  public Change decodeRecord(byte @Nullable [] key, byte @Nullable [] value) throws IOException {
+    if (key == null) {
+      return Change.WITHOUT_KEY;
+    }
+    try {
+      return Change.createChange(
+          keyDecoder == null ? key : keyDecoder.decodeKey(key),
+          value == null ? null : documentEncoder.apply(value));
+    } catch (UndecodableException e) {
+      return Change.createUndecodable(key, e.getReason());
+    }
+  }
+
+  @Override
+  public @Nullable KeyDecoder getKeyDecoder() {
+    return keyDecoder;
+  }
+}

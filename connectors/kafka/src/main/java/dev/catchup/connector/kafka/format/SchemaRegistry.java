@@ -1,0 +1,191 @@
+package dev.catchup.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Reads Avro schemas by ID through the REST API of Confluent's schema registry. Thread-safe. */
+final class SchemaRegistry {
+  /** The registry's answer for an ID: a decoder, or why there is none. */
+  private record Answer(@Nullable AvroDecoder decoder, String reason, long receivedNanos) {}
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A failing registry gets one request in this time, and an unknown ID is asked for as often. */
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int MAX_RESPONSE_BYTE_COUNT = 8 << 20;
+  private static final int MAX_ANSWER_COUNT = 1000;
+  private static final int MAX_REFERENCE_COUNT = 100;
+  private static final int SCHEMA_NOT_FOUND_CODE = 40403;
+
+  private final String baseUrl;
+  private final @Nullable String authorization;
+  private final LinkedHashMap<Integer, Answer> answersById = new LinkedHashMap<>(16, 0.75f, true);
+  private @Nullable IOException lastFailure;
+  private long lastFailureNanos;
+
+  private SchemaRegistry(String baseUrl, @Nullable String authorization) {
+    this.baseUrl = baseUrl;
+    this.authorization = authorization;
+  }
+
+  /** Returns null if {@code schema_registry_url} is absent. */
+  static @Nullable SchemaRegistry parseOptions(Options options) {
+    String url = options.findString("schema_registry_url").orElse(null);
+    if (url == null) {
+      return null;
+    }
+    if (!isPlainHttpUrl(url)) {
+      // The value is not quoted, because it may hold a password.
+      throw new InvalidOptionException(
+          "schema_registry_url",
+          "schema_registry_url must be http[s]://host[:port][/path]; a password belongs in schema_registry_password");
+    }
+    return new SchemaRegistry(
+        url.replaceFirst("/+$", ""),
+        options
+            .findString("schema_registry_username")
+            .map(username -> username + ":" + options.getString("schema_registry_password"))
+            .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
+            .orElse(null));
+  }
+
+  synchronized AvroDecoder findDecoder(int schemaId) throws IOException, UndecodableException {
+    Answer answer = answersById.get(schemaId);
+    if (answer == null
+        || (answer.decoder() == null
+            && System.nanoTime() - answer.receivedNanos() > RETRY_DELAY_NANOS)) {
+      answer = requestAnswer(schemaId);
+      answersById.put(schemaId, answer);
+      if (answersById.size() > MAX_ANSWER_COUNT) {
+        answersById.pollFirstEntry();
+      }
+    }
+    if (answer.decoder() == null) {
+      throw new UndecodableException(answer.reason());
+    }
+    return answer.decoder();
+  }
+
+  private Answer requestAnswer(int schemaId) throws IOException {
+    if (lastFailure != null && System.nanoTime() - lastFailureNanos < RETRY_DELAY_NANOS) {
+      throw lastFailure;
+    }
+    // Schemas are rarely requested, so no connection or thread is kept.
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      JsonNode entry = fetchEntry(client, "/schemas/ids/" + schemaId);
+      Schema schema =
+          parseSchema(
+              client,
+              entry,
+              new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false),
+              new HashSet<>());
+      return new Answer(new AvroDecoder(schema), "", System.nanoTime());
+    } catch (UndecodableException e) {
+      return new Answer(null, "schema ID " + schemaId + ": " + e.getReason(), System.nanoTime());
+    } catch (IOException | JacksonException e) {
+      lastFailure =
+          new IOException(
+              "cannot read schema ID %d from the schema registry %s: %s"
+                  .formatted(schemaId, baseUrl, e.getMessage()),
+              e);
+      lastFailureNanos = System.nanoTime();
+      throw lastFailure;
+    }
+  }
+
+  private Schema parseSchema(
+      HttpClient client, JsonNode entry, Schema.Parser parser, Set<String> fetchedPaths)
+      throws IOException, UndecodableException {
+    if (!entry.path("schemaType").asString("AVRO").equals("AVRO")
+        || fetchedPaths.size() > MAX_REFERENCE_COUNT) {
+      throw new UndecodableException(
+          "it is not an Avro schema with at most " + MAX_REFERENCE_COUNT + " references");
+    }
+    for (JsonNode reference : entry.path("references")) {
+      String subject =
+          URLEncoder.encode(reference.path("subject").stringValue(), UTF_8).replace("+", "%20");
+      String path = "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
+      if (fetchedPaths.add(path)) {
+        parseSchema(client, fetchEntry(client, path), parser, fetchedPaths);
+      }
+    }
+    try {
+      return parser.parse(entry.required("schema").stringValue());
+    } catch (AvroRuntimeException _) {
+      throw new UndecodableException("it is not a valid Avro schema");
+    }
+  }
+
+  private JsonNode fetchEntry(HttpClient client, String path)
+      throws IOException, UndecodableException {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
+    HttpResponse<byte[]> response = sendRequest(client, request.build());
+    if (response.statusCode() == 200) {
+      return MessageParser.JSON.readTree(response.body());
+    }
+    // Any other 404 is a wrong URL, which must not make records undecodable for good.
+    if (response.statusCode() == 404
+        && new String(response.body(), UTF_8).contains(Integer.toString(SCHEMA_NOT_FOUND_CODE))) {
+      throw new UndecodableException("the schema registry does not know it");
+    }
+    throw new IOException("GET " + path + " returned the status " + response.statusCode());
+  }
+
+  /** The client's own timeout would not cover the body. */
+  private static HttpResponse<byte[]> sendRequest(HttpClient client, HttpRequest request)
+      throws IOException {
+    Future<HttpResponse<byte[]>> response =
+        client.sendAsync(
+            request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTE_COUNT));
+    try {
+      return response.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      client.shutdownNow();
+      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).toString(), e);
+    } catch (InterruptedException e) {
+      client.shutdownNow();
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private static boolean isPlainHttpUrl(String url) {
+    try {
+      URI uri = new URI(url);
+      return url.matches("https?://[^@?#]+") && uri.getHost() != null;
+    } catch (URISyntaxException _) {
+      return false;
+    }
+  }
+}

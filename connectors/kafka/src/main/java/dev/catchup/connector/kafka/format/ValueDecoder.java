@@ -1,0 +1,185 @@
+package dev.catchup.connector.kafka.format;
+
+import dev.catchup.spi.JsonNull;
+import dev.catchup.spi.Options;
+import java.time.DateTimeException;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/**
+ * Converts a value of Kafka Connect, by its schema, to the JSON that the PostgreSQL connector gives
+ * the same value. A value without a schema, or of an unknown logical type, keeps its base type.
+ */
+final class ValueDecoder {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final String DEBEZIUM_DATA = "io.debezium.data.";
+
+  private final boolean isEnabled;
+
+  ValueDecoder(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  static boolean isEnabled(Options options) {
+    return options.findBoolean("decode_logical_types").orElse(true);
+  }
+
+  static String formatBytes(byte[] bytes) {
+    return "\\x" + HexFormat.of().formatHex(bytes);
+  }
+
+  JsonNode decodeValue(String columnName, Message value) throws UndecodableException {
+    try {
+      return isEnabled ? decodeValue(value) : value.payload();
+    } catch (JacksonException
+        | ArithmeticException
+        | DateTimeException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException _) {
+      throw new UndecodableException("the value of '" + columnName + "' does not fit its schema");
+    }
+  }
+
+  private static JsonNode decodeValue(Message value) {
+    JsonNode payload = value.payload();
+    if (payload.isNull() || !value.schema().isObject()) {
+      return payload;
+    }
+    String typeName = value.getTypeName();
+    String text = TemporalText.formatValue(typeName, payload);
+    if (text == null) {
+      text = GeometryText.formatValue(typeName, payload);
+    }
+    if (text != null) {
+      return NODES.stringNode(text);
+    }
+    return switch (typeName) {
+      case "org.apache.kafka.connect.data.Decimal" ->
+          // With decimal.format=NUMERIC, the converter writes a number.
+          payload.isNumber()
+              ? payload
+              : NumberText.decodeDecimal(payload, value.getParameter("scale").asInt());
+      case DEBEZIUM_DATA + "VariableScaleDecimal" ->
+          NumberText.decodeDecimal(payload.required("value"), payload.required("scale").intValue());
+      case DEBEZIUM_DATA + "Json" -> decodeJson(payload);
+      case DEBEZIUM_DATA + "Bits" ->
+          NODES.stringNode(
+              formatBits(payload.binaryValue(), value.getParameter("length").asInt(0)));
+      case DEBEZIUM_DATA + "DoubleVector", DEBEZIUM_DATA + "FloatVector" ->
+          NODES.stringNode(formatVector(payload));
+      case DEBEZIUM_DATA + "SparseDoubleVector" -> NODES.stringNode(formatSparseVector(payload));
+      default -> decodeBaseType(value);
+    };
+  }
+
+  private static JsonNode decodeBaseType(Message value) {
+    JsonNode schema = value.schema();
+    JsonNode payload = value.payload();
+    switch (schema.path("type").asString("")) {
+      case "bytes" -> {
+        return NODES.stringNode(formatBytes(payload.binaryValue()));
+      }
+      case "float", "double" -> {
+        return NumberText.decodeFloat(payload, schema.get("type").asString().equals("float"));
+      }
+      case "array" -> {
+        ArrayNode array = NODES.arrayNode();
+        payload
+            .asArray()
+            .forEach(element -> array.add(decodeValue(new Message(schema.path("items"), element))));
+        return array;
+      }
+      case "map" -> {
+        ObjectNode map = NODES.objectNode();
+        listMapEntries(payload, schema.path("keys"))
+            .forEach(
+                (key, element) ->
+                    map.set(key, decodeValue(new Message(schema.path("values"), element))));
+        return map;
+      }
+      case "struct" -> {
+        ObjectNode struct = NODES.objectNode();
+        new Message(schema, payload.asObject())
+            .listFields()
+            .forEach((name, field) -> struct.set(name, decodeValue(field)));
+        return struct;
+      }
+      default -> {
+        return payload;
+      }
+    }
+  }
+
+  /** A map whose keys are not strings is an array of pairs in JSON, and of records in Avro. */
+  private static Map<String, JsonNode> listMapEntries(JsonNode map, JsonNode keySchema) {
+    Map<String, JsonNode> entries = new LinkedHashMap<>();
+    if (map.isObject()) {
+      map.forEachEntry(entries::put);
+      return entries;
+    }
+    for (JsonNode pair : map.asArray()) {
+      JsonNode key =
+          decodeValue(
+              new Message(keySchema, pair.isArray() ? pair.required(0) : pair.required("key")));
+      entries.put(
+          key.isString() ? key.stringValue() : key.toString(),
+          pair.isArray() ? pair.required(1) : pair.required("value"));
+    }
+    return entries;
+  }
+
+  /** Keeps the text, as the PostgreSQL connector does: a {@code json} may repeat a member. */
+  private static JsonNode decodeJson(JsonNode payload) {
+    String text = payload.stringValue();
+    try (JsonParser parser = MessageParser.JSON.createParser(text)) {
+      if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
+        throw new IllegalArgumentException("the text is not one JSON value");
+      }
+    }
+    return NODES.rawValueNode(new RawValue(text.strip().equals("null") ? JsonNull.MARKER : text));
+  }
+
+  /** The bytes are little-endian. Without a declared length, Debezium drops leading zeros. */
+  private static String formatBits(byte[] bytes, int length) {
+    BitSet bits = BitSet.valueOf(bytes);
+    boolean isDeclared = length > 0 && length < Integer.MAX_VALUE;
+    if (isDeclared && length > NumberText.MAX_SCALE * 1024) {
+      throw new IllegalArgumentException("length exceeds the limit of PostgreSQL: " + length);
+    }
+    int bitCount = Math.max(bits.length(), isDeclared ? length : Math.min(bytes.length, 1));
+    StringBuilder text = new StringBuilder(bitCount);
+    for (int index = bitCount - 1; index >= 0; index--) {
+      text.append(bits.get(index) ? '1' : '0');
+    }
+    return text.toString();
+  }
+
+  private static String formatVector(JsonNode elements) {
+    return elements
+        .asArray()
+        .valueStream()
+        .map(element -> NumberText.formatFloat(element.doubleValue(), true))
+        .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  private static String formatSparseVector(JsonNode vector) {
+    return listMapEntries(vector.required("vector"), MissingNode.getInstance()).entrySet().stream()
+        .sorted(Comparator.comparing(entry -> Integer.parseInt(entry.getKey())))
+        .map(
+            entry ->
+                entry.getKey() + ":" + NumberText.formatFloat(entry.getValue().doubleValue(), true))
+        .collect(Collectors.joining(",", "{", "}/" + vector.required("dimensions").intValue()));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.catchup.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.management.ThreadMXBean;
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.kafka.TestRegistry;
+import dev.catchup.spi.InvalidOptionException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AvroFormatTest {
+  private static final byte[] KEY = "k".getBytes(UTF_8);
+  private static final Schema STRING = Schema.create(Schema.Type.STRING);
+  private static final Schema ROW =
+      new Schema.Parser()
+          .parse(
+              """
+              {"type": "record", "name": "Row", "fields": [
+                {"name": "day", "type": {"type": "int", "logicalType": "date"}},
+                {"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 4, "scale": 2}},
+                {"name": "tags", "type": {"type": "array", "items": ["null", "string"]}},
+                {"name": "next", "type": ["null", "Row"], "default": null}]}""");
+  private static final String DOCUMENT =
+      "{\"day\":\"1970-01-02\",\"price\":19.99,\"tags\":[\"a\"],\"next\":null}";
+
+  private TestRegistry registry;
+
+  @BeforeEach
+  void startRegistry() throws IOException {
+    registry = new TestRegistry();
+  }
+
+  @AfterEach
+  void stopRegistry() {
+    registry.close();
+  }
+
+  @Test
+  void decodesLogicalTypesOfAvroAndAsksOnceForEachSchema() throws IOException {
+    RecordFormat format = parseFormat(Map.of());
+    for (int index = 0; index < 3; index++) {
+      Change change = format.decodeRecord(registry.encodeDatum(STRING, "123e4567"), encodeRow());
+      assertThat(change.key).asString(UTF_8).isEqualTo("123e4567");
+      assertThat(change.document).asString(UTF_8).isEqualTo(DOCUMENT);
+    }
+    assertThat(registry.getRequestCount()).isEqualTo(2);
+  }
+
+  @Test
+  void resolvesReferences() throws IOException {
+    registry.putEntry("/subjects/a%2Fb%20c/versions/3", Map.of("schema", ROW.toString()));
+    registry.putEntry(
+        "/schemas/ids/1",
+        Map.of(
+            "schema",
+            "[\"null\", \"Row\"]",
+            "references",
+            List.of(Map.of("subject", "a/b c", "version", 3))));
+    byte[] value =
+        registry.encodeDatum(Schema.createUnion(Schema.create(Schema.Type.NULL), ROW), createRow());
+    assertThat(parseFormat(Map.of()).decodeRecord(KEY, value).document)
+        .asString(UTF_8)
+        .isEqualTo(DOCUMENT);
+  }
+
+  @Test
+  void makesMalformedRecordUndecodable() throws IOException {
+    RecordFormat format = parseFormat(Map.of());
+    byte[] row = encodeRow();
+    HexFormat hex = HexFormat.of();
+    List<byte[]> values =
+        List.of(
+            Arrays.copyOf(row, row.length - 1),
+            Arrays.copyOf(row, row.length + 1),
+            // An unknown schema ID, 2 GB of bytes, 2 billion elements, and very deep nesting.
+            hex.parseHex("000000006300"),
+            hex.parseHex("000000000100" + "80d0acf30e"),
+            hex.parseHex("00000000010000" + "80d0acf30e"),
+            hex.parseHex("0000000001" + "00000002".repeat(200_000)));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedByteCount = threads.getCurrentThreadAllocatedBytes();
+    for (byte[] value : values) {
+      assertThat(format.decodeRecord(KEY, value).kind).isEqualTo(Change.Kind.UNDECODABLE);
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedByteCount).isLessThan(1 << 29);
+  }
+
+  @Test
+  void failsAndBacksOffWhileRegistryRefusesRequests() throws IOException {
+    byte[] row = encodeRow();
+    RecordFormat format =
+        parseFormat(Map.of("schema_registry_username", "a", "schema_registry_password", "b"));
+    for (int index = 0; index < 100; index++) {
+      assertThatThrownBy(() -> format.decodeRecord(KEY, row))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("401");
+    }
+    assertThat(registry.getRequestCount()).isLessThan(50);
+    registry.requireAuthorization("Basic YTpi");
+    await().ignoreExceptions().until(() -> format.decodeRecord(KEY, row).kind == Change.Kind.WRITE);
+  }
+
+  @Test
+  void namesWrongOrAbsentUrl() throws IOException {
+    byte[] row = encodeRow();
+    assertThatThrownBy(
+            () ->
+                parseFormat(Map.of("schema_registry_url", registry.getUrl() + "/wrong"))
+                    .decodeRecord(KEY, row))
+        .hasMessageContaining("404");
+    assertThatThrownBy(
+            () -> parseFormat(Map.of("schema_registry_url", "http://a:secret@127.0.0.1")))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageNotContaining("secret");
+    assertThat(
+            RecordFormat.parseOptions(new MapOptions(Map.of("format", "connect")))
+                .decodeRecord(KEY, row)
+                .reason)
+        .contains("schema_registry_url");
+  }
+
+  private static Object createRow() {
+    return new GenericRecordBuilder(ROW)
+        .set("day", 1)
+        .set("price", ByteBuffer.wrap(BigInteger.valueOf(1999).toByteArray()))
+        .set("tags", List.of("a"))
+        .build();
+  }
+
+  private byte[] encodeRow() throws IOException {
+    return registry.encodeDatum(ROW, createRow());
+  }
+
+  private RecordFormat parseFormat(Map<String, Object> options) {
+    Map<String, Object> allOptions = new HashMap<>(options);
+    allOptions.put("format", "connect");
+    allOptions.putIfAbsent("schema_registry_url", registry.getUrl());
+    return RecordFormat.parseOptions(new MapOptions(allOptions));
+  }
+}
