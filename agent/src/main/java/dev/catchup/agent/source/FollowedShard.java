@@ -121,7 +121,8 @@ public final class FollowedShard {
     failure = null;
   }
 
-  synchronized void beginSnapshot(SourceShard newState, long position, Set<String> newMemberNames) {
+  public synchronized void beginSnapshot(
+      SourceShard newState, long position, Set<String> newMemberNames) {
     retainRequiredPositions(newState);
     newState.beginSnapshot(position, state);
     state = null;
@@ -170,7 +171,7 @@ public final class FollowedShard {
             && state.getProjectionIds().get(projection) == projectionId);
   }
 
-  synchronized void restorePosition(KeyId key) {
+  public synchronized void restorePosition(KeyId key) {
     getState().restorePosition(key);
   }
 
@@ -252,7 +253,7 @@ public final class FollowedShard {
   }
 
   /** Returns the resume point if a head has been read, and the history reaches back to it. */
-  synchronized Optional<ResumePoint> findCheckpointPoint() {
+  public synchronized Optional<ResumePoint> findCheckpointPoint() {
     return findResumePoint()
         .filter(
             point -> synchronization != null && getState().getHistoryFloor() <= point.position());
@@ -280,7 +281,7 @@ public final class FollowedShard {
   }
 
   /** Returns whether a checkpoint was requested, or the last one lacks history that is needed. */
-  synchronized boolean drainCheckpointRequest() {
+  public synchronized boolean drainCheckpointRequest() {
     boolean isRequested =
         isCheckpointRequested
             || Math.max(getRequiredPosition(), getState().getHistoryFloor()) < savedFloor;
@@ -288,7 +289,7 @@ public final class FollowedShard {
     return isRequested;
   }
 
-  synchronized void setSavedFloor(long position) {
+  public synchronized void setSavedFloor(long position) {
     savedFloor = position;
   }
 
@@ -309,7 +310,7 @@ public final class FollowedShard {
    *
    * @throws CancellationException if the shard has no state to save, or lost it meanwhile
    */
-  SourceShardWriter writeCheckpoint(CheckpointOutput output) throws IOException {
+  public SourceShardWriter writeCheckpoint(CheckpointOutput output) throws IOException {
     SourceShardWriter writer;
     synchronized (this) {
       ResumePoint point =
@@ -332,7 +333,7 @@ public final class FollowedShard {
     return writer;
   }
 
-  void readCheckpoint(CheckpointInput input, int projectionCount, ChunkPool pool)
+  public void readCheckpoint(CheckpointInput input, int projectionCount, ChunkPool pool)
       throws IOException {
     readCheckpoint(input, SourceShard.createProjectionIds(projectionCount), pool);
   }
@@ -493,7 +494,7 @@ public final class FollowedShard {
             });
   }
 
-  private SourceShardCodec.ClockReading readClocks() {
+  SourceShardCodec.ClockReading readClocks() {
     return new SourceShardCodec.ClockReading(environment.readNanos(), environment.readWallMillis());
   }
 

@@ -48,6 +48,10 @@ record ProjectionLayout(
     return merged;
   }
 
+  SharedShard.Storage getStorage() {
+    return new SharedShard.Storage(projectionIds, pool);
+  }
+
   SourceShard createShard(String historyId, long firstPosition) {
     return new SourceShard(historyId, firstPosition, projectionIds, pool);
   }

@@ -7,11 +7,13 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -22,9 +24,11 @@ import java.util.function.Supplier;
  *
  * @param isLoading whether the agent is still loading its checkpoints
  */
-record SharedShard(
-    FollowedShard shard, Supplier<ProjectionLayout> layout, BooleanSupplier isLoading)
+public record SharedShard(FollowedShard shard, Supplier<Storage> storage, BooleanSupplier isLoading)
     implements LocalShard {
+  /** The projections that a received state must have, and the memory for its history. */
+  public record Storage(List<Long> projectionIds, ChunkPool pool) {}
+
   /** The time in which this agent's reader must reach the head that its peer had. */
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
 
@@ -68,11 +72,15 @@ record SharedShard(
 
   @Override
   public ReceivedState readCheckpoint(CheckpointInput input, long savedNanos) throws IOException {
-    ProjectionLayout present = layout.get();
+    Storage present = storage.get();
     return new ReceivedShard(
         this,
         SavedShard.readShard(
-            input, present.projectionIds(), present.pool(), System.nanoTime(), _ -> savedNanos));
+            input,
+            present.projectionIds(),
+            present.pool(),
+            shard.readClocks().nanos(),
+            _ -> savedNanos));
   }
 
   private record ReceivedShard(SharedShard target, SavedShard saved) implements ReceivedState {

@@ -97,7 +97,9 @@ final class SourceReplica implements AutoCloseable {
             Map.copyOf(
                 Maps.<Integer, FollowedShard, LocalShard>transformValues(
                     shards,
-                    shard -> new SharedShard(shard, this::getLayout, checkpoints::isLoading))),
+                    shard ->
+                        new SharedShard(
+                            shard, () -> getLayout().getStorage(), checkpoints::isLoading))),
             transport,
             checkpointDirectory,
             definition.binding(),

@@ -14,8 +14,6 @@ import java.util.concurrent.Future;
 
 /** What the reachable peers answered to one poll, which began at {@code requestedNanos}. */
 record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statusesByShard) {
-  record PeerStatus(NodeAddress peer, ShardStatus status) {}
-
   /** Asks all peers at once. One that is slow to answer counts as resuming. */
   static PeerStatuses pollPeers(PeerClient client, Map<NodeAddress, Set<Integer>> shardsByPeer)
       throws InterruptedException {

@@ -48,7 +48,7 @@ public record ShardStatus(
         : historyFloor <= position && position < other.historyFloor;
   }
 
-  ShardStatusProto encodeStatus(long nowNanos) {
+  public ShardStatusProto encodeStatus(long nowNanos) {
     ShardStatusProto.Builder proto =
         ShardStatusProto.newBuilder()
             .setPhase(ShardStatusProto.Phase.valueOf(phase.name()))
@@ -68,7 +68,7 @@ public record ShardStatus(
   }
 
   /** Dates the reports from the request, so that a report never becomes younger on its way. */
-  static ShardStatus decodeStatus(ShardStatusProto proto, long requestedNanos) {
+  public static ShardStatus decodeStatus(ShardStatusProto proto, long requestedNanos) {
     Map<String, Report> reports = new HashMap<>();
     proto
         .getRequiredPositionsMap()

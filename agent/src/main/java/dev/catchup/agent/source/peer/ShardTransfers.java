@@ -1,15 +1,12 @@
 package dev.catchup.agent.source.peer;
 
 import dev.catchup.agent.source.peer.LocalShard.ReceivedState;
-import dev.catchup.agent.source.peer.PeerStatuses.PeerStatus;
-import dev.catchup.agent.source.peer.ShardStatus.Phase;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.TransferResult;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,26 +22,9 @@ import org.slf4j.LoggerFactory;
 final class ShardTransfers implements AutoCloseable {
   /** A reader's request. Its result is empty if no peer has such a state. */
   private record Request(
-      String historyId,
-      long minPosition,
-      long startNanos,
-      CompletableFuture<Optional<ReceivedState>> result) {
-    boolean isSatisfiedBy(ShardStatus status) {
-      return status.phase() == Phase.FOLLOWING
-          && status.historyId().equals(historyId)
-          && status.head() >= minPosition;
-    }
-
-    boolean mayBeSatisfiedBy(ShardStatus status) {
-      return status.phase() != Phase.EMPTY
-          && (status.historyId().isEmpty() || status.historyId().equals(historyId));
-    }
-  }
+      TransferRequest terms, CompletableFuture<Optional<ReceivedState>> result) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardTransfers.class);
-
-  /** A shard has no verdict while it waits, and can still extend its history later. */
-  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
@@ -70,7 +50,10 @@ final class ShardTransfers implements AutoCloseable {
     Request request =
         requests.computeIfAbsent(
             shard,
-            _ -> new Request(historyId, minPosition, System.nanoTime(), new CompletableFuture<>()));
+            _ ->
+                new Request(
+                    new TransferRequest(historyId, minPosition, System.nanoTime()),
+                    new CompletableFuture<>()));
     if (!request.result().isDone()) {
       return new TransferResult.Pending();
     }
@@ -125,7 +108,7 @@ final class ShardTransfers implements AutoCloseable {
       PeerStatuses latest = statuses;
       Request request = entry.getValue();
       if (latest != null
-          && latest.requestedNanos() - request.startNanos() >= 0
+          && latest.requestedNanos() - request.terms().startNanos() >= 0
           && !request.result().isDone()) {
         advanceRequest(entry.getKey(), request, latest);
       }
@@ -143,19 +126,12 @@ final class ShardTransfers implements AutoCloseable {
   private void advanceRequest(int shard, Request request, PeerStatuses latest) {
     List<PeerStatus> peers = latest.listStatuses(shard);
     ReceivedState state =
-        peers.stream()
-            .filter(peer -> request.isSatisfiedBy(peer.status()))
-            .min(
-                Comparator.comparingLong((PeerStatus peer) -> peer.status().firstPosition())
-                    .thenComparingLong(peer -> peer.status().historyFloor()))
-            .flatMap(peer -> fetchState(shard, peer.peer()))
-            .orElse(null);
+        request.terms().findDonor(peers).flatMap(peer -> fetchState(shard, peer)).orElse(null);
     if (state != null) {
       if (!request.result().complete(Optional.of(state))) {
         state.releaseMemory();
       }
-    } else if (latest.requestedNanos() - request.startNanos() >= WAIT_TIMEOUT_NANOS
-        || peers.stream().noneMatch(peer -> request.mayBeSatisfiedBy(peer.status()))) {
+    } else if (!request.terms().shouldWait(peers, latest.requestedNanos())) {
       request.result().complete(Optional.empty());
     }
   }

@@ -1,0 +1,78 @@
+package dev.catchup.agent.source.peer;
+
+import dev.catchup.config.NodeAddress;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what to do while a peer has more of one shard's history than this agent. Thread-safe. */
+public final class HistoryComparison {
+  /** A copy that cannot reach the other agent comes back, and is then served for this long. */
+  private static final int REDIRECT_INTERVAL_ROUND_COUNT = 30;
+
+  /** A copy that is about to pass the start of the history is not worth a transfer. */
+  private static final int EXTENSION_DELAY_ROUND_COUNT = 10;
+
+  /** At {@code history_max_size} an extended history is trimmed again, so do not repeat soon. */
+  private static final int EXTENSION_INTERVAL_ROUND_COUNT = 300;
+
+  private final long roundNanos;
+  private final Map<String, NodeAddress> redirectsByView = new HashMap<>();
+  private final Map<String, Long> lastRedirectNanosByView = new HashMap<>();
+  private @Nullable Long extensionNanos;
+
+  public HistoryComparison(Duration roundInterval) {
+    roundNanos = roundInterval.toNanos();
+  }
+
+  /** Takes the result of a poll, and returns the peer whose history to fetch now. */
+  public synchronized Optional<NodeAddress> compareHistories(
+      ShardStatus own, List<PeerStatus> peers, long nowNanos) {
+    redirectsByView.clear();
+    Optional<NodeAddress> donor = findMoreCompletePeer(own, peers, Positions.MAX);
+    for (var report : own.reportsByView().entrySet()) {
+      Optional<NodeAddress> peer = findMoreCompletePeer(own, peers, report.getValue().position());
+      peer.ifPresent(address -> redirectsByView.put(report.getKey(), address));
+      donor = donor.or(() -> peer);
+    }
+    long earliestNanos = nowNanos + roundNanos * EXTENSION_DELAY_ROUND_COUNT;
+    long dueNanos = extensionNanos == null ? earliestNanos : extensionNanos;
+    if (donor.isPresent() && nowNanos - dueNanos >= 0) {
+      extensionNanos = nowNanos + roundNanos * EXTENSION_INTERVAL_ROUND_COUNT;
+      return donor;
+    }
+    extensionNanos = donor.isEmpty() && dueNanos - earliestNanos < 0 ? earliestNanos : dueNanos;
+    return Optional.empty();
+  }
+
+  /** Returns a refusal that sends a copy to a peer whose history is more complete for it. */
+  public synchronized Optional<Problem> findRedirect(String view, long nowNanos) {
+    NodeAddress peer = redirectsByView.get(view);
+    Long lastNanos = lastRedirectNanosByView.get(view);
+    if (peer == null
+        || (lastNanos != null
+            && nowNanos - lastNanos < roundNanos * REDIRECT_INTERVAL_ROUND_COUNT)) {
+      return Optional.empty();
+    }
+    lastRedirectNanosByView.put(view, nowNanos);
+    return Optional.of(
+        new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            "it lacks history that the copy needs, which source agent %s has"
+                .formatted(peer.name())));
+  }
+
+  private static Optional<NodeAddress> findMoreCompletePeer(
+      ShardStatus own, List<PeerStatus> peers, long position) {
+    return peers.stream()
+        .filter(peer -> peer.status().isMoreComplete(own, position))
+        .map(PeerStatus::peer)
+        .findFirst();
+  }
+}

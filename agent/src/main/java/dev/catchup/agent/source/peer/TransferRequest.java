@@ -1,0 +1,41 @@
+package dev.catchup.agent.source.peer;
+
+import dev.catchup.agent.source.peer.ShardStatus.Phase;
+import dev.catchup.config.NodeAddress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** A reader's request for a peer's state of a shard, at or above {@code minPosition}. */
+public record TransferRequest(String historyId, long minPosition, long startNanos) {
+  /** A shard has no verdict while it waits, and can still extend its history later. */
+  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Returns the peer with the longest history among those that have such a state. */
+  public Optional<NodeAddress> findDonor(List<PeerStatus> peers) {
+    return peers.stream()
+        .filter(peer -> isSatisfiedBy(peer.status()))
+        .min(
+            Comparator.comparingLong((PeerStatus peer) -> peer.status().firstPosition())
+                .thenComparingLong(peer -> peer.status().historyFloor()))
+        .map(PeerStatus::peer);
+  }
+
+  /** Returns whether to keep waiting after a poll, begun at {@code pollNanos}, gave no state. */
+  public boolean shouldWait(List<PeerStatus> peers, long pollNanos) {
+    return pollNanos - startNanos < WAIT_TIMEOUT_NANOS
+        && peers.stream().anyMatch(peer -> mayBeSatisfiedBy(peer.status()));
+  }
+
+  private boolean isSatisfiedBy(ShardStatus status) {
+    return status.phase() == Phase.FOLLOWING
+        && status.historyId().equals(historyId)
+        && status.head() >= minPosition;
+  }
+
+  private boolean mayBeSatisfiedBy(ShardStatus status) {
+    return status.phase() != Phase.EMPTY
+        && (status.historyId().isEmpty() || status.historyId().equals(historyId));
+  }
+}
