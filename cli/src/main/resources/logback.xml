@@ -5,11 +5,13 @@
     <resetJUL>true</resetJUL>
   </contextListener>
 
+  <conversionRule conversionWord="redact" class="dev.catchup.cli.server.RedactingConverter"/>
+
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
       <!-- A message can hold users' text, which must not forge a line or control a terminal. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSXXX", UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cc}', ' '}%n</pattern>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSXXX", UTC} %-5level [%thread] %logger{0}: %redact(%replace(%msg){'\p{Cc}', ' '}%n%ex){}%nopex</pattern>
     </encoder>
   </appender>
 

@@ -1,11 +1,13 @@
 package dev.catchup.agent;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.copy.CopyRecordEndpoint;
 import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
 import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
+import dev.catchup.agent.source.SourceRecordEndpoint;
 import dev.catchup.agent.source.SourceRole;
 import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.support.AccessPolicy;
@@ -31,6 +33,7 @@ public final class Agent implements AutoCloseable {
   private final SourceRole sourceRole;
   private final CopyRole copyRole;
   private final AccessPolicy accessPolicy;
+  private final SourceRecordEndpoint sourceRecords;
   private final Server server;
 
   private Agent(
@@ -39,12 +42,14 @@ public final class Agent implements AutoCloseable {
       SourceRole sourceRole,
       CopyRole copyRole,
       AccessPolicy accessPolicy,
+      SourceRecordEndpoint sourceRecords,
       Server server) {
     this.name = name;
     this.checkpoints = checkpoints;
     this.sourceRole = sourceRole;
     this.copyRole = copyRole;
     this.accessPolicy = accessPolicy;
+    this.sourceRecords = sourceRecords;
     this.server = server;
   }
 
@@ -70,6 +75,7 @@ public final class Agent implements AutoCloseable {
     checkpoints.deleteTransferFiles();
     SourceRole sourceRole = new SourceRole(transport, throttles, checkpoints);
     CopyRole copyRole = new CopyRole(transport, throttles, checkpoints);
+    SourceRecordEndpoint sourceRecords = new SourceRecordEndpoint(sourceRole, cluster);
     Address address = config.listenAddress();
     Server server =
         transport.startServer(
@@ -80,10 +86,13 @@ public final class Agent implements AutoCloseable {
             new InspectionEndpoint(sourceRole),
             new TransferEndpoint(sourceRole::findExchange),
             new StoreEndpoint(copyRole),
+            sourceRecords,
+            new CopyRecordEndpoint(copyRole),
             throttles,
             new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
-    Agent agent = new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, server);
+    Agent agent =
+        new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, sourceRecords, server);
     agent.applyConfig(cluster);
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;
@@ -92,6 +101,7 @@ public final class Agent implements AutoCloseable {
   /** Adopts a changed configuration. A changed listen address needs a restart. */
   public synchronized void applyConfig(ClusterConfig cluster) {
     accessPolicy.applyConfig(cluster);
+    sourceRecords.applyConfig(cluster);
     AgentConfig config = cluster.findAgent(name).orElse(null);
     if (config == null) {
       LOGGER.warn("Agent {} is no longer in the configuration, and stops auditing", name);

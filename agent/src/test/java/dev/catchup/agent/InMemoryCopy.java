@@ -6,6 +6,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -135,6 +136,25 @@ public final class InMemoryCopy implements Copy {
           consumer.accept(put.key().getBytes(UTF_8));
         }
       }
+    }
+
+    @Override
+    public List<RowFields> readRecord(int shard, byte[] key) {
+      String name = new String(key, UTF_8);
+      List<RowFields> rows = List.of();
+      for (Change change : List.copyOf(changes)) {
+        if (change instanceof Put put && put.shard() == shard && put.key().equals(name)) {
+          byte[] json = put.document().getBytes(UTF_8);
+          rows =
+              List.of(
+                  hasher
+                      .createJsonRowHasher("_position", new BitSet())
+                      .hashFields(json, 0, json.length));
+        } else if (change.equals(new Delete(shard, name))) {
+          rows = List.of();
+        }
+      }
+      return rows;
     }
 
     @Override

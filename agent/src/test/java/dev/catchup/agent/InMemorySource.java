@@ -2,6 +2,7 @@ package dev.catchup.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
@@ -12,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +63,21 @@ public final class InMemorySource implements Source {
       @Override
       public void close() {}
     };
+  }
+
+  @Override
+  public Optional<byte[]> readDocument(int shard, byte[] key, long position) {
+    return Optional.ofNullable(getLog(shard).get((int) position).document())
+        .map(document -> document.getBytes(UTF_8));
+  }
+
+  /** Keys are in lower case, and have no comma. */
+  @Override
+  public byte[] normalizeKey(String typedKey) {
+    if (typedKey.contains(",")) {
+      throw new InvalidKeyException("a key has one column");
+    }
+    return typedKey.toLowerCase(Locale.ROOT).getBytes(UTF_8);
   }
 
   private int deliverEntries(SourceSink sink, int shard, int firstPosition) {

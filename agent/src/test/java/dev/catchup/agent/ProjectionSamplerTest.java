@@ -74,9 +74,36 @@ class ProjectionSamplerTest {
   void waitsForFirstWatermark() throws IOException {
     long position = source.appendEntry(0, "key", DOCUMENT);
     copy.putRecord(0, "key", DOCUMENT, Positions.NONE);
+    copy.setWatermark(0, Positions.BEFORE_FIRST);
     copy.readListener = () -> copy.setWatermark(0, position);
 
     assertThat(sampleCopy().recordCount()).isEqualTo(1);
+  }
+
+  @Test
+  void tellsLagFromDifferenceWithoutWatermark() throws IOException {
+    copy.storesWatermarks = false;
+    for (String key : List.of("correct", "wrong", "behind", "unsent")) {
+      source.appendEntry(0, key, DOCUMENT.replace("}", ", \"body\": 1}"));
+    }
+    source.appendEntry(0, "behind", OTHER_OWNER);
+    copy.putRecord(0, "correct", DOCUMENT, Positions.NONE);
+    copy.putRecord(0, "behind", DOCUMENT, Positions.NONE);
+    copy.putRecord(0, "wrong", "{\"owner\": \"a\"}", Positions.NONE);
+
+    SampleResult result = sampleCopy();
+
+    assertThat(result.recordCount()).isEqualTo(2);
+    assertThat(result.recordCountsByDifference())
+        .isEqualTo(Map.of("field 'title' is absent from the copy", 1));
+    assertThat(result.notes()).contains("Not compared: body.");
+  }
+
+  @Test
+  void refusesFieldThatNoRecordHas() {
+    applyWrite("key", "{\"title\": \"a\"}", "{\"title\": \"a\"}");
+
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessageStartingWith("field 'owner'");
   }
 
   @Test
@@ -84,8 +111,8 @@ class ProjectionSamplerTest {
     assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("has no record");
 
     source.appendEntry(0, "key", DOCUMENT);
-    copy.putRecord(0, "key", DOCUMENT, Positions.NONE);
-    assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("no watermark");
+    copy.putRecord(0, "{key}", DOCUMENT, Positions.NONE);
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("options for keys");
 
     copy.isUnreadable = true;
     assertThatIOException().isThrownBy(this::sampleCopy).withMessage("the copy: permission denied");
@@ -113,7 +140,13 @@ class ProjectionSamplerTest {
     Duration minute = Duration.ofMinutes(1);
     ViewConfig view =
         new ViewConfig(
-            "view", shards, projection, WatermarkMode.CONTIGUOUS, minute, minute, minute);
+            "view",
+            shards,
+            projection,
+            WatermarkMode.CONTIGUOUS,
+            Duration.ofMillis(1),
+            minute,
+            minute);
     SourceConfig sourceConfig = new SourceConfig("memory", 1, 1, source, "memory");
     return ProjectionSampler.sampleCopy(
         new ClusterConfig(

@@ -168,7 +168,7 @@ final class MonitorBenchmark implements AutoCloseable {
   }
 
   private static QueryLoad.Query createExplainQuery(long index) {
-    return new QueryLoad.Query("/api/v1/explain?key=absent-" + index, "{\"status\":\"CAUGHT_UP\"");
+    return new QueryLoad.Query("/api/v1/explain?key=absent-" + index, "{\"status\":\"UNKNOWN\"");
   }
 
   private static void printLatency(String name, Histogram micros) {

@@ -1,5 +1,6 @@
 package dev.catchup.cli;
 
+import dev.catchup.cli.server.ErrorText;
 import dev.catchup.cli.terminal.ExitCodes;
 
 /**
@@ -13,7 +14,7 @@ final class FatalErrorHandler implements Thread.UncaughtExceptionHandler {
   public void uncaughtException(Thread thread, Throwable error) {
     try {
       System.err.print("catchup: internal error in thread " + thread.getName() + ": ");
-      error.printStackTrace(System.err);
+      System.err.print(ErrorText.formatStackTrace(error));
     } finally {
       if (error instanceof Error) {
         // Shutdown hooks would write checkpoints of state that the thread left half changed.

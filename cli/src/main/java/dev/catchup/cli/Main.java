@@ -9,18 +9,23 @@ import dev.catchup.cli.client.ThrottleCommand;
 import dev.catchup.cli.client.WaitCommand;
 import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
+import dev.catchup.cli.server.ErrorText;
 import dev.catchup.cli.server.MonitorCommand;
 import dev.catchup.cli.server.RestoreCommand;
 import dev.catchup.cli.server.RunCommand;
 import dev.catchup.cli.setup.InitCommand;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.cli.terminal.Position;
 import dev.catchup.cli.terminal.TerminalText;
 import dev.catchup.config.ConfigException;
 import dev.catchup.config.Scalars;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -90,15 +95,17 @@ public final class Main extends RootCommand {
         .map(command -> new CommandLine(new RootCommand()).addSubcommand(command))
         .orElseGet(() -> new CommandLine(new Main()))
         .setExpandAtFiles(false)
-        .registerConverter(Duration.class, Main::parseDuration)
+        .registerConverter(Duration.class, text -> parseValue(text, Scalars::parseDuration))
+        .registerConverter(
+            Position.class, text -> new Position(parseValue(text, Scalars::parsePosition)))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
   }
 
-  private static Duration parseDuration(String text) {
+  private static <T> T parseValue(String text, Function<String, T> parser) {
     try {
-      return Scalars.parseDuration(text);
+      return parser.apply(text);
     } catch (IllegalArgumentException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
     }
@@ -126,13 +133,19 @@ public final class Main extends RootCommand {
   }
 
   private static void printError(Exception error, CommandLine command) {
-    String message = String.valueOf(error.getMessage());
-    command.getErr().println("catchup: " + TerminalText.escapeControlCharacters(message));
+    String message = ErrorText.formatMessage(error);
+    // The error of a filter shows the expression above a caret.
+    Stream<String> lines = error instanceof ConfigException ? message.lines() : Stream.of(message);
+    command
+        .getErr()
+        .println(
+            lines
+                .map(TerminalText::escapeControlCharacters)
+                .collect(Collectors.joining(System.lineSeparator() + "  ", "catchup: ", "")));
   }
 
   private static void printStackTrace(Throwable error, PrintWriter writer) {
-    writer.print("catchup: internal error: ");
-    error.printStackTrace(writer);
+    writer.print("catchup: internal error: " + ErrorText.formatStackTrace(error));
     writer.flush();
   }
 }

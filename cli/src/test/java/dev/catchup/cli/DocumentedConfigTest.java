@@ -41,6 +41,13 @@ class DocumentedConfigTest {
         .contains("cluster.yaml:5: source.options.topik", "did you mean 'topic'?");
   }
 
+  @Test
+  void printsFilterErrorOnSeveralLines() throws IOException {
+    assertThat(checkConfig(readExample().replace("doc.state != ", "doc.state = ")).errorOutput())
+        .contains("\n   | doc.state = 'archived'\n")
+        .doesNotContain("\\u000a");
+  }
+
   private CommandResult checkConfig(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("cluster.yaml"), text);
     return runCommand("check-config", "--config", file.toString());

@@ -5,12 +5,17 @@ import static dev.catchup.cli.InProcessCluster.DOCUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.config.WatermarkMode;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.FieldType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class ExplainTest extends ClusterTestBase {
   @Test
@@ -33,16 +38,21 @@ class ExplainTest extends ClusterTestBase {
     assertStates("--key=first-1", 0, "present", "present");
     assertStates("--key=archived", 0, "present", "filtered_out");
     assertStates("--key=deleted", 0, "deleted", "deleted");
-    assertStates("--key=unheard-of", 0, "never_committed", "never_committed");
+    assertStates("--key=unheard-of", 3, "never_committed", "never_committed");
     assertStates("--key=late", 1, "behind", "behind");
     assertStates("--key=skipped", 2, "skipped", "present");
     assertStates("--key=stale", 2, "stale", "present");
     assertStates("--key=corrupt", 2, "corrupt", "present");
     assertStates("--key=uncommitted", 2, "left_over", "never_committed");
+    assertStates("--key=SKIPPED", 2, "skipped", "present");
+    assertStates("--key=SKIPPED --shard=1", 2, "skipped", "present");
+    assertStates("--shard=1 --position=0/4", 2, "skipped", "present");
+    assertThat(cluster.runCommand("explain", "--key=a,b"))
+        .matches(result -> result.exitCode() == 3 && result.errorOutput().contains("one column"));
     assertStates("--key-hex=6c617465", 1, "behind", "behind");
     assertStates("--shard=1 --position=4", 2, "skipped", "present");
     assertStates("--shard=1 --position=2", 0, "deleted", "deleted");
-    assertStates("--shard=1 --position=99", 0, "never_committed", "never_committed");
+    assertStates("--shard=1 --position=99", 3, "never_committed", "never_committed");
     assertStates("--key=skipped --view=listing", 0, "present");
     assertThat(cluster.runCommand("explain", "--key=skipped").output())
         .contains(
@@ -50,6 +60,33 @@ class ExplainTest extends ClusterTestBase {
             "Skipped at position 4",
             "Confirmed as finding f-")
         .doesNotContain("confidential");
+  }
+
+  @Test
+  void namesFieldsThatDifferAndThoseNotCompared() throws IOException {
+    cluster.listingProjection =
+        new Projection(null, null, List.of(new FieldDeclaration("body", FieldType.STRING)));
+    String damaged = "{\"body\": \"damaged\", \"added\": 1}";
+    long position = cluster.replicateWrite(0, "wrong", DOCUMENT);
+    cluster.replica.putRecord(0, "wrong", damaged, position);
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.waitForCommand(result -> result.exitCode() == 0, "status", "--view=listing");
+    String expectedText =
+        "Differing fields: added (only in the copy), archived (absent from the copy), body.";
+
+    assertThat(cluster.runCommand("explain", "--key=wrong").output())
+        .contains(expectedText, "Present and correct. Compared: body. Not compared: archived.")
+        .doesNotContain("confidential", "damaged");
+    assertThat(cluster.runCommand("findings", "show", "f-1").output())
+        .contains("Key 'wrong'. " + expectedText);
+
+    cluster.listing.putRecord(0, "wrong", damaged, position);
+    cluster.waitForOutput(
+        "Differing fields: body. Not compared: added, archived.", "explain", "--key=wrong");
+    JsonNode response = parseJson(cluster.runCommand("explain", "--key=wrong", "--json").output());
+    assertThat(response.at("/records/0/views/1/fields/differing"))
+        .isEqualTo(parseJson("[{\"name\": \"body\", \"difference\": \"value\"}]"));
   }
 
   @Test
@@ -73,9 +110,8 @@ class ExplainTest extends ClusterTestBase {
     cluster.stopNodes("source-0");
     cluster.waitForCommand(
         result -> result.exitCode() == 0, "explain", "--key=first-0", "--view=listing");
-    cluster.waitForCommand(
-        result -> result.exitCode() == 0, "explain", "--key=unheard-of", "--view=listing");
-    assertStates("--key=unheard-of --view=listing", 0, "never_committed");
+    cluster.waitForOutput("No such record", "explain", "--key=unheard-of", "--view=listing");
+    assertStates("--key=unheard-of --view=listing", 3, "never_committed");
 
     cluster.source.isUnreachable = true;
     cluster.waitForOutput("source_unreachable", "status");
@@ -95,8 +131,8 @@ class ExplainTest extends ClusterTestBase {
 
     cluster.stopNodes(agentName);
 
-    assertThat(cluster.runCommand("explain", "--key=uncommitted", "--view=replica").exitCode())
-        .isNotZero();
+    assertThat(cluster.runCommand("explain", "--key=uncommitted", "--view=replica").output())
+        .doesNotContain("No such record");
   }
 
   @Test

@@ -51,6 +51,7 @@ final class InProcessCluster implements AutoCloseable {
   Duration roundInterval = Duration.ofMillis(100);
   Duration historyRetention = Duration.ofMinutes(5);
   WatermarkMode watermarkMode = WatermarkMode.CONTIGUOUS;
+  Projection listingProjection = new Projection("!doc.archived", null, List.of());
 
   private final Path directory;
   private final Map<String, Address> addresses = new HashMap<>();
@@ -179,7 +180,7 @@ final class InProcessCluster implements AutoCloseable {
         new SourceConfig("memory", shardCount, 2, source, "memory"),
         List.of(
             createView("replica", Projection.WHOLE_DOCUMENT),
-            createView("listing", new Projection("!doc.archived", null, List.of()))),
+            createView("listing", listingProjection)),
         List.of(
             createAgent("source-0", null),
             createAgent("source-1", null),

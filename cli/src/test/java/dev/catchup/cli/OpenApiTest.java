@@ -40,8 +40,9 @@ class OpenApiTest extends ClusterTestBase {
   @BeforeEach
   void loadDocument() throws Exception {
     cluster.skipWrite(0, "skipped");
+    cluster.replica.putRecord(2, "first-2", "{}", 0);
     cluster.startNodes();
-    cluster.waitForOutput("f-1", "status");
+    cluster.waitForOutput("f-2", "status");
     String text = sendRequest("/api/v1/openapi.yaml", null).body();
     document = YAMLMapper.shared().readTree(text);
     schemas =
@@ -69,11 +70,12 @@ class OpenApiTest extends ClusterTestBase {
     checkExchange("/api/v1/findings/{id}/recheck", "{\"timeout_seconds\": 5}", 200);
     checkExchange("/api/v1/throttles", "{\"mode\": \"paused\", \"view\": \"listing\"}", 200);
     checkExchange("/api/v1/explain?key=skipped", null, 200);
+    assertThat(checkExchange("/api/v1/explain?key=first-2", null, 200)).contains("differing");
     checkExchange("/api/v1/explain?key=never-written", null, 200);
     checkExchange("/api/v1/wait?view=replica&shard=1&position=0&timeout_seconds=1", null, 200);
     checkExchange("/api/v1/findings/export?format=csv", null, 200);
     List<String> exportLines = checkExchange("/api/v1/findings/export", null, 200).lines().toList();
-    assertThat(exportLines).hasSize(2);
+    assertThat(exportLines).hasSize(3);
     assertValid("#/components/schemas/FindingKey", exportLines.getFirst());
     assertValid("#/components/schemas/ExportSummary", exportLines.getLast());
     for (String operation : listOperations()) {

@@ -1,6 +1,8 @@
 package dev.catchup.config;
 
+import dev.catchup.spi.Positions;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,7 +16,10 @@ import java.util.regex.Pattern;
 public final class Scalars {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.-]{0,127}");
   private static final Pattern QUANTITY =
-      Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]+)");
+      Pattern.compile("\\G(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]+)\\s*");
+  private static final Pattern LSN = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile("\\d{1,19}|\\d{1,3}(?:[,_]\\d{3}){1,6}");
   private static final BigDecimal MAX_QUANTITY = BigDecimal.valueOf(1L << 60);
 
   private static final Map<String, Long> NANOS_BY_UNIT =
@@ -75,7 +80,26 @@ public final class Scalars {
 
   public static Duration parseDuration(String text) {
     return Duration.ofNanos(
-        parseQuantity(text, NANOS_BY_UNIT, "a duration with a unit, such as 500ms, 5s, 2m or 1h"));
+        parseQuantity(text, NANOS_BY_UNIT, "a duration with a unit, such as 500ms, 5s or 1m30s"));
+  }
+
+  /** Accepts a number, with or without thousands separators, and a PostgreSQL LSN. */
+  public static long parsePosition(String text) {
+    Matcher lsn = LSN.matcher(text.strip());
+    long position = -1;
+    if (lsn.matches()) {
+      position = Long.parseLong(lsn.group(1), 16) << 32 | Long.parseLong(lsn.group(2), 16);
+    } else if (GROUPED_NUMBER.matcher(text.strip()).matches()) {
+      position =
+          new BigInteger(text.strip().replaceAll("[,_]", ""))
+              .min(BigInteger.valueOf(Long.MAX_VALUE))
+              .longValue();
+    }
+    if (position < 0 || position > Positions.MAX) {
+      throw createMismatch(
+          "an integer from 0 to " + Positions.MAX + ", or an LSN such as 16/B374D848", text);
+    }
+    return position;
   }
 
   static Duration parsePositiveDuration(String text) {
@@ -126,12 +150,20 @@ public final class Scalars {
 
   private static long parseQuantity(
       String text, Map<String, Long> factorsByUnit, String expectedValue) {
-    Matcher matcher = QUANTITY.matcher(normalizeText(text));
-    Long factor = matcher.matches() ? factorsByUnit.get(matcher.group(2)) : null;
-    if (factor == null) {
-      throw createMismatch(expectedValue, text);
-    }
-    BigDecimal quantity = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(factor));
+    String terms = normalizeText(text);
+    Matcher matcher = QUANTITY.matcher(terms);
+    BigDecimal quantity = BigDecimal.ZERO;
+    long previousFactor = Long.MAX_VALUE;
+    do {
+      // Terms add up if their units descend, as in 1m30s.
+      Long factor = matcher.find() ? factorsByUnit.get(matcher.group(2)) : null;
+      if (factor == null || factor >= previousFactor) {
+        throw createMismatch(expectedValue, text);
+      }
+      quantity =
+          quantity.add(new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(factor)));
+      previousFactor = factor;
+    } while (matcher.end() < terms.length());
     if (quantity.compareTo(MAX_QUANTITY) > 0) {
       throw new IllegalArgumentException("'" + text + "' is too large");
     }

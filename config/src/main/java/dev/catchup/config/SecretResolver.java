@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import dev.catchup.spi.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,16 +25,26 @@ final class SecretResolver {
   private static final Pattern REFERENCE =
       Pattern.compile("(\\$?)(\\$\\{(?:(\\w+):([^}]*)|([A-Z][A-Z0-9_]*))})");
 
+  /** The name of an option or a variable whose value no output may show. */
+  private static final Pattern SECRET_NAME =
+      Pattern.compile(
+          "(?i)(pass(word|wd|phrase)?|pwd?|secret|token|credentials?|jaas.config|api.?key|user.info)$");
+
   private final List<String> secrets = new ArrayList<>();
 
   /** Returns the text of {@code node}. A doubled dollar sign escapes a reference. */
   String resolveReferences(YamlNode node) {
-    return REFERENCE
-        .matcher(node.asString())
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    match.group(1).isEmpty() ? readSecret(node, match) : match.group(2)));
+    String text =
+        REFERENCE
+            .matcher(node.asString())
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        match.group(1).isEmpty() ? readSecret(node, match) : match.group(2)));
+    if (SECRET_NAME.matcher(node.keyPath()).find()) {
+      Secrets.registerSecret(text);
+    }
+    return text;
   }
 
   /** Removes every secret that was resolved so far from an error message. */
@@ -61,7 +72,19 @@ final class SecretResolver {
                   Suggestions.describeUnknownName("reference", scheme, List.of("env", "file")));
         };
     secrets.add(secret);
+    // A host or a topic from the environment stays readable in logs and verdicts.
+    if (scheme.equals("file")
+        || SECRET_NAME.matcher(name).find()
+        || SECRET_NAME.matcher(node.keyPath()).find()
+        || isUrlCredential(node.asString(), reference)) {
+      Secrets.registerSecret(secret);
+    }
     return secret;
+  }
+
+  /** Accepts any parameter name, since the one for the password may be misspelled. */
+  private static boolean isUrlCredential(String text, MatchResult reference) {
+    return text.startsWith("=", reference.start() - 1) || text.startsWith("@", reference.end());
   }
 
   private static String readVariable(YamlNode node, String name) {

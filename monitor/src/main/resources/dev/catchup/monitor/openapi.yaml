@@ -159,6 +159,7 @@ paths:
       parameters:
         - {name: key, in: query, schema: {type: string}}
         - {name: key_hex, in: query, schema: {type: string}}
+        - {name: skip_fields, in: query, schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/Shard'
         - {name: position, in: query, schema: {type: integer, format: int64, minimum: 0}}
         - $ref: '#/components/parameters/View'
@@ -295,7 +296,7 @@ components:
       type: [string, 'null']
       enum: [no_quorum, never_reported, copy_agent_unreachable, copy_unreachable,
         copy_unreadable, source_agent_unreachable, source_unreachable,
-        source_agent_behind, rebuilding, configuration_mismatch, disk_full, paused,
+        source_agent_behind, rebuilding, configuration_mismatch, no_such_record, disk_full, paused,
         internal_error, evidence_expired, gap_unconfirmed, scrub_overdue,
         watermark_ahead_of_source, history_unavailable, undecodable_record, unverified,
         null]
@@ -483,12 +484,36 @@ components:
         expected_position: {$ref: '#/components/schemas/Position'}
         found_position: {$ref: '#/components/schemas/Position'}
         finding_id: {type: string}
+    FieldReport:
+      description: Null if the stores were not read
+      type: [object, 'null']
+      required: [message, differing, declared, not_compared, expected_row_count, stored_row_count, problem]
+      properties:
+        message: {type: string}
+        differing: {type: array, items: {$ref: '#/components/schemas/FieldDifference'}}
+        declared: {type: array, items: {type: string}, description: Empty for a view of whole documents}
+        not_compared: {type: array, items: {type: string}}
+        expected_row_count: {type: [integer, 'null']}
+        stored_row_count: {type: [integer, 'null']}
+        problem: {type: [string, 'null']}
+    FieldDifference:
+      type: object
+      required: [name, difference]
+      properties:
+        name: {type: string}
+        difference: {type: string, enum: [value, absent, unexpected]}
+    ComparedKey:
+      type: object
+      allOf: [{$ref: '#/components/schemas/FindingKey'}]
+      required: [fields]
+      properties:
+        fields: {$ref: '#/components/schemas/FieldReport'}
     FindingDetail:
       type: object
       allOf: [{$ref: '#/components/schemas/FindingEntry'}]
       required: [keys, keys_complete, keys_problem]
       properties:
-        keys: {type: array, items: {$ref: '#/components/schemas/FindingKey'}}
+        keys: {type: array, items: {$ref: '#/components/schemas/ComparedKey'}}
         keys_complete: {type: boolean}
         keys_problem: {type: [string, 'null']}
     ExportSummary:
@@ -528,7 +553,7 @@ components:
     ViewExplanation:
       type: object
       required: [view, host, status, state, message, confirmed, finding_id, expected_position,
-        found_position, lag_seconds, age_seconds, reason, reason_age_seconds]
+        found_position, lag_seconds, age_seconds, reason, reason_age_seconds, fields]
       properties:
         view: {type: string}
         host: {type: [string, 'null']}
@@ -543,6 +568,7 @@ components:
         age_seconds: {$ref: '#/components/schemas/Seconds'}
         reason: {$ref: '#/components/schemas/Reason'}
         reason_age_seconds: {$ref: '#/components/schemas/Seconds'}
+        fields: {$ref: '#/components/schemas/FieldReport'}
     RecordExplanation:
       type: object
       required: [key, shard, position, source_state, message, views]

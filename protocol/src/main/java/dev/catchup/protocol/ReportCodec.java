@@ -17,6 +17,7 @@ import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.Secrets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,7 +210,7 @@ public final class ReportCodec {
   public static ProblemProto encodeProblem(Problem problem) {
     return ProblemProto.newBuilder()
         .setReason(problem.reason().name())
-        .setDetail(problem.detail())
+        .setDetail(Secrets.redactSecrets(problem.detail()))
         .build();
   }
 

@@ -131,6 +131,10 @@ final class StoreAuditor implements AutoCloseable {
     thread.start();
   }
 
+  void wakeUp() {
+    thread.wakeUp();
+  }
+
   Identity getIdentity() {
     return identity;
   }

@@ -79,6 +79,7 @@ final class StoreControl {
 
   /** Runs at most one lookup, so that rounds continue between the scans of an export. */
   void runLookup(StoreReader reader) {
+    reader.runRecordReads();
     KeyLookup lookup = lookups.poll();
     if (lookup != null && !lookup.result().isDone()) {
       try {

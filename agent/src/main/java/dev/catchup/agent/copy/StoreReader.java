@@ -26,6 +26,7 @@ final class StoreReader {
   private final ScrubSchedule schedule;
   private final RateLimiter scrubLimiter;
   private final Runnable firstScrubListener;
+  private final RecordReadQueue recordReads = new RecordReadQueue();
   private @Nullable CopyReader reader;
   private volatile @Nullable Scrubber scrubber;
 
@@ -77,6 +78,17 @@ final class StoreReader {
     return Optional.ofNullable(scrubber)
         .filter(running -> running.isCheckedSince(nanos))
         .isPresent();
+  }
+
+  /** May be called on any thread. */
+  RecordReadQueue getRecordReads() {
+    return recordReads;
+  }
+
+  void runRecordReads() {
+    if (reader != null) {
+      recordReads.runReads(reader);
+    }
   }
 
   /** Scans a shard for the bytes of {@code keys}; one that it no longer holds has no entry. */

@@ -21,7 +21,8 @@ final class CopySample implements CopySink {
   private final Set<KeyId> sampledKeys;
   private final ListMultimap<KeyId, Row> rowsByKey = ArrayListMultimap.create();
   private final Map<KeyId, KeyId> keysByRowId = new HashMap<>();
-  private long watermark = Positions.BEFORE_FIRST;
+  private long watermark = Positions.NONE;
+  private boolean hasRows;
   private @Nullable String failure;
 
   CopySample(Set<KeyId> sampledKeys) {
@@ -39,6 +40,19 @@ final class CopySample implements CopySink {
     return rowsByKey.get(key);
   }
 
+  List<Long> listSortedHashes(KeyId key) {
+    return listRows(key).stream().map(Row::hash).sorted().toList();
+  }
+
+  /** Returns whether the shard has had a row of any key. */
+  boolean hasRows() {
+    return hasRows;
+  }
+
+  boolean hasWatermark() {
+    return watermark != Positions.NONE;
+  }
+
   long getWatermark() {
     return watermark;
   }
@@ -47,7 +61,8 @@ final class CopySample implements CopySink {
   public void resetShard(int shard) {
     rowsByKey.clear();
     keysByRowId.clear();
-    watermark = Positions.BEFORE_FIRST;
+    watermark = Positions.NONE;
+    hasRows = false;
   }
 
   @Override
@@ -74,6 +89,7 @@ final class CopySample implements CopySink {
   @Override
   public void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash) {
     deleteRow(shard, rowId);
+    hasRows = true;
     if (sampledKeys.contains(key)) {
       keysByRowId.put(rowId, key);
       rowsByKey.put(key, new Row(rowId, position, rowHash));
@@ -90,6 +106,7 @@ final class CopySample implements CopySink {
 
   @Override
   public void addRow(int shard, KeyId key, long position, long rowHash) {
+    hasRows = true;
     if (sampledKeys.contains(key)) {
       rowsByKey.put(key, new Row(null, position, rowHash));
     }

@@ -4,11 +4,9 @@ import dev.catchup.agent.sample.CopySample.Row;
 import dev.catchup.agent.sample.SourceSample.Version;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
-import dev.catchup.projection.DocumentProjector;
-import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.config.ViewConfig;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
-import dev.catchup.projection.RowSink;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -18,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,180 +26,188 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares records of one source shard with a copy, through readers of its own. Connectors deliver
- * only row hashes, so a wrong field is found by comparing again with each field alone.
+ * Compares records of one source shard with a copy, through readers of its own. It leaves out each
+ * record of which the copy may hold another version, so that lag is no difference.
  */
 public final class ProjectionSampler {
-  private static final String VALUE_DIFFERENCE = "the stored row differs";
-  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_WAIT_DURATION = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** The rows that a projection expects for one document. */
-  private static final class ExpectedRows implements RowSink {
-    final List<Long> hashes = new ArrayList<>();
-    @Nullable String rejection;
-
-    @Override
-    public void acceptRow(int projectionIndex, long rowHash) {
-      hashes.add(rowHash);
-    }
-
-    @Override
-    public void rejectDocument(int projectionIndex, String cause) {
-      rejection = cause;
-    }
-  }
-
   private final SourceSample source;
-  private final CopyConfig copy;
-  private final int shard;
-  private final long hashSeed;
-  private final boolean hasReachedHead;
+  private final Map<KeyId, Version> versions;
+  private final CopySample stored;
+  private final List<String> notes = new ArrayList<>();
+  private boolean isAtHead;
 
-  private ProjectionSampler(SourceReader reader, CopyConfig copy, int shard, long hashSeed)
-      throws IOException {
-    this.copy = copy;
-    this.shard = shard;
-    this.hashSeed = hashSeed;
-    source = new SourceSample(reader, hashSeed);
-    hasReachedHead = source.readEntries();
+  private ProjectionSampler(SourceSample source) throws IOException {
+    this.source = source;
+    isAtHead = source.readEntries();
+    versions = source.copyVersions();
+    if (versions.isEmpty()) {
+      throw new IOException("the source has no record in this shard; try another --shard");
+    }
+    stored = new CopySample(versions.keySet());
   }
 
   /**
-   * Reads {@code shard} of the copy once, and once more for each field if a row differs.
+   * Scans {@code shard} of the copy once, and reads the records that differ again.
    *
    * @throws IOException if the source or the copy cannot be read, or no record can be compared
    */
   public static SampleResult sampleCopy(ClusterConfig cluster, CopyConfig copy, int shard)
       throws IOException {
-    Projection projection = cluster.findView(copy.view()).orElseThrow().projection();
+    ViewConfig view = cluster.findView(copy.view()).orElseThrow();
+    Projection projection = view.projection();
     String readerName = "sample-" + UUID.randomUUID();
-    try (SourceReader reader =
+    try (SourceReader sourceReader =
         cluster.source().source().openReader(readerName, Set.of(shard), Map.of())) {
-      ProjectionSampler sampler = new ProjectionSampler(reader, copy, shard, cluster.hashSeed());
-      SampleResult result = sampler.compareRecords(projection);
-      SortedMap<String, Integer> counts = result.recordCountsByDifference();
-      if (counts.containsKey(VALUE_DIFFERENCE)) {
-        Map<String, Integer> fieldCounts = sampler.compareFields(projection);
-        if (!fieldCounts.isEmpty()) {
-          counts.remove(VALUE_DIFFERENCE);
-        }
-        counts.putAll(fieldCounts);
+      ProjectionSampler sampler =
+          new ProjectionSampler(new SourceSample(sourceReader, projection, cluster.hashSeed()));
+      sampler.checkPaths(cluster.source().shardCount());
+      try (CopyReader reader = openCopy(copy, shard, projection, cluster.hashSeed())) {
+        sampler.readCopy(reader, view.maxLag());
+        return sampler.compareRecords(
+            new FieldSample(projection, cluster.hashSeed(), reader, shard));
       }
-      return result;
     }
   }
 
-  private Map<String, Integer> compareFields(Projection projection) throws IOException {
-    Map<String, Integer> counts = new TreeMap<>();
-    for (FieldDeclaration field : projection.fields()) {
-      Projection singleField =
-          new Projection(
-              projection.filter(),
-              projection.rows(),
-              List.of(field),
-              projection.nullEqualsAbsent());
-      Integer count = compareRecords(singleField).recordCountsByDifference().get(VALUE_DIFFERENCE);
-      if (count != null) {
-        counts.put("field '" + field.name() + "' differs", count);
-      }
+  private static CopyReader openCopy(CopyConfig copy, int shard, Projection projection, long seed)
+      throws IOException {
+    try {
+      return copy.copy().openReader(Set.of(shard), Hashers.createRowHasher(projection, seed));
+    } catch (IOException e) {
+      throw new IOException("the copy: " + e.getMessage(), e);
     }
-    return counts;
   }
 
-  private SampleResult compareRecords(Projection projection) throws IOException {
-    Map<KeyId, Version> versions = source.copyVersions();
-    if (versions.isEmpty()) {
-      throw new IOException("the source has no record in this shard; try another --shard");
+  private void checkPaths(int shardCount) throws IOException {
+    Optional<String> problem = source.findUnresolvedPath();
+    if (problem.isPresent() && shardCount == 1 && source.isComplete()) {
+      throw new IOException(problem.get());
     }
-    CopySample stored = readCopy(projection, versions);
-    // A version that is still the latest after the copy was read cannot have been replaced in it.
-    boolean isAtHead = hasReachedHead && source.readEntries();
-    DocumentProjector projector = new DocumentProjector(List.of(projection), hashSeed);
-    SortedMap<String, Integer> counts = new TreeMap<>();
-    int recordCount = 0;
-    for (Map.Entry<KeyId, Version> entry : versions.entrySet()) {
-      Version version = entry.getValue();
-      List<Row> rows = stored.listRows(entry.getKey());
-      boolean isApplied =
-          isAtHead
-              && source.isLatest(entry.getKey(), version)
-              && version.position <= stored.getWatermark();
-      if (isComparable(version, rows, isApplied)) {
-        recordCount++;
-        ExpectedRows expected = new ExpectedRows();
-        projector.projectDocument(version.document, expected);
-        findDifference(expected, rows).ifPresent(text -> counts.merge(text, 1, Integer::sum));
-      }
-    }
-    if (recordCount == 0) {
-      throw new IOException(
-          stored.getWatermark() == Positions.BEFORE_FIRST
-              ? "the copy has no watermark, and no row with the position of a sampled record"
-              : "the copy holds no sampled record in the same version; try another --shard");
-    }
-    return new SampleResult(recordCount, counts);
+    problem.ifPresent(text -> notes.add("If the sample is typical: " + text + "."));
   }
 
   /**
    * Reads until the copy has reached a sampled record. The first read can be too early for any
    * watermark: the rows of a source's snapshot have the position of its head, and an external
-   * watermark waits for a refresh.
+   * watermark waits for a refresh. A copy that claims nothing gets {@code maxLag} to match.
    */
-  private CopySample readCopy(Projection projection, Map<KeyId, Version> versions)
-      throws IOException {
-    CopySample stored = new CopySample(versions.keySet());
-    String failure;
-    try (CopyReader reader =
-        copy.copy().openReader(Set.of(shard), Hashers.createRowHasher(projection, hashSeed))) {
-      failure = stored.readChanges(reader);
-      long deadlineNanos = System.nanoTime() + WATERMARK_TIMEOUT.toNanos();
-      while ((failure != null || !hasReachedAnyRecord(stored, versions))
-          && deadlineNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        failure = stored.readChanges(reader);
-      }
-    } catch (IOException e) {
-      throw new IOException("the copy: " + e.getMessage(), e);
+  private void readCopy(CopyReader reader, Duration maxLag) throws IOException {
+    String failure = readChanges(reader);
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < MAX_WAIT_DURATION.toNanos()
+        && (failure != null || needsMoreTime(System.nanoTime() - startNanos < maxLag.toNanos()))) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      failure = readChanges(reader);
     }
     if (failure != null) {
       throw new IOException("the copy: " + failure);
     }
-    return stored;
+    // A version that is still the latest after the copy was read cannot have been replaced in it.
+    isAtHead = isAtHead && source.readEntries();
   }
 
-  private static boolean hasReachedAnyRecord(CopySample stored, Map<KeyId, Version> versions) {
-    return versions.entrySet().stream()
-        .anyMatch(
-            entry ->
-                isComparable(
-                    entry.getValue(),
-                    stored.listRows(entry.getKey()),
-                    entry.getValue().position <= stored.getWatermark()));
+  private @Nullable String readChanges(CopyReader reader) throws IOException {
+    try {
+      return stored.readChanges(reader);
+    } catch (IOException e) {
+      throw new IOException("the copy: " + e.getMessage(), e);
+    }
   }
 
-  /** Leaves out a record of which the copy may hold another version, so lag is no difference. */
-  private static boolean isComparable(Version version, List<Row> rows, boolean isApplied) {
-    return isApplied
-        || (!rows.isEmpty() && rows.stream().allMatch(row -> row.position() == version.position));
+  private boolean needsMoreTime(boolean isWithinMaxLag) {
+    Set<KeyId> keys = versions.keySet();
+    return stored.hasWatermark()
+        ? keys.stream().noneMatch(this::isClaimed)
+        : isWithinMaxLag && keys.stream().anyMatch(key -> !isClaimed(key) && !isEqual(key));
   }
 
-  private static Optional<String> findDifference(ExpectedRows expected, List<Row> rows) {
-    if (expected.rejection != null) {
-      return Optional.of("the projection is undefined: " + expected.rejection);
+  private SampleResult compareRecords(FieldSample fields) throws IOException {
+    SortedMap<String, Integer> counts = new TreeMap<>();
+    int recordCount = 0;
+    int unclaimedCount = 0;
+    for (Map.Entry<KeyId, Version> entry : versions.entrySet()) {
+      KeyId key = entry.getKey();
+      boolean isUnclaimed = !isClaimed(key);
+      if (!isUnclaimed || isComparableWithoutClaim(key)) {
+        recordCount++;
+        List<String> differences = describeDifferences(key, entry.getValue(), fields);
+        differences.forEach(text -> counts.merge(text, 1, Integer::sum));
+        unclaimedCount += isUnclaimed && !differences.isEmpty() ? 1 : 0;
+      }
     }
-    if (expected.hashes.isEmpty() != rows.isEmpty()) {
-      return Optional.of(
-          rows.isEmpty()
-              ? "the copy has no row; check projection.filter and the options for keys"
-              : "the copy has a row that the projection excludes; check projection.filter");
+    if (recordCount == 0) {
+      throw new IOException(
+          stored.hasRows() && versions.keySet().stream().allMatch(this::isAbsent)
+              ? "the copy has rows, but none of a sampled key; check the options for keys"
+              : "the copy holds no sampled record in the same version; try another --shard");
     }
-    if (expected.hashes.size() != rows.size()) {
-      return Optional.of("the number of rows differs; check projection.rows");
+    if (unclaimedCount > 0) {
+      notes.add("The copy has no watermark, so a difference can also be lag above max_lag.");
     }
-    List<Long> storedHashes = rows.stream().map(Row::hash).sorted().toList();
-    return storedHashes.equals(expected.hashes.stream().sorted().toList())
-        ? Optional.empty()
-        : Optional.of(VALUE_DIFFERENCE);
+    if (recordCount < versions.size()) {
+      notes.add(
+          "Sampled records that the copy may not have received yet are left out: %d."
+              .formatted(versions.size() - recordCount));
+    }
+    notes.addAll(fields.listNotes());
+    return new SampleResult(recordCount, counts, notes);
+  }
+
+  /** Returns whether the copy's watermark or the positions of its rows name the sampled version. */
+  private boolean isClaimed(KeyId key) {
+    long position = getVersion(key).position();
+    List<Row> rows = stored.listRows(key);
+    return (isLatest(key) && position <= stored.getWatermark())
+        || (!rows.isEmpty() && rows.stream().allMatch(row -> row.position() == position));
+  }
+
+  /** Without a claim, only rows that no earlier version explains are a difference. */
+  private boolean isComparableWithoutClaim(KeyId key) {
+    if (stored.hasWatermark() || isAbsent(key)) {
+      return false;
+    }
+    return isEqual(key)
+        || (isLatest(key)
+            && stored.listRows(key).stream().allMatch(row -> row.position() == Positions.NONE)
+            && !getVersion(key).earlierRowHashes().contains(stored.listSortedHashes(key)));
+  }
+
+  private List<String> describeDifferences(KeyId key, Version version, FieldSample fields) {
+    String rejection = version.rows().getRejection();
+    if (rejection != null) {
+      return List.of("the projection is undefined: " + rejection);
+    }
+    fields.addUncomparedNames(version);
+    int expectedCount = version.rows().getSortedHashes().size();
+    int storedCount = stored.listRows(key).size();
+    if (expectedCount == storedCount) {
+      return isEqual(key) ? List.of() : fields.describeDifferences(version);
+    }
+    if (storedCount == 0) {
+      return List.of("the copy has no row; check projection.filter and the options for keys");
+    }
+    return List.of(
+        expectedCount == 0
+            ? "the copy has a row that the projection excludes; check projection.filter"
+            : "the number of rows differs; check projection.rows");
+  }
+
+  private boolean isLatest(KeyId key) {
+    return isAtHead && source.isLatest(key, getVersion(key));
+  }
+
+  private boolean isEqual(KeyId key) {
+    return stored.listSortedHashes(key).equals(getVersion(key).rows().getSortedHashes());
+  }
+
+  private boolean isAbsent(KeyId key) {
+    return stored.listRows(key).isEmpty();
+  }
+
+  private Version getVersion(KeyId key) {
+    return Objects.requireNonNull(versions.get(key));
   }
 }

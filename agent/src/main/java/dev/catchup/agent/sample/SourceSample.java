@@ -1,6 +1,9 @@
 package dev.catchup.agent.sample;
 
+import com.google.common.collect.EvictingQueue;
 import dev.catchup.projection.DocumentProjector;
+import dev.catchup.projection.Projection;
+import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
@@ -9,35 +12,44 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The latest versions of the first keys of one source shard. Confined to one thread. */
 final class SourceSample implements SourceSink {
-  /** One write of a record. Compared by identity. */
-  static final class Version {
-    final long position;
-    final byte[] document;
-
-    Version(long position, byte[] document) {
-      this.position = position;
-      this.document = document;
-    }
-  }
+  /**
+   * One write of a record.
+   *
+   * @param earlierRowHashes the rows of the key's last few versions before it
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Only the position is compared.
+  record Version(
+      byte[] key,
+      long position,
+      byte[] document,
+      ExpectedRows rows,
+      Queue<List<Long>> earlierRowHashes) {}
 
   private static final int MAX_RECORD_COUNT = 5_000;
   private static final long MAX_BYTE_COUNT = 64 << 20;
+  private static final int MAX_EARLIER_VERSION_COUNT = 32;
   private static final Duration READ_DURATION = Duration.ofSeconds(5);
 
   private final SourceReader reader;
-  private final DocumentProjector keyHasher;
+  private final DocumentProjector projector;
+  private final SourcePaths paths;
   private final Map<KeyId, Version> versions = new HashMap<>();
   private long admittedByteCount;
   private boolean isAtHead;
-  private @Nullable String failure;
+  private boolean hasOmittedRecords;
+  private @Nullable IOException failure;
 
-  SourceSample(SourceReader reader, long hashSeed) {
+  SourceSample(SourceReader reader, Projection projection, long hashSeed) {
     this.reader = reader;
-    keyHasher = new DocumentProjector(List.of(), hashSeed);
+    projector = new DocumentProjector(List.of(projection), hashSeed);
+    paths = new SourcePaths(projection);
   }
 
   /** Reads on, for a limited time. Returns whether the versions are those at the head. */
@@ -49,10 +61,10 @@ final class SourceSample implements SourceSink {
         reader.readEntries(this, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
       }
     } catch (IOException e) {
-      throw new IOException("the source: " + e.getMessage(), e);
+      failure = e;
     }
     if (failure != null) {
-      throw new IOException("the source: " + failure);
+      throw new IOException("the source: " + failure.getMessage(), failure);
     }
     return isAtHead;
   }
@@ -62,26 +74,55 @@ final class SourceSample implements SourceSink {
   }
 
   boolean isLatest(KeyId key, Version version) {
-    return version.equals(versions.get(key));
+    Version latest = versions.get(key);
+    return latest != null && latest.position() == version.position();
+  }
+
+  /** Returns whether the sample has every record of the shard. */
+  boolean isComplete() {
+    return isAtHead && !hasOmittedRecords;
+  }
+
+  /** Describes a path of the projection that no sampled record has. Call it once. */
+  Optional<String> findUnresolvedPath() {
+    Map<String, Boolean> usage = projector.drainPathUsage();
+    return paths.findUnresolvedPath(path -> !usage.getOrDefault(path, true));
   }
 
   @Override
   public void appendEntry(
       int shard, long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {
-    KeyId id = keyHasher.hashKey(key);
+    KeyId id = projector.hashKey(key);
+    Version previous = versions.remove(id);
+    admittedByteCount -= previous == null ? 0 : previous.document().length;
     if (document == null) {
-      Version removed = versions.remove(id);
-      admittedByteCount -= removed == null ? 0 : removed.document.length;
-    } else if (versions.containsKey(id)
-        || (versions.size() < MAX_RECORD_COUNT && admittedByteCount < MAX_BYTE_COUNT)) {
-      Version replaced = versions.put(id, new Version(position, document));
-      admittedByteCount += document.length - (replaced == null ? 0 : replaced.document.length);
+      return;
     }
+    if (previous == null
+        && (versions.size() >= MAX_RECORD_COUNT || admittedByteCount >= MAX_BYTE_COUNT)) {
+      hasOmittedRecords = true;
+      return;
+    }
+    Queue<List<Long>> earlierRowHashes = EvictingQueue.create(MAX_EARLIER_VERSION_COUNT);
+    if (previous != null) {
+      earlierRowHashes.addAll(previous.earlierRowHashes());
+      earlierRowHashes.add(previous.rows().getSortedHashes());
+    }
+    ExpectedRows rows = new ExpectedRows();
+    projector.projectDocument(document, rows);
+    versions.put(id, new Version(key, position, document, rows, earlierRowHashes));
+    admittedByteCount += document.length;
   }
 
   @Override
   public void beginHistory(int shard, String historyId, long firstPosition) {
     deleteAllRecords(shard, firstPosition, 0);
+  }
+
+  @Override
+  public void beginSnapshot(int shard, String historyId, long position, Set<String> memberNames) {
+    beginHistory(shard, historyId, 0);
+    paths.findUnknownColumn(memberNames).ifPresent(detail -> markMisconfigured(shard, detail));
   }
 
   @Override
@@ -97,7 +138,7 @@ final class SourceSample implements SourceSink {
 
   @Override
   public void markUnavailable(int shard, String detail) {
-    failure = detail;
+    failure = new IOException(detail);
   }
 
   @Override

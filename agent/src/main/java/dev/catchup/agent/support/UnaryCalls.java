@@ -1,5 +1,6 @@
 package dev.catchup.agent.support;
 
+import dev.catchup.spi.Secrets;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
@@ -26,6 +27,6 @@ public final class UnaryCalls {
   }
 
   public static StatusException createUnavailableError(String description) {
-    return Status.UNAVAILABLE.withDescription(description).asException();
+    return Status.UNAVAILABLE.withDescription(Secrets.redactSecrets(description)).asException();
   }
 }

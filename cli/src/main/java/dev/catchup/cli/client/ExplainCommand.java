@@ -1,6 +1,7 @@
 package dev.catchup.cli.client;
 
 import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.cli.terminal.Position;
 import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -24,12 +25,12 @@ import tools.jackson.databind.JsonNode;
     name = "explain",
     description = "Tells, for each view, whether one record is there, and if not, why.",
     footer = {
-      "%nExit code: 2 if a view has the record wrong; else 3 if one is unknown, or on an",
-      "error; else 1 if one is behind; else 0."
+      "%nExit code: 2 if a view has the record wrong; else 3 if one is unknown, the source",
+      "has no such record, or on an error; else 1 if one is behind; else 0."
     })
 public final class ExplainCommand implements Callable<Integer> {
   /** A monitor waits this long in all for agents that do not answer. */
-  private static final Duration SERVER_DURATION = Duration.ofSeconds(4);
+  private static final Duration SERVER_DURATION = Duration.ofSeconds(12);
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -41,8 +42,11 @@ public final class ExplainCommand implements Callable<Integer> {
   @Option(names = "--key-hex", paramLabel = "HEX", description = "A binary key, in hexadecimal.")
   @Nullable String keyHex;
 
-  @Option(names = "--position", paramLabel = "P", description = "A log position in --shard.")
-  @Nullable Long position;
+  @Option(
+      names = "--position",
+      paramLabel = "P",
+      description = "A log position in --shard, or a PostgreSQL LSN.")
+  @Nullable Position position;
 
   @Override
   public Integer call() {
@@ -73,7 +77,8 @@ public final class ExplainCommand implements Callable<Integer> {
     Map<String, String> parameters = options.createParameters();
     Optional.ofNullable(key).ifPresent(value -> parameters.put("key", value));
     Optional.ofNullable(keyHex).ifPresent(value -> parameters.put("key_hex", value));
-    Optional.ofNullable(position).ifPresent(value -> parameters.put("position", value.toString()));
+    Optional.ofNullable(position)
+        .ifPresent(value -> parameters.put("position", Long.toString(value.value())));
     return parameters;
   }
 

@@ -4,6 +4,7 @@ import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -17,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "show", description = "Shows one finding, open or closed, with its first keys.")
 final class ShowFindingCommand implements Runnable {
   /** A monitor waits this long in all for agents that do not answer. */
-  private static final Duration SERVER_DURATION = Duration.ofSeconds(6);
+  private static final Duration SERVER_DURATION = Duration.ofSeconds(10);
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -75,6 +76,29 @@ final class ShowFindingCommand implements Runnable {
     }
   }
 
+  /** Prints each description once, since the keys of a finding mostly differ in the same way. */
+  private static void printFields(PrintWriter writer, JsonNode keys) {
+    Map<String, List<String>> keysByMessage = new LinkedHashMap<>();
+    for (JsonNode key : keys) {
+      if (key.hasNonNull("fields")) {
+        keysByMessage
+            .computeIfAbsent(key.at("/fields/message").asString(), _ -> new ArrayList<>())
+            .add(formatKey(key));
+      }
+    }
+    keysByMessage.forEach(
+        (message, names) -> {
+          String others = names.size() == 1 ? "" : " and " + (names.size() - 1) + " more";
+          TerminalText.printLine(
+              writer, "Key '" + names.getFirst() + "'" + others + ". " + message);
+        });
+  }
+
+  private static String formatKey(JsonNode key) {
+    return key.path("key")
+        .stringValue(key.hasNonNull("key_hex") ? "0x" + key.path("key_hex").asString() : "-");
+  }
+
   private static void printKeys(PrintWriter writer, JsonNode finding) {
     List<List<String>> rows = new ArrayList<>(List.of(List.of("KIND", "EXPECTED", "FOUND", "KEY")));
     for (JsonNode key : finding.path("keys")) {
@@ -83,12 +107,11 @@ final class ShowFindingCommand implements Runnable {
               key.path("kind").asString(),
               key.path("expected_position").asString(),
               key.hasNonNull("found_position") ? key.path("found_position").asString() : "-",
-              key.path("key")
-                  .stringValue(
-                      key.hasNonNull("key_hex") ? "0x" + key.path("key_hex").asString() : "-")));
+              formatKey(key)));
     }
     writer.println();
     TerminalText.printTable(writer, rows);
+    printFields(writer, finding.path("keys"));
     if (finding.hasNonNull("keys_problem")) {
       TerminalText.printLine(
           writer, "The list is incomplete: " + finding.path("keys_problem").asString() + ".");

@@ -1,6 +1,7 @@
 package dev.catchup.cli.client;
 
 import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.cli.terminal.Position;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Map;
@@ -40,8 +41,8 @@ public final class WaitCommand implements Callable<Integer> {
       names = "--position",
       paramLabel = "P",
       required = true,
-      description = "The log position.")
-  long position;
+      description = "The log position, or a PostgreSQL LSN.")
+  Position position = new Position(0);
 
   @Option(
       names = "--timeout",
@@ -60,7 +61,7 @@ public final class WaitCommand implements Callable<Integer> {
         () -> {
           writer.println(
               "Position "
-                  + position
+                  + position.value()
                   + (isVerified ? " is verified." : " was not verified within the timeout."));
           StatusPrinter.printVerdict(writer, response.path("verdict"));
         });
@@ -84,7 +85,7 @@ public final class WaitCommand implements Callable<Integer> {
               "shard",
               Integer.toString(shard),
               "position",
-              Long.toString(position),
+              Long.toString(position.value()),
               "timeout_seconds",
               ConnectionOptions.formatSeconds(duration));
       try {

@@ -3,12 +3,15 @@ package dev.catchup.cli.server;
 import static dev.catchup.cli.terminal.TerminalText.formatCount;
 
 import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
+import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ShardSet;
 import dev.catchup.config.ViewConfig;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +37,23 @@ public final class CheckConfigCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-
     ClusterConfig config = ConfigLoader.load(file);
     PrintWriter writer = spec.commandLine().getOut();
     printSummary(config, writer);
+    printOptionNotes(config, writer);
     return sample == null ? ExitCodes.SUCCESS : sample.sampleCopies(config, writer);
+  }
+
+  /** Prints a note once for each view, however many of its copies have it. */
+  private static void printOptionNotes(ClusterConfig config, PrintWriter writer) {
+    SampleOptions.printNotes(writer, "Note on the source: ", config.source().source().listNotes());
+    Set<String> notes = new LinkedHashSet<>();
+    for (AgentConfig agent : config.agents()) {
+      for (CopyConfig copy : agent.copies()) {
+        copy.copy().listNotes().forEach(note -> notes.add("view '" + copy.view() + "': " + note));
+      }
+    }
+    SampleOptions.printNotes(writer, "Note on ", notes);
   }
 
   private static void printSummary(ClusterConfig config, PrintWriter writer) {

@@ -7,15 +7,20 @@ import dev.catchup.agent.sample.ProjectionSampler;
 import dev.catchup.agent.sample.SampleResult;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.cli.terminal.TerminalText;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.spi.Secrets;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -56,13 +61,21 @@ final class SampleOptions {
   /** Prints the result for each selected copy, and returns the exit code. */
   int sampleCopies(ClusterConfig config, PrintWriter writer) throws InterruptedException {
     List<Integer> exitCodes = new ArrayList<>();
+    if (runCheck(() -> printSourceNotes(config, writer), "The source cannot be used: ", writer)
+        != ExitCodes.SUCCESS) {
+      return ExitCodes.ERROR;
+    }
     for (AgentConfig agent : config.agents()) {
       for (CopyConfig copy : agent.copies()) {
         if (isSelected(agent.name()) && (shard == null || copy.shards().contains(shard))) {
           int sampledShard = shard != null ? shard : Collections.min(copy.shards());
           writer.printf("View '%s', shard %d, on %s:%n", copy.view(), sampledShard, agent.name());
           writer.flush();
-          exitCodes.add(sampleCopy(config, copy, sampledShard, writer));
+          exitCodes.add(
+              runCheck(
+                  () -> sampleCopy(config, copy, sampledShard, writer),
+                  "  Cannot be sampled: ",
+                  writer));
         }
       }
     }
@@ -72,21 +85,37 @@ final class SampleOptions {
     return exitCodes.contains(ExitCodes.MISSING) ? ExitCodes.MISSING : Collections.max(exitCodes);
   }
 
-  private int sampleCopy(ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer)
+  private static int printSourceNotes(ClusterConfig config, PrintWriter writer) throws IOException {
+    printNotes(writer, "Note on the source: ", config.source().source().checkStore());
+    return ExitCodes.SUCCESS;
+  }
+
+  private static int sampleCopy(
+      ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer) throws IOException {
+    printNotes(writer, "  ", copy.copy().checkStore());
+    return printResult(ProjectionSampler.sampleCopy(config, copy, shard), writer);
+  }
+
+  static void printNotes(PrintWriter writer, String prefix, Collection<String> notes) {
+    notes.forEach(note -> TerminalText.printLine(writer, prefix + Secrets.redactSecrets(note)));
+  }
+
+  /** Returns the exit code of {@code check}, or prints why it has none. */
+  private int runCheck(Callable<Integer> check, String failurePrefix, PrintWriter writer)
       throws InterruptedException {
-    FutureTask<SampleResult> task =
-        new FutureTask<>(() -> ProjectionSampler.sampleCopy(config, copy, shard));
+    FutureTask<Integer> task = new FutureTask<>(check);
     // A connector's read has no deadline, and must not keep the process alive.
     Thread.ofPlatform().name("sample").daemon().start(task);
+    String cause;
     try {
-      return printResult(task.get(timeout.toMillis(), TimeUnit.MILLISECONDS), writer);
+      return task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
-      String cause = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
-      writer.println("  Cannot be sampled: " + escapeControlCharacters(cause));
+      cause = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
     } catch (TimeoutException e) {
       task.cancel(true);
-      writer.println("  Not sampled within --timeout.");
+      cause = "the check did not end within --timeout";
     }
+    printNotes(writer, failurePrefix, List.of(cause));
     return ExitCodes.ERROR;
   }
 
@@ -102,6 +131,7 @@ final class SampleOptions {
                 writer.printf(
                     "  %s: %s%n",
                     formatCount(count, "record"), escapeControlCharacters(difference)));
+    printNotes(writer, "  ", result.notes());
     return isEqual ? ExitCodes.SUCCESS : ExitCodes.MISSING;
   }
 }

@@ -2,6 +2,7 @@ package dev.catchup.core.explain;
 
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.EvidenceProblem;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
@@ -27,7 +28,12 @@ public record ViewAnswer(
     @Nullable Problem problem,
     long problemAgeMillis) {
 
+  /** A record that the source does not know may be a mistyped key, so it is never CAUGHT_UP. */
   public static ViewAnswer createCorrect(RecordState state) {
+    if (state == RecordState.NEVER_COMMITTED) {
+      Problem problem = new Problem(Reason.NO_SUCH_RECORD, "the source has no such record");
+      return new ViewAnswer(state, Status.UNKNOWN, null, null, -1, problem, -1);
+    }
     return new ViewAnswer(state, Status.CAUGHT_UP, null, null, -1, null, -1);
   }
 

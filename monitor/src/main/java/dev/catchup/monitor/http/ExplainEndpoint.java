@@ -13,11 +13,12 @@ import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.monitor.operator.Explainer;
 import dev.catchup.monitor.operator.Explanation;
 import dev.catchup.monitor.operator.ExplanationText;
 import dev.catchup.monitor.operator.OperatorContext;
+import dev.catchup.monitor.operator.RecordExplainer;
 import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,7 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
   @Override
   public HttpResponse createResponse(ServiceRequestContext context, AggregatedHttpRequest request)
       throws InterruptedException {
-    Query query = new Query(context, "key", "key_hex", "shard", "position", "view");
+    Query query = new Query(context, "key", "key_hex", "shard", "position", "view", "skip_fields");
     LocateRequest target = parseTarget(query);
     List<String> views =
         operator.config().get().views().stream()
@@ -40,8 +41,8 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
     if (views.isEmpty()) {
       throw query.createNoMatchError();
     }
-    List<Explanation> explanations =
-        new Explainer(operator, views, operator.awaitReadBarrier()).explainRecords(target);
+    RecordExplainer.Result result = explainRecords(query, target, views);
+    List<Explanation> explanations = result.explanations();
     if (explanations.stream().allMatch(explanation -> explanation.views().isEmpty())) {
       throw new ApiException(
           HttpStatus.NOT_FOUND, "no selected view is expected to have the record's shard");
@@ -54,8 +55,19 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
               json,
               "records",
               explanations,
-              explanation -> writeExplanation(json, target, explanation));
+              explanation -> writeExplanation(json, result.target(), explanation));
         });
+  }
+
+  private RecordExplainer.Result explainRecords(
+      Query query, LocateRequest target, List<String> views) throws InterruptedException {
+    try {
+      return new RecordExplainer(operator, views)
+          .explainRecords(
+              target, query.findText("key").isPresent(), !query.isEnabled("skip_fields"));
+    } catch (InvalidKeyException e) {
+      throw Query.createError(String.valueOf(e.getMessage()));
+    }
   }
 
   private static LocateRequest parseTarget(Query query) {
@@ -108,7 +120,7 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
             .orElse(null));
     json.writeStringProperty("status", answer.status().name());
     json.writeStringProperty("state", Json.formatEnum(answer.state()));
-    json.writeStringProperty("message", ExplanationText.describeView(answer));
+    json.writeStringProperty("message", ExplanationText.describeView(view));
     if (gapKey == null) {
       json.writeNullProperty("confirmed");
     } else {
@@ -128,5 +140,6 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
     json.writeStringProperty(
         "reason", answer.problem() == null ? null : Json.formatEnum(answer.problem().reason()));
     Json.writeSeconds(json, "reason_age_seconds", answer.problemAgeMillis());
+    FieldJson.writeFields(json, view.fields());
   }
 }

@@ -7,6 +7,8 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.operator.FieldComparer;
+import dev.catchup.monitor.operator.FieldReport;
 import dev.catchup.monitor.operator.FindingEntry;
 import dev.catchup.monitor.operator.KeyExporter;
 import dev.catchup.monitor.operator.OperatorContext;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** The endpoints under {@code /api/v1/findings/{id}}. */
 record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
@@ -63,6 +66,8 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
     exporter.exportKeys(
         entry.closure() == null ? List.of(entry.finding()) : List.of(), SHOWN_KEY_COUNT + 1);
     String problem = exporter.getProblems().stream().findFirst().orElse(null);
+    List<KeyExporter.Row> shownRows = rows.stream().limit(SHOWN_KEY_COUNT).toList();
+    List<Optional<FieldReport>> reports = new FieldComparer(operator).compareKeys(shownRows);
     return Json.createResponse(
         HttpStatus.OK,
         json -> {
@@ -70,8 +75,11 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
           Json.writeObjects(
               json,
               "keys",
-              rows.stream().limit(SHOWN_KEY_COUNT).toList(),
-              row -> FindingJson.writeKey(json, row));
+              IntStream.range(0, shownRows.size()).boxed().toList(),
+              index -> {
+                FindingJson.writeKey(json, shownRows.get(index));
+                FieldJson.writeFields(json, reports.get(index).orElse(null));
+              });
           json.writeBooleanProperty(
               "keys_complete",
               entry.closure() == null && problem == null && rows.size() <= SHOWN_KEY_COUNT);

@@ -2,14 +2,13 @@ package dev.catchup.monitor.http;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Longs;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.Scalars;
 import dev.catchup.core.verdict.ViewShard;
-import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -90,17 +89,11 @@ final class Query {
     return findText(name)
         .map(
             value -> {
-              Long position = Longs.tryParse(value);
-              if (position == null || position < 0 || position > Positions.MAX) {
-                throw createError(
-                    name
-                        + " must be an integer from 0 to "
-                        + Positions.MAX
-                        + ", but is '"
-                        + value
-                        + "'");
+              try {
+                return Scalars.parsePosition(value);
+              } catch (IllegalArgumentException e) {
+                throw createError(name + ": " + e.getMessage());
               }
-              return position;
             });
   }
 

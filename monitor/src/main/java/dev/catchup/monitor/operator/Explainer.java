@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Explains one record: finds it in the source, then asks each verdict's source agent about it. */
-public final class Explainer {
+final class Explainer {
   /** An inspection that is in flight; null if the verdict alone decides. */
   private record PendingView(
       Verdict verdict, @Nullable CompletableFuture<KeyInspectionProto> inspection) {}
@@ -49,15 +49,15 @@ public final class Explainer {
   private final List<String> views;
   private final OptionalLong noQuorumSinceNanos;
 
-  public Explainer(OperatorContext context, List<String> views, OptionalLong noQuorumSinceNanos) {
+  Explainer(OperatorContext context, List<String> views, OptionalLong noQuorumSinceNanos) {
     this.context = context;
     this.views = views;
     this.noQuorumSinceNanos = noQuorumSinceNanos;
   }
 
   /** Returns one explanation for each record that {@code target} names, and at least one. */
-  public List<Explanation> explainRecords(LocateRequest target) throws InterruptedException {
-    SourceSearch search = SourceSearch.searchSource(context, target);
+  List<Explanation> explainRecords(LocateRequest target, SourceSearch search)
+      throws InterruptedException {
     List<SourceRecord> records = search.listRecords();
     if (records.isEmpty() && search.findUnsearchedShard() >= 0) {
       return List.of(

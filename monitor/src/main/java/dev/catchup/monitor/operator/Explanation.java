@@ -22,8 +22,32 @@ public record Explanation(
     @Nullable Problem problem,
     long headAgeMillis,
     List<View> views) {
-  /** One view's answer; {@code verdict} is null if the record's shard is unknown. */
-  public record View(String name, @Nullable Verdict verdict, ViewAnswer answer) {}
+  /**
+   * One view's answer.
+   *
+   * @param verdict null if the record's shard is unknown
+   * @param fields null if the stores were not read
+   */
+  public record View(
+      String name, @Nullable Verdict verdict, ViewAnswer answer, @Nullable FieldReport fields) {
+    View(String name, @Nullable Verdict verdict, ViewAnswer answer) {
+      this(name, verdict, answer, null);
+    }
+
+    View withFields(FieldReport newFields) {
+      return new View(name, verdict, answer, newFields);
+    }
+  }
+
+  Explanation withViews(List<View> newViews) {
+    return new Explanation(record, problem, headAgeMillis, newViews);
+  }
+
+  /** Returns whether the source has had the record, or a copy holds it. */
+  boolean isKnownToAnyStore() {
+    return (record != null && record.state() != SourceState.NEVER_COMMITTED)
+        || views.stream().anyMatch(view -> view.answer().gapKey() != null);
+  }
 
   public SourceState getSourceState() {
     if (record != null) {

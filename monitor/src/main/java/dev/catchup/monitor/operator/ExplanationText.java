@@ -57,7 +57,12 @@ public final class ExplanationText {
         + ".";
   }
 
-  public static String describeView(ViewAnswer answer) {
+  public static String describeView(Explanation.View view) {
+    String text = describeAnswer(view.answer());
+    return view.fields() == null ? text : text + " " + view.fields().describeFields();
+  }
+
+  private static String describeAnswer(ViewAnswer answer) {
     return switch (answer.state()) {
       case PRESENT -> "Present and correct.";
       case BEHIND ->
@@ -73,7 +78,8 @@ public final class ExplanationText {
       case DUPLICATE -> describeGap("Duplicate at position %s: the view has too many rows", answer);
       case FILTERED_OUT -> "Filtered out of this view, and correctly absent.";
       case DELETED -> "Deleted at the source, and correctly absent.";
-      case NEVER_COMMITTED -> "Not expected, because the source has no such record.";
+      case NEVER_COMMITTED ->
+          "No such record: the source does not have it, and neither does this view.";
       case SUPERSEDED ->
           "Correct through this position; the entry is no longer the latest of any key in the view.";
       case UNKNOWN -> describeProblem(answer);

@@ -50,7 +50,7 @@ public final class KeyExporter {
       return GapKind.valueOf(gap.getKind());
     }
 
-    private Optional<ByteString> findKeyBytes() {
+    Optional<ByteString> findKeyBytes() {
       return Optional.of(gap.getKey()).filter(RecordKeyProto::hasKey).map(RecordKeyProto::getKey);
     }
   }

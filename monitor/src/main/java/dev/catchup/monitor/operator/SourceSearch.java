@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -97,6 +98,16 @@ final class SourceSearch {
   boolean hasSearched(String agentName, int shard) {
     BitSet searchedShards = searchedShardsByAgent.get(agentName);
     return searchedShards != null && searchedShards.get(shard);
+  }
+
+  Optional<String> findRespondingAgent() {
+    return searchedShardsByAgent.keySet().stream().findAny();
+  }
+
+  Optional<String> findSearchingAgent(int shard) {
+    return searchedShardsByAgent.keySet().stream()
+        .filter(name -> hasSearched(name, shard))
+        .findAny();
   }
 
   /** Meaningful if some agent has not searched one of its shards. */

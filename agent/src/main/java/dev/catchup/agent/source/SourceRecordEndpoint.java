@@ -1,0 +1,170 @@
+package dev.catchup.agent.source;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import com.google.protobuf.ByteString;
+import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.core.explain.RecordLocator;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.SourceState;
+import dev.catchup.projection.DocumentProjector;
+import dev.catchup.projection.InvalidValueException;
+import dev.catchup.projection.Projection;
+import dev.catchup.protocol.FieldsCodec;
+import dev.catchup.protocol.v1.NormalizeKeyRequest;
+import dev.catchup.protocol.v1.NormalizeKeyResponse;
+import dev.catchup.protocol.v1.ReadFieldsRequest;
+import dev.catchup.protocol.v1.ReadFieldsResponse;
+import dev.catchup.protocol.v1.SourceRecordServiceGrpc;
+import dev.catchup.spi.InvalidKeyException;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowFields;
+import dev.catchup.spi.Source;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Reads single records from the source store for operators, a few at a time. */
+public final class SourceRecordEndpoint
+    extends SourceRecordServiceGrpc.SourceRecordServiceImplBase {
+  private record Version(int shard, String historyId, ByteString key, long position) {}
+
+  private interface StoreCall<T> {
+    T callStore(Source source) throws IOException;
+  }
+
+  /** Each call may open a connection to the store. */
+  private static final int MAX_CALL_COUNT = 2;
+
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MAX_CACHED_BYTE_COUNT = 64 << 20;
+  private static final int ENTRY_BYTE_COUNT = 256;
+
+  private final SourceRole role;
+  private final Semaphore permits = new Semaphore(MAX_CALL_COUNT, true);
+
+  /** One explanation asks for the same document once for each view. */
+  private final Cache<Version, Optional<byte[]>> documents =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofSeconds(2))
+          .maximumWeight(MAX_CACHED_BYTE_COUNT)
+          .<Version, Optional<byte[]>>weigher(
+              (_, document) -> ENTRY_BYTE_COUNT + document.map(bytes -> bytes.length).orElse(0))
+          .build();
+
+  private volatile ClusterConfig cluster;
+
+  public SourceRecordEndpoint(SourceRole role, ClusterConfig cluster) {
+    this.role = role;
+    this.cluster = cluster;
+  }
+
+  public void applyConfig(ClusterConfig newCluster) {
+    cluster = newCluster;
+  }
+
+  @Override
+  public void readExpectedFields(
+      ReadFieldsRequest request, StreamObserver<ReadFieldsResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          try {
+            return projectRecord(request, cluster);
+          } catch (InvalidValueException e) {
+            return FieldsCodec.encodeProblem("the source's record is invalid: " + e.getMessage());
+          } catch (IOException e) {
+            return FieldsCodec.encodeProblem("cannot read the source's record: " + e.getMessage());
+          }
+        });
+  }
+
+  @Override
+  public void normalizeKey(
+      NormalizeKeyRequest request, StreamObserver<NormalizeKeyResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          NormalizeKeyResponse.Builder response = NormalizeKeyResponse.newBuilder();
+          try {
+            byte[] key = limitCall(source -> source.normalizeKey(request.getTypedKey()));
+            return response.setKey(ByteString.copyFrom(key)).build();
+          } catch (InvalidKeyException e) {
+            return response.setRejection(String.valueOf(e.getMessage())).build();
+          } catch (IOException e) {
+            throw UnaryCalls.createUnavailableError(String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private ReadFieldsResponse projectRecord(ReadFieldsRequest request, ClusterConfig config)
+      throws IOException {
+    Projection projection =
+        config
+            .findView(request.getView())
+            .map(ViewConfig::projection)
+            .orElseThrow(() -> new IOException("the source agent does not have the view"));
+    SourceRecord record = locateRecord(request);
+    List<RowFields> rows = List.of();
+    if (record.state() == SourceState.LIVE) {
+      Version version =
+          new Version(record.shard(), record.historyId(), request.getKey(), record.position());
+      rows =
+          new DocumentProjector(List.of(projection), config.hashSeed())
+              .projectFields(0, readDocument(version));
+    }
+    return FieldsCodec.encodeRows(rows, projection.computeFingerprint(config.hashSeed()));
+  }
+
+  private SourceRecord locateRecord(ReadFieldsRequest request) throws IOException {
+    SourceReplica replica = role.findReplica();
+    FollowedShard shard = replica == null ? null : replica.findShard(request.getShard());
+    if (replica == null || shard == null) {
+      throw new IOException("the source agent does not follow the shard");
+    }
+    KeyId key = replica.hashKey(request.getKey().toByteArray());
+    synchronized (shard) {
+      if (shard.findResumePoint().isEmpty()) {
+        throw new IOException("the source agent has not read the shard yet");
+      }
+      return new RecordLocator(request.getShard(), shard.getState()).locateKey(key);
+    }
+  }
+
+  private byte[] readDocument(Version version) throws IOException {
+    StoreCall<Optional<byte[]>> call =
+        source ->
+            source.readDocument(version.shard(), version.key().toByteArray(), version.position());
+    try {
+      return documents
+          .get(version, () -> limitCall(call))
+          .orElseThrow(() -> new IOException("the store no longer has this version"));
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+
+  private <T> T limitCall(StoreCall<T> call) throws IOException, InterruptedException {
+    if (!permits.tryAcquire(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      throw new IOException("too many reads of single records are in progress");
+    }
+    try {
+      if (Context.current().isCancelled()) {
+        throw new IOException("the call was cancelled");
+      }
+      return call.callStore(cluster.source().source());
+    } finally {
+      permits.release();
+    }
+  }
+}

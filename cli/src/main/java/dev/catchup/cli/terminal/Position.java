@@ -1,0 +1,4 @@
+package dev.catchup.cli.terminal;
+
+/** The value of {@code --position}, which has a converter of its own. */
+public record Position(long value) {}

@@ -1,0 +1,126 @@
+package dev.catchup.monitor.operator;
+
+import com.google.protobuf.ByteString;
+import dev.catchup.core.explain.FieldComparison;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.protocol.FieldsCodec;
+import dev.catchup.protocol.v1.CopyRecordServiceGrpc;
+import dev.catchup.protocol.v1.ReadFieldsRequest;
+import dev.catchup.protocol.v1.ReadFieldsResponse;
+import dev.catchup.protocol.v1.SourceRecordServiceGrpc;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has both agents read a record, and compares their hashes field by field. No future that it
+ * returns fails.
+ */
+public record FieldComparer(OperatorContext context) {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+
+  /** The gaps in which both sides have the record. */
+  private static final Set<GapKind> COMPARABLE_KINDS =
+      EnumSet.of(GapKind.STALE, GapKind.CORRUPT, GapKind.DUPLICATE);
+
+  /** Returns a report for each key of a finding; none for a key that one side lacks. */
+  public List<Optional<FieldReport>> compareKeys(List<KeyExporter.Row> rows) {
+    List<CompletableFuture<Optional<FieldReport>>> reports =
+        rows.stream().map(this::startKeyComparison).toList();
+    return reports.stream().map(CompletableFuture::join).toList();
+  }
+
+  static boolean isComparable(GapKind kind) {
+    return COMPARABLE_KINDS.contains(kind);
+  }
+
+  CompletableFuture<FieldReport> startComparison(
+      Verdict verdict, String sourceAgent, ByteString key) {
+    ReadFieldsRequest request = createRequest(verdict.viewShard(), key);
+    CompletableFuture<ReadFieldsResponse> stored =
+        context
+            .agents()
+            .callAgent(
+                verdict.owner(),
+                CopyRecordServiceGrpc::newStub,
+                CALL_TIMEOUT,
+                (stub, observer) -> stub.readStoredFields(request, observer));
+    return readExpectedFields(sourceAgent, request)
+        .thenCombine(
+            stored.exceptionally(FieldComparer::convertFailure),
+            (source, copy) -> createReport(request.getView(), source, copy, false));
+  }
+
+  /** Reads only the source, for the fields of a correct record that the view does not compare. */
+  CompletableFuture<FieldReport> startListing(
+      ViewShard viewShard, String sourceAgent, ByteString key) {
+    return readExpectedFields(sourceAgent, createRequest(viewShard, key))
+        .thenApply(source -> createReport(viewShard.view(), source, source, true));
+  }
+
+  List<String> listDeclaredNames(String view) {
+    return context.config().get().findView(view).stream()
+        .flatMap(config -> config.projection().fields().stream())
+        .map(FieldDeclaration::name)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<FieldReport>> startKeyComparison(KeyExporter.Row row) {
+    Verdict verdict =
+        context.findVerdict(row.finding().viewShard(), OptionalLong.empty()).orElse(null);
+    Measurement measurement = verdict == null ? null : verdict.measurement();
+    Optional<ByteString> key = row.findKeyBytes();
+    if (verdict == null || measurement == null || key.isEmpty() || !isComparable(row.getKind())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return startComparison(verdict, measurement.sourceAgent(), key.get()).thenApply(Optional::of);
+  }
+
+  private CompletableFuture<ReadFieldsResponse> readExpectedFields(
+      String sourceAgent, ReadFieldsRequest request) {
+    CompletableFuture<ReadFieldsResponse> expected =
+        context
+            .agents()
+            .callAgent(
+                sourceAgent,
+                SourceRecordServiceGrpc::newStub,
+                CALL_TIMEOUT,
+                (stub, observer) -> stub.readExpectedFields(request, observer));
+    return expected.exceptionally(FieldComparer::convertFailure);
+  }
+
+  private FieldReport createReport(
+      String view, ReadFieldsResponse source, ReadFieldsResponse copy, boolean isAuditedAsEqual) {
+    String problem = null;
+    FieldComparison comparison = null;
+    if (source.hasProblem() || copy.hasProblem()) {
+      problem = source.hasProblem() ? source.getProblem() : copy.getProblem();
+    } else if (source.getProjectionFingerprint() != copy.getProjectionFingerprint()) {
+      problem = "the two agents have different projections or hash seeds";
+    } else {
+      comparison =
+          FieldComparison.compareRows(FieldsCodec.decodeRows(source), FieldsCodec.decodeRows(copy));
+    }
+    return new FieldReport(listDeclaredNames(view), comparison, problem, isAuditedAsEqual);
+  }
+
+  private static ReadFieldsRequest createRequest(ViewShard viewShard, ByteString key) {
+    return ReadFieldsRequest.newBuilder()
+        .setView(viewShard.view())
+        .setShard(viewShard.shard())
+        .setKey(key)
+        .build();
+  }
+
+  private static ReadFieldsResponse convertFailure(Throwable failure) {
+    return FieldsCodec.encodeProblem(String.valueOf(failure.getMessage()));
+  }
+}
