@@ -3,6 +3,7 @@ package dev.catchup.agent;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
+import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
@@ -18,8 +19,11 @@ import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Projection;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CheckpointTransferGrpc;
 import dev.catchup.protocol.v1.CollectRequest;
+import dev.catchup.protocol.v1.DescribeShardsRequest;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.protocol.v1.ShardStatusProto;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Source;
 import io.grpc.ManagedChannel;
@@ -27,13 +31,18 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
+  record View(Projection projection, Copy copy) {}
+
+  public static final String VIEW = "replica";
   public static final int SHARD_COUNT = 4;
   public static final String COPY_AGENT = "copy";
   public static final List<String> SOURCE_AGENTS = List.of("source-0", "source-1");
@@ -45,6 +54,11 @@ public class AgentGroup implements AutoCloseable {
   long hashSeed = 1;
   URI healthUrl;
   Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
+
+  Duration gapTimeout = ViewConfig.DEFAULT_GAP_TIMEOUT;
+
+  /** The views beside {@link #VIEW}, by name. */
+  final Map<String, View> otherViews = new TreeMap<>();
 
   private final Path directory;
   private final Source source;
@@ -95,6 +109,25 @@ public class AgentGroup implements AutoCloseable {
     agents.get(name).applyConfig(createConfig());
   }
 
+  /** Asks a source agent what it holds of a shard, as its peers do. */
+  public ShardStatusProto describeShard(String name, int shard) {
+    ManagedChannel peerChannel =
+        Transport.PLAINTEXT.openChannel(name, getAddress(name).host(), getAddress(name).port());
+    try {
+      DescribeShardsRequest request =
+          DescribeShardsRequest.newBuilder()
+              .setCompatibilityHash(
+                  new SourceBinding("memory", hashSeed).computeCompatibilityHash())
+              .addShards(shard)
+              .build();
+      return CheckpointTransferGrpc.newBlockingStub(peerChannel)
+          .describeShards(request)
+          .getStatusesOrThrow(shard);
+    } finally {
+      peerChannel.shutdownNow();
+    }
+  }
+
   public List<ViewShardReport> collectReports() {
     CollectRequest request = CollectRequest.newBuilder().setAgentName(COPY_AGENT).build();
     return ReportServiceGrpc.newBlockingStub(channel)
@@ -107,12 +140,16 @@ public class AgentGroup implements AutoCloseable {
   }
 
   public ViewShardReport waitForReport(int shard, Predicate<ViewShardReport> condition) {
+    return waitForReport(VIEW, shard, condition);
+  }
+
+  ViewShardReport waitForReport(String view, int shard, Predicate<ViewShardReport> condition) {
     return await()
         .atMost(Duration.ofMinutes(1))
         .until(
             () ->
                 collectReports().stream()
-                    .filter(report -> report.shard() == shard)
+                    .filter(report -> report.view().equals(view) && report.shard() == shard)
                     .findAny()
                     .orElseThrow(),
             condition);
@@ -144,27 +181,34 @@ public class AgentGroup implements AutoCloseable {
   }
 
   private ClusterConfig createConfig() {
-    ViewConfig view =
-        new ViewConfig(
-            "replica",
-            ShardSet.ofCount(SHARD_COUNT),
-            projection,
-            WatermarkMode.CONTIGUOUS,
-            ViewConfig.DEFAULT_MAX_LAG,
-            ViewConfig.DEFAULT_GAP_TIMEOUT,
-            scrubPeriod);
-    CopyConfig store = new CopyConfig("replica", ownedShards, "memory", healthUrl, copy, "memory");
+    Map<String, View> views = new TreeMap<>(otherViews);
+    views.put(VIEW, new View(projection, copy));
+    List<ViewConfig> viewConfigs = new ArrayList<>();
+    List<CopyConfig> stores = new ArrayList<>();
+    views.forEach(
+        (name, view) -> {
+          viewConfigs.add(
+              new ViewConfig(
+                  name,
+                  ShardSet.ofCount(SHARD_COUNT),
+                  view.projection(),
+                  WatermarkMode.CONTIGUOUS,
+                  ViewConfig.DEFAULT_MAX_LAG,
+                  gapTimeout,
+                  scrubPeriod));
+          stores.add(new CopyConfig(name, ownedShards, "memory", healthUrl, view.copy(), "memory"));
+        });
     return new ClusterConfig(
         "test",
         hashSeed,
         audit,
         List.of(),
         new SourceConfig("memory", SHARD_COUNT, 2, source, "memory"),
-        List.of(view),
+        viewConfigs,
         List.of(
             createAgent(SOURCE_AGENTS.get(0), List.of()),
             createAgent(SOURCE_AGENTS.get(1), List.of()),
-            createAgent(COPY_AGENT, List.of(store))));
+            createAgent(COPY_AGENT, stores)));
   }
 
   private AgentConfig createAgent(String name, List<CopyConfig> copies) {

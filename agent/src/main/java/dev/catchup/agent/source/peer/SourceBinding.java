@@ -10,7 +10,7 @@ public record SourceBinding(String sourceSignature, long hashSeed) {
   }
 
   /** Returns a value that is equal in two agents only if each can load the other's checkpoints. */
-  long computeCompatibilityHash() {
+  public long computeCompatibilityHash() {
     return CheckpointDirectory.hashFormat(formatBinding(0));
   }
 }

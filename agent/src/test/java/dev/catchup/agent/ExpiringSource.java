@@ -1,0 +1,209 @@
+package dev.catchup.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.TransferResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+
+/** A source that drops old entries of shard 0. Its other shards are empty. */
+final class ExpiringSource implements Source {
+  /** Which entries a reader that opens can still get. */
+  enum Retention {
+    /** Those from {@link #logStart} on, and no snapshot. */
+    TRIMMED_LOG,
+    /** A snapshot, and the entries after it. */
+    TEMPORARY_SLOT,
+    /** Also the entries above the reader's last acknowledgement. */
+    DURABLE_SLOT
+  }
+
+  private record Entry(String key, String document, long timeMillis) {}
+
+  /** Stands for a document that the connector cannot read. */
+  static final String UNREADABLE = "unreadable";
+
+  static final Set<String> MEMBER_NAMES = Set.of("value", "title");
+
+  private static final String HISTORY_ID = "history";
+
+  final Map<String, Long> slotPositionsByReader = new ConcurrentHashMap<>();
+
+  /** The calls of the agents' own readers that discarded a history of shard 0. */
+  final AtomicInteger rebuildCount = new AtomicInteger();
+
+  final Map<String, Long> headsByReader = new ConcurrentHashMap<>();
+  volatile Retention retention = Retention.TRIMMED_LOG;
+  volatile int logStart;
+  volatile boolean requestsCheckpoints;
+
+  /** Keeps the readers that build a projection from delivering anything. */
+  volatile boolean stallsTemporaryReaders;
+
+  private final List<Entry> log = new ArrayList<>();
+  private final List<String> changedMembers = new ArrayList<>();
+
+  /** Appends an entry that is ten minutes old, and returns its position. */
+  synchronized long appendEntry(String key, String document) {
+    log.add(new Entry(key, document, System.currentTimeMillis() - 600_000));
+    return getHead();
+  }
+
+  synchronized long getHead() {
+    return log.size() - 1L;
+  }
+
+  /** Changes one member of every document without an entry, as DDL does. */
+  synchronized void changeMember(String name, UnaryOperator<String> change) {
+    log.replaceAll(entry -> new Entry(entry.key, change.apply(entry.document), entry.timeMillis));
+    changedMembers.add(name);
+  }
+
+  @Override
+  public SourceReader openReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    return new Reader(readerName, shards, resumePoints.get(0), false);
+  }
+
+  @Override
+  public SourceReader openDurableReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    return new Reader(readerName, shards, resumePoints.get(0), true);
+  }
+
+  private final class Reader implements SourceReader {
+    private final String name;
+    private final Set<Integer> shards;
+    private final boolean isDurable;
+    private ResumePoint point;
+    private long minPosition = Positions.NONE;
+    private long position = Positions.NONE;
+    private int schemaVersion;
+
+    Reader(String name, Set<Integer> shards, ResumePoint point, boolean isDurable) {
+      this.name = name;
+      this.shards = shards;
+      this.point = point;
+      this.isDurable = isDurable;
+    }
+
+    @Override
+    public void readEntries(SourceSink sink, Duration timeout) {
+      if (stallsTemporaryReaders && !isDurable) {
+        return;
+      }
+      synchronized (ExpiringSource.this) {
+        long requestedNanos = System.nanoTime();
+        boolean isFirstRead = minPosition == Positions.NONE;
+        for (int shard : shards) {
+          if (shard != 0) {
+            if (isFirstRead) {
+              sink.beginHistory(shard, HISTORY_ID, 0);
+            }
+            sink.markSynchronized(shard, Positions.BEFORE_FIRST, requestedNanos, "");
+          }
+        }
+        if (isFirstRead) {
+          minPosition = openSlot();
+        }
+        if (shards.contains(0) && (position != Positions.NONE || startReading(sink))) {
+          readLog(sink, requestedNanos);
+        }
+      }
+    }
+
+    @Override
+    public void acknowledge(int shard, ResumePoint synced) {
+      if (shard == 0) {
+        slotPositionsByReader.computeIfPresent(name, (_, old) -> Math.max(old, synced.position()));
+      }
+    }
+
+    @Override
+    public void close() {
+      headsByReader.remove(name);
+    }
+
+    private long openSlot() {
+      if (retention == Retention.TRIMMED_LOG) {
+        return logStart - 1L;
+      }
+      return retention == Retention.DURABLE_SLOT && isDurable
+          ? slotPositionsByReader.computeIfAbsent(name, _ -> getHead())
+          : getHead();
+    }
+
+    private boolean startReading(SourceSink sink) {
+      if (point == null || point.position() < minPosition) {
+        switch (sink.requestTransfer(0, HISTORY_ID, minPosition)) {
+          case TransferResult.Pending _ -> {
+            return false;
+          }
+          case TransferResult.Completed(ResumePoint received) -> point = received;
+          case TransferResult.Unavailable _ -> {
+            rebuildShard(sink);
+            return true;
+          }
+        }
+      }
+      position = point.position();
+      schemaVersion = Integer.parseInt(point.token());
+      return true;
+    }
+
+    private void rebuildShard(SourceSink sink) {
+      rebuildCount.addAndGet(isDurable ? 1 : 0);
+      schemaVersion = changedMembers.size();
+      if (retention == Retention.TRIMMED_LOG) {
+        sink.beginHistory(0, HISTORY_ID, logStart);
+        position = logStart - 1L;
+        return;
+      }
+      position = getHead();
+      sink.beginSnapshot(0, HISTORY_ID, position, MEMBER_NAMES);
+      Map<String, Entry> latestEntries = new HashMap<>();
+      log.forEach(entry -> latestEntries.put(entry.key, entry));
+      latestEntries.values().forEach(entry -> deliverEntry(sink, position, entry));
+      sink.markCompacted(0, position);
+    }
+
+    private void readLog(SourceSink sink, long requestedNanos) {
+      while (position < getHead()) {
+        position++;
+        deliverEntry(sink, position, log.get((int) position));
+      }
+      if (schemaVersion < changedMembers.size()) {
+        sink.updateSchema(
+            0,
+            MEMBER_NAMES,
+            Set.copyOf(changedMembers.subList(schemaVersion, changedMembers.size())));
+        schemaVersion = changedMembers.size();
+      }
+      sink.markSynchronized(0, position, requestedNanos, Integer.toString(schemaVersion));
+      headsByReader.put(name, position);
+      if (requestsCheckpoints) {
+        sink.requestCheckpoint(0);
+      }
+    }
+
+    private static void deliverEntry(SourceSink sink, long position, Entry entry) {
+      byte[] key = entry.key.getBytes(UTF_8);
+      if (entry.document.equals(UNREADABLE)) {
+        sink.appendUndecodableEntry(0, position, key, "its value is not JSON", entry.timeMillis);
+      } else {
+        sink.appendEntry(0, position, key, entry.document.getBytes(UTF_8), entry.timeMillis);
+      }
+    }
+  }
+}
