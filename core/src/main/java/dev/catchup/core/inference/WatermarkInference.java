@@ -7,7 +7,7 @@ import java.util.*;
 public final class WatermarkInference {
   static final int QUORUM = Integer.getInteger("quorum", 4);
   static final int PENALTY = Integer.getInteger("penalty", 2);
-  static final int SHARE = Integer.getInteger("share", 3);
+  static final int SHARE = Integer.getInteger("share", 2);
   static final boolean USE_V = !Boolean.getBoolean("nov");
   static final boolean USE_L = !Boolean.getBoolean("nol");
   record Write(long position, int round) {}
@@ -36,15 +36,17 @@ public final class WatermarkInference {
   final List<Long> firsts = new ArrayList<>();
   long lastUpper = Long.MAX_VALUE;
   int ordered;
+  long lastLower;
+  Set<KeyId> previousKeys = Set.of();
 
   boolean isHot(long entry) {
     ChangeHistory h = source.getHistory();
     long e = entry;
-    for (int i = 0; i < 2 && HOT; i++) {
+    for (int i = 0; i < 4 && HOT; i++) {
       e = h.getPreviousIndex(e);
       if (e < h.getFirstIndex()) return false;
     }
-    return HOT && h.getCommitNanos(entry) - h.getCommitNanos(e) < 3_000_000_000L;
+    return HOT && h.getCommitNanos(entry) - h.getCommitNanos(e) < Long.getLong("hot", 4) * 1_000_000_000L;
   }
 
   public long inferWatermark(long previous, long verified) {
@@ -59,7 +61,7 @@ public final class WatermarkInference {
       long position = -2;
       if (match != null && !(v.isWritten() && v.fingerprint() == w.getValue())) {
         highest = Math.max(highest, match.position());
-        if (!isHot(match.entryIndex())) {
+        if (!HOT || !previousKeys.contains(w.getKey())) {
           any = true;
           position = match.position();
           if (source.getHistory().getPreviousPosition(match.entryIndex()) <= aligned) firsts.add(position);
@@ -67,6 +69,7 @@ public final class WatermarkInference {
       }
       writes.put(w.getKey(), new Write(position, round));
     }
+    if (!observed.isEmpty()) previousKeys = new HashSet<>(observed.keySet());
     observed.clear();
     for (int span = 1; any && ALIGN; span *= 2) {
       int first = round - span + 1;
@@ -85,7 +88,8 @@ public final class WatermarkInference {
       long lower = firsts.get(firsts.size() / 4);
       ordered = lower > lastUpper ? ordered + 1 : 0;
       lastUpper = firsts.get(firsts.size() * 3 / 4);
-      if (ordered >= 2) aligned = Math.max(aligned, lower - 1);
+      if (ordered >= 2) aligned = Math.max(aligned, lastLower - 1);
+      lastLower = lower;
       firsts.clear();
     }
     return Math.max(Math.max(previous, aligned), USE_V ? Math.min(highest, verified) : -1);
@@ -99,12 +103,13 @@ public final class WatermarkInference {
     ChangeHistory h = source.getHistory();
     Set<KeyId> seen = new HashSet<>();
     if (CONTROL) {
-      int hits = 0, n = 0;
-      for (long e = h.findIndexAbove(aligned) - 1; e >= h.getFirstIndex() && n < 64; e--) {
+      int hits = 0, n = 0, steps = 0;
+      for (long e = h.findIndexAbove(aligned) - 1; e >= h.getFirstIndex() && n < 64 && steps++ < 4096; e--) {
         KeyId key = new KeyId(h.getKeyHigh(e), h.getKeyLow(e));
-        if (!isHot(e)) { n++; hits += batch.getOrDefault(key, -2L) >= 0 ? 1 : 0; }
+        Long stored = batch.get(key);
+        if (stored == null || stored >= 0) { n++; hits += stored != null ? 1 : 0; }
       }
-      if (hits > 64 * Integer.getInteger("control", 40) / 100) return -2;
+      if (hits > 64 * Integer.getInteger("control", 70) / 100) return -2;
     }
     int score = 0, best = 0;
     long bestPosition = -2;
@@ -113,9 +118,9 @@ public final class WatermarkInference {
       boolean partial = false;
       for (; e < h.getEndIndex() && h.getPosition(e) == p; e++) {
         KeyId key = new KeyId(h.getKeyHigh(e), h.getKeyLow(e));
-        if (h.getFingerprint(e, projection) != h.getPreviousFingerprint(e, projection) && seen.add(key) && !isHot(e)) {
+        if (h.getFingerprint(e, projection) != h.getPreviousFingerprint(e, projection) && seen.add(key)) {
           Long stored = batch.get(key);
-          score += stored == null ? -PENALTY : stored >= p ? 1 : 0;
+          score += stored == null ? (isHot(e) ? 0 : -PENALTY) : stored >= p ? 1 : 0;
           partial |= stored == null;
         }
       }

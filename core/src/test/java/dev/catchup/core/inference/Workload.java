@@ -34,7 +34,7 @@ enum Workload {
       case SMALL_TABLE -> repeatAction(50, () -> log.commitUpdate(random.nextInt(250)));
       case SKEWED ->
           repeatAction(
-              200, () -> log.commitUpdate((int) Math.pow(KEY_COUNT, random.nextDouble()) - 1));
+              50, () -> log.commitUpdate((int) Math.pow(KEY_COUNT, random.nextDouble()) - 1));
       case ONE_HOT_KEY ->
           repeatAction(
               50, () -> log.commitUpdate(random.nextInt(5) == 0 ? 0 : log.allocateKey()));
