@@ -58,7 +58,7 @@ public final class WatermarkInference {
       for (; v.position() > previous; v = source.getReplacedVersion(v.entryIndex(), projection)) {
         if (v.fingerprint() == w.getValue()) match = v;
       }
-      long position = -2;
+      long position = HOT && previousKeys.contains(w.getKey()) ? -2 : -1;
       if (match != null && !(v.isWritten() && v.fingerprint() == w.getValue())) {
         highest = Math.max(highest, match.position());
         if (!HOT || !previousKeys.contains(w.getKey())) {
@@ -107,9 +107,11 @@ public final class WatermarkInference {
       for (long e = h.findIndexAbove(aligned) - 1; e >= h.getFirstIndex() && n < 64 && steps++ < 4096; e--) {
         KeyId key = new KeyId(h.getKeyHigh(e), h.getKeyLow(e));
         Long stored = batch.get(key);
-        if (stored == null || stored >= 0) { n++; hits += stored != null ? 1 : 0; }
+        if (stored == null ? !isHot(e) : stored >= -1) { n++; hits += stored != null ? 1 : 0; }
       }
-      if (hits > 64 * Integer.getInteger("control", 70) / 100) return -2;
+      double theta = Math.log(2.0 / 3 * (n + 1) / (hits + 0.5));
+      if (theta <= 0) return -2;
+      required = Math.max(required, (int) Math.ceil(Integer.getInteger("nats", 12) / theta));
     }
     int score = 0, best = 0;
     long bestPosition = -2;
