@@ -139,7 +139,8 @@ final class WriteAligner {
       for (long count = 1;
           endPosition <= position && count / 2 <= roundNumber - oldestRoundNumber;
           count *= 2) {
-        endPosition = alignBatch(new Batch(roundNumber - count + 1, hotPeriod.toNanos()), startEntry);
+        endPosition =
+            alignBatch(new Batch(roundNumber - count + 1, hotPeriod.toNanos()), startEntry);
       }
       alignedPosition = Math.max(alignedPosition, endPosition);
     }

@@ -31,7 +31,7 @@ final class InferenceModel {
   private final Disturbance disturbance;
   private final Random random;
   private final Pipeline pipeline;
-  private Rule inference = Rule.create(log.shard);
+  private WatermarkInference inference = new WatermarkInference(log.shard, 0);
   private long watermark = Positions.BEFORE_FIRST;
   private long verifiedPosition = Positions.NONE;
 
@@ -77,7 +77,7 @@ final class InferenceModel {
   int measureDelay(Loss loss) {
     int lagSeconds = random.nextBoolean() ? 0 : 20;
     int droppedKey = log.allocateKey();
-    int firstHotKey = 2 * Workload.KEY_COUNT * 10;
+    int firstHotKey = 20 * Workload.KEY_COUNT;
     pipeline.isDropped =
         entry ->
             entry.key() == droppedKey
@@ -108,7 +108,7 @@ final class InferenceModel {
     Map<Integer, Integer> writes = pipeline.applyEntries(lagSeconds);
     long currentVerifiedPosition = pipeline.findVerifiedPosition();
     if (disturbance == Disturbance.RESTARTS && log.second % 40 >= 32) {
-      inference = Rule.create(log.shard);
+      inference = new WatermarkInference(log.shard, 0);
       verifiedPosition = Positions.NONE;
       return;
     }

@@ -107,7 +107,8 @@ final class Pipeline {
    */
   Set<Integer> findFalselyLateKeys(long watermark) {
     long reachedPosition = highestProcessedPosition;
-    if (nextIndex < log.entries.size() && log.entries.get(nextIndex).position() == reachedPosition) {
+    if (nextIndex < log.entries.size()
+        && log.entries.get(nextIndex).position() == reachedPosition) {
       reachedPosition--;
     }
     Set<Integer> keys = new HashSet<>();

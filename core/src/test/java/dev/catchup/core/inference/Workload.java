@@ -36,8 +36,7 @@ enum Workload {
           repeatAction(
               50, () -> log.commitUpdate((int) Math.pow(KEY_COUNT, random.nextDouble()) - 1));
       case ONE_HOT_KEY ->
-          repeatAction(
-              50, () -> log.commitUpdate(random.nextInt(5) == 0 ? 0 : log.allocateKey()));
+          repeatAction(50, () -> log.commitUpdate(random.nextInt(5) == 0 ? 0 : log.allocateKey()));
       case ONLY_HOT_KEYS -> repeatAction(50, () -> log.commitUpdate(random.nextInt(10)));
       case TINY_TABLE -> repeatAction(50, () -> log.commitUpdate(random.nextInt(50)));
       case ROUND_ROBIN -> {

@@ -1,0 +1,111 @@
+package dev.catchup.core.inference;
+
+import static dev.catchup.spi.Positions.BEFORE_FIRST;
+import static dev.catchup.spi.Positions.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.inference.SourceLog.Entry;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WatermarkInferenceTest {
+  private final SourceLog log = new SourceLog();
+  private final WatermarkInference inference = new WatermarkInference(log.shard, 0);
+
+  @Test
+  void contentThatMatchesByCoincidenceIsNoProgress() {
+    Entry inserted = log.commitValue(1, 0);
+    long watermark = inserted.position();
+    Entry softDeleted = log.commitValue(1, 1);
+    Entry restored = log.commitValue(1, 0);
+
+    observeWrite(inserted); // A duplicate, which equals the restored row.
+    assertThat(inference.inferWatermark(watermark, restored.position())).isEqualTo(watermark);
+    observeWrite(softDeleted);
+    assertThat(inference.inferWatermark(watermark, restored.position()))
+        .isEqualTo(softDeleted.position());
+  }
+
+  @Test
+  void statedPositionTellsRepeatedContentApart() {
+    long watermark = log.commitValue(1, 0).position();
+    log.commitValue(1, 1);
+    long restoredPosition = log.commitValue(1, 0).position();
+
+    inference.observeWrite(SourceLog.hashKey(1), restoredPosition, SourceLog.computeFingerprint(0));
+
+    assertThat(inference.inferWatermark(watermark, restoredPosition)).isEqualTo(restoredPosition);
+  }
+
+  @Test
+  void oneWriteDoesNotPassAnEntryThatTheCopyLacks() {
+    List<Entry> entries = commitInserts(10);
+
+    observeWrite(entries.getLast());
+
+    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST)).isEqualTo(BEFORE_FIRST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100_000})
+  void laterWritesPassASkippedEntry(int entryCount) {
+    List<Entry> entries = commitInserts(entryCount);
+
+    entries.stream().skip(1).forEach(this::observeWrite);
+
+    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST))
+        .isGreaterThanOrEqualTo(entries.get(entryCount * 99 / 100).position());
+  }
+
+  @Test
+  void copyThatMatchesEntirelyIsPastTheStartOfTheHistory() {
+    long floor = takeSnapshot();
+    commitInserts(3);
+
+    assertThat(inference.inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
+    assertThat(inference.inferWatermark(BEFORE_FIRST, log.getHead())).isEqualTo(floor);
+  }
+
+  @Test
+  void damagedCopyPassesTheStartOfTheHistoryByItsWrites() {
+    takeSnapshot();
+    long watermark = BEFORE_FIRST;
+
+    for (int round = 0; round < 10; round++) {
+      commitInserts(10).forEach(this::observeWrite);
+      watermark = inference.inferWatermark(watermark, NONE);
+    }
+
+    assertThat(watermark).isEqualTo(log.getHead());
+  }
+
+  @Test
+  void currentRowsOfHotKeysDoNotPassTheStartOfTheHistory() {
+    takeSnapshot();
+
+    for (; log.second < 100; log.second++) {
+      IntStream.range(0, 50).forEach(index -> log.commitUpdate(index % 10));
+      IntStream.range(0, 10).forEach(key -> observeWrite(log.commitUpdate(key)));
+
+      assertThat(inference.inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
+    }
+  }
+
+  private long takeSnapshot() {
+    log.commitTransaction(100);
+    log.shard.markCompacted(log.getHead());
+    return log.getHead();
+  }
+
+  private List<Entry> commitInserts(int count) {
+    return IntStream.range(0, count).mapToObj(_ -> log.commitUpdate(log.allocateKey())).toList();
+  }
+
+  private void observeWrite(Entry entry) {
+    inference.observeWrite(
+        SourceLog.hashKey(entry.key()), NONE, SourceLog.computeFingerprint(entry.value()));
+  }
+}
