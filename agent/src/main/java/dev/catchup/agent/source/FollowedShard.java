@@ -289,7 +289,7 @@ public final class FollowedShard {
     return isRequested;
   }
 
-  public synchronized void setSavedFloor(long position) {
+  synchronized void setSavedFloor(long position) {
     savedFloor = position;
   }
 

@@ -7,11 +7,9 @@ import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.spi.Source.ResumePoint;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 
@@ -24,7 +22,7 @@ final class SourceCheckpoints implements AutoCloseable {
 
   private final CheckpointDirectory directory;
   private final List<ShardFile> files = new ArrayList<>();
-  private final Map<Integer, ResumePoint> syncedPoints = new ConcurrentHashMap<>();
+  private final SyncedPoints syncedPoints = new SyncedPoints();
   private final PeriodicThread thread = new PeriodicThread("source-checkpoint", this::writeShards);
   private volatile boolean isLoading = true;
 
@@ -66,9 +64,7 @@ final class SourceCheckpoints implements AutoCloseable {
 
   /** See {@link ShardRecovery#drainSyncedPoints}. */
   Map<Integer, ResumePoint> drainSyncedPoints() {
-    Map<Integer, ResumePoint> points = new HashMap<>(syncedPoints);
-    points.forEach(syncedPoints::remove);
-    return points;
+    return syncedPoints.drainPoints();
   }
 
   /** Writes the final checkpoints. The follower must have stopped. */
@@ -121,10 +117,7 @@ final class SourceCheckpoints implements AutoCloseable {
     }
     file.startCommit(version);
     file.waitForCommit();
-    if (!file.hasFailed()) {
-      shard.setSavedFloor(writer.get().getSavedFloor());
-      syncedPoints.put(saved.number(), writer.get().getResumePoint());
-    }
+    syncedPoints.recordCommit(saved.number(), shard, writer.get(), !file.hasFailed());
     return true;
   }
 }

@@ -1,0 +1,28 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.core.source.SourceShardWriter;
+import dev.catchup.spi.Source.ResumePoint;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The points through which the source may release its entries. Thread-safe. */
+public final class SyncedPoints {
+  private final Map<Integer, ResumePoint> pointsByShard = new ConcurrentHashMap<>();
+
+  /** Takes the outcome of a checkpoint. The shard has read on since, but a restart resumes here. */
+  public void recordCommit(
+      int number, FollowedShard shard, SourceShardWriter writer, boolean isSynced) {
+    if (isSynced) {
+      shard.setSavedFloor(writer.getSavedFloor());
+      pointsByShard.put(number, writer.getResumePoint());
+    }
+  }
+
+  /** Returns, by shard, the checkpoints that have been synced since the last call. */
+  public Map<Integer, ResumePoint> drainPoints() {
+    Map<Integer, ResumePoint> points = new HashMap<>(pointsByShard);
+    points.forEach(pointsByShard::remove);
+    return points;
+  }
+}
