@@ -3,6 +3,8 @@ package dev.catchup.agent;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
@@ -55,7 +57,7 @@ public class AgentGroup implements AutoCloseable {
   URI healthUrl;
   Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
 
-  Duration gapTimeout = ViewConfig.DEFAULT_GAP_TIMEOUT;
+  public Duration gapTimeout = ViewConfig.DEFAULT_GAP_TIMEOUT;
 
   /** The views beside {@link #VIEW}, by name. */
   final Map<String, View> otherViews = new TreeMap<>();
@@ -99,6 +101,11 @@ public class AgentGroup implements AutoCloseable {
 
   public Path getCheckpointDirectory(String name) {
     return directory.resolve(name).resolve("checkpoints");
+  }
+
+  /** Deletes the checkpoints of a stopped agent, as the loss of its disk does. */
+  public void deleteCheckpoints(String name) throws IOException {
+    MoreFiles.deleteRecursively(getCheckpointDirectory(name), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   public void waitUntilVerified(long position) {

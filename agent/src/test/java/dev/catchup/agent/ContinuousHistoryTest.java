@@ -138,7 +138,7 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
     source.retention = retention;
     startWithLaggingCopy();
     agents.stopAgents();
-    deleteCheckpoints(FIRST_AGENT);
+    agents.deleteCheckpoints(FIRST_AGENT);
     source.slotPositionsByReader.remove("test." + FIRST_AGENT);
     source.logStart = 2 * KEY_COUNT;
     agents.startAgent(FIRST_AGENT);

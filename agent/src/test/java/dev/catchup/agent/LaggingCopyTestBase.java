@@ -6,8 +6,6 @@ import static dev.catchup.agent.AgentGroup.isVerifiedTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.ViewShardReport;
@@ -97,16 +95,11 @@ abstract class LaggingCopyTestBase {
   void restartAgent(String agent, boolean losesDisk) throws IOException {
     agents.stopAgent(agent);
     if (losesDisk) {
-      deleteCheckpoints(agent);
+      agents.deleteCheckpoints(agent);
     }
     writeEntries(KEY_COUNT);
     agents.startAgent(agent);
     waitForHead(agent);
-  }
-
-  void deleteCheckpoints(String agent) throws IOException {
-    MoreFiles.deleteRecursively(
-        agents.getCheckpointDirectory(agent), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   void reloadAgents() {

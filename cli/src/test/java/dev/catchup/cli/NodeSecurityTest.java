@@ -102,6 +102,9 @@ class NodeSecurityTest {
     "copy-1, StoreService/FindKeys",
     "copy-1, ThrottleService/ApplyThrottles",
     "copy-1, WitnessService/MergeRecord",
+    "copy-1, CheckpointTransfer/DescribeShards",
+    "copy-1, CheckpointTransfer/FetchCheckpoint",
+    "monitor-0, CheckpointTransfer/FetchCheckpoint",
     "monitor-0, AuditService/ExchangeMessages"
   })
   void refusesServiceOfOtherRole(String caller, String method) throws IOException {
@@ -110,6 +113,17 @@ class NodeSecurityTest {
 
     assertThat(status.getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
     assertThat(status.getDescription()).contains("'" + caller + "'");
+  }
+
+  @Test
+  void refusesTransferToSourceAgentWithOtherSettings() throws IOException {
+    Status status =
+        callMethod(
+            openChannel("source-0", "source-0"),
+            "catchup.v1.CheckpointTransfer/FetchCheckpoint",
+            EMPTY_MESSAGE);
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.FAILED_PRECONDITION);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Source;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,18 @@ final class Pipeline implements AutoCloseable {
   /** Commits a write, or a tombstone if {@code title} is null, without applying it. */
   StoredRecord commitEntry(int shard, String key, String title) throws Exception {
     return new StoredRecord(shard, key, sendEntry(shard, key, title).get().offset(), title);
+  }
+
+  /** Commits writes of the first {@code keyCount} keys at an earlier time; returns the head. */
+  long commitBacklog(int shard, int keyCount, int entryCount, Duration age) throws Exception {
+    long timeMillis = System.currentTimeMillis() - age.toMillis();
+    Future<RecordMetadata> last = null;
+    for (int index = 0; index < entryCount; index++) {
+      String key = createRecord(shard, index % keyCount).key();
+      String document = "{\"title\":\"backlog-" + index + "\"}";
+      last = producer.send(new ProducerRecord<>(topic, shard, timeMillis, key, document));
+    }
+    return last.get().offset();
   }
 
   /** Removes the entries of a shard below {@code position} from the topic. */
