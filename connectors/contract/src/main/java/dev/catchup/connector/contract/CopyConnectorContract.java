@@ -13,6 +13,7 @@ import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -281,6 +282,28 @@ public abstract class CopyConnectorContract implements StoreSafetyContract {
     assertThat(keys)
         .containsExactlyInAnyOrderElementsOf(
             getRecords(0).stream().map(StoredRecord::key).toList());
+  }
+
+  @Test
+  protected void readsOneRecordOnDemand() throws Exception {
+    assumeCapability(Capability.RECORD_READS);
+    deleteRecord("key-0");
+    corruptRecord("key-2");
+    readUntilRowsMatch();
+    for (String key : List.of("key-2", "key-4")) {
+      assertThat(readRecord(key))
+          .extracting(RowFields::hashesByName)
+          .containsExactly(Map.of(CopyFixture.FIELD_NAME, createRow(getRecord(key)).rowHash()));
+    }
+    assertThat(readRecord("key-0")).as("deleted record").isEmpty();
+    assertThat(readRecord("key-")).as("prefix of other keys").isEmpty();
+    if (hasCapability(Capability.MULTIPLE_SHARDS)) {
+      assertThat(readRecord("key-1")).as("record of another shard").isEmpty();
+    }
+  }
+
+  private List<RowFields> readRecord(String key) throws IOException {
+    return follower.getReader().readRecord(0, key.getBytes(UTF_8));
   }
 
   private void assertScrubFindsDamage(StoredRecord record) throws Exception {

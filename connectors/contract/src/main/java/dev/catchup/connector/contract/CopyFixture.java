@@ -27,7 +27,9 @@ public interface CopyFixture {
     /** The fixture implements {@link CopyFixture#flipStoredBit}. */
     BIT_FLIPS,
     /** A reader that resumes on an unchanged store does not reset its shards. */
-    INCREMENTAL_RESUME
+    INCREMENTAL_RESUME,
+    /** The reader implements {@link dev.catchup.spi.CopyReader#readRecord}. */
+    RECORD_READS
   }
 
   /** A record of the view; {@code key} and {@code title} are ASCII without punctuation but '-'. */

@@ -1,5 +1,11 @@
 package dev.catchup.connector.opensearch;
 
+import dev.catchup.connector.opensearch.document.DocumentFormat;
+import dev.catchup.connector.opensearch.follow.IndexOptions;
+import dev.catchup.connector.opensearch.follow.IndexReader;
+import dev.catchup.connector.opensearch.http.Endpoint;
+import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.CopyReader;
@@ -7,12 +13,16 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ViewDefinition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
-/** Audits one replica of each shard of an OpenSearch index. */
+/** Audits an OpenSearch index. */
 public final class OpenSearchConnector implements CopyConnector {
+  /** Excludes what OpenSearch takes for a pattern, an exclusion, a list, date math or a path. */
+  private static final String INDEX_NAME = "(?!\\.\\.?$)(?![-_+])[^\\s*,/:?#<>|\"\\\\]+";
+
   @Override
   public String getName() {
     return "opensearch";
@@ -20,39 +30,53 @@ public final class OpenSearchConnector implements CopyConnector {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
+    return configure(options, new ViewDefinition(fields, false, 1));
+  }
+
+  @Override
+  public Copy configure(Options options, ViewDefinition view) {
     String index = options.getString("index");
-    if (!index.matches("[^_\\s*,/:?#][^\\s*,/:?#]*")) {
+    if (!index.matches(INDEX_NAME)) {
       throw new InvalidOptionException(
           "index", "index must be the name of one index or alias, but is '" + index + "'");
     }
-    long replica = options.findLong("replica").orElse(0L);
-    if (replica < 0) {
+    if (view.hasSeveralRowsPerRecord()) {
+      throw new InvalidOptionException(
+          "index",
+          "an index holds one document for each record, so the view's projection cannot have rows");
+    }
+    Long replica = options.findLong("replica").orElse(null);
+    if (replica != null && replica < 0) {
       throw new InvalidOptionException("replica", "replica must be 0 or more, but is " + replica);
     }
-    return new IndexCopy(
-        Endpoint.parseOptions(options),
-        index,
-        replica,
-        DocumentFormat.parseOptions(options, fields));
+    KafkaPartitioner partitioner = KafkaPartitioner.parseOptions(options);
+    DocumentFormat format =
+        DocumentFormat.parseOptions(
+            options, view.fields(), partitioner == null ? null : partitioner::computePartition);
+    return new IndexCopy(new IndexOptions(Endpoint.parseOptions(options), index, replica, format));
   }
 
-  /** The options of one copy; {@code replica} is 0 for the primaries. */
-  record IndexCopy(Endpoint endpoint, String index, long replica, DocumentFormat format)
-      implements Copy {
+  private record IndexCopy(IndexOptions options) implements Copy {
     @Override
     public boolean needsLivenessSignal() {
       return false;
     }
 
     @Override
+    public List<String> checkStore() throws IOException {
+      try (RestClient client = new RestClient(options.endpoint())) {
+        options.fetchCheckedSettings(client);
+      }
+      return List.of();
+    }
+
+    @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-      if (format.shardField() == null
-          && format.partitioner() == null
-          && !shards.equals(Set.of(0))) {
-        throw new IOException(
+      if (!options.format().hasSourceShards() && !shards.equals(Set.of(0))) {
+        throw new ConfigurationMismatchException(
             "partition_count or shard_field is required to audit the shards " + shards);
       }
-      return new IndexReader(this, shards, hasher);
+      return new IndexReader(options, shards, hasher);
     }
   }
 }

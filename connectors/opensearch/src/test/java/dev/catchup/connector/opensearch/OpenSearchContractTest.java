@@ -1,14 +1,20 @@
 package dev.catchup.connector.opensearch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.CopyConnectorContract;
 import dev.catchup.connector.contract.CopyFixture;
+import dev.catchup.connector.contract.ServerProbe;
+import dev.catchup.connector.contract.StoreProxy;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
@@ -18,11 +24,15 @@ class OpenSearchContractTest extends CopyConnectorContract {
     return new IndexFixture();
   }
 
-  private static final class IndexFixture implements CopyFixture {
+  private static final class IndexFixture implements CopyFixture, ServerProbe {
+    private static final byte[] REJECTION =
+        "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}"
+            .getBytes(UTF_8);
     private static final String DEFINITION =
         "{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}";
 
     private final TestCluster cluster = TestCluster.INSTANCE;
+    private final StoreProxy proxy = cluster.startProxy();
     private final String index;
 
     IndexFixture() throws Exception {
@@ -32,13 +42,53 @@ class OpenSearchContractTest extends CopyConnectorContract {
     @Override
     public Set<Capability> getCapabilities() {
       return Set.of(
-          Capability.MULTIPLE_SHARDS, Capability.STORED_POSITIONS, Capability.STORE_REPLACEMENT);
+          Capability.MULTIPLE_SHARDS,
+          Capability.STORED_POSITIONS,
+          Capability.STORE_REPLACEMENT,
+          Capability.RECORD_READS);
     }
 
     @Override
     public Copy configureCopy(List<Field> fields) throws Exception {
       return cluster.configureCopy(
-          index, Map.of("position_field", "offset", "shard_field", "partition"), fields);
+          index,
+          Map.of(
+              "position_field",
+              "offset",
+              "shard_field",
+              "partition",
+              "url",
+              "http://127.0.0.1:" + proxy.getPort(),
+              "request_timeout",
+              Duration.ofSeconds(5)),
+          fields);
+    }
+
+    @Override
+    public Optional<ServerProbe> findServerProbe() {
+      return Optional.of(this);
+    }
+
+    @Override
+    public int countHeldResources() throws Exception {
+      JsonNode stats = cluster.sendRequest("GET", "/" + index + "/_stats/search", "");
+      return stats.requiredAt("/_all/total/search/point_in_time_current").asInt()
+          + proxy.countOpenConnections();
+    }
+
+    @Override
+    public Optional<Fault> stallRequests() {
+      return Optional.of(proxy.stallRequests());
+    }
+
+    @Override
+    public Optional<Fault> rejectRequests() {
+      return Optional.of(proxy.rejectRequests(REJECTION));
+    }
+
+    @Override
+    public OptionalLong findMaxResponseByteCount() {
+      return OptionalLong.of(proxy.getMaxResponseByteCount());
     }
 
     @Override
@@ -81,12 +131,13 @@ class OpenSearchContractTest extends CopyConnectorContract {
 
     @Override
     public void recreateStore() throws Exception {
-      close();
+      cluster.sendRequest("DELETE", "/" + index, "");
       cluster.sendRequest("PUT", "/" + index, DEFINITION);
     }
 
     @Override
     public void close() throws Exception {
+      proxy.close();
       cluster.sendRequest("DELETE", "/" + index, "");
     }
   }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.opensearch.http.Endpoint;
+import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.spi.InvalidOptionException;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.StoreProxy;
+import dev.catchup.connector.opensearch.http.Endpoint;
+import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -39,6 +43,16 @@ final class TestCluster {
     return url;
   }
 
+  StoreProxy startProxy() throws Exception {
+    return new StoreProxy(URI.create(getUrl()).getPort());
+  }
+
+  /** Sets a dynamic cluster setting to a JSON value, or resets it to null. */
+  void updateSetting(String name, String value) throws Exception {
+    sendRequest(
+        "PUT", "/_cluster/settings", "{\"persistent\": {\"%s\": %s}}".formatted(name, value));
+  }
+
   Path getDirectory() {
     return directory;
   }
@@ -58,7 +72,7 @@ final class TestCluster {
   Copy configureCopy(String index, Map<String, ?> extraOptions, List<Field> fields)
       throws Exception {
     Map<String, Object> options = new HashMap<>(extraOptions);
-    options.put("url", getUrl());
+    options.putIfAbsent("url", getUrl());
     options.put("index", index);
     return new OpenSearchConnector().configure(new MapOptions(options), fields);
   }
@@ -81,7 +95,7 @@ final class TestCluster {
     startNode("first", httpPort, seedPort, seedPort);
     startNode("second", findFreePort(), findFreePort(), seedPort);
     url = "http://127.0.0.1:" + httpPort;
-    client = new RestClient(new Endpoint(url, null, null));
+    client = new RestClient(new Endpoint(url, null, null, Duration.ofMinutes(2)));
     await()
         .atMost(Duration.ofMinutes(3))
         .ignoreExceptionsInstanceOf(IOException.class)

@@ -1,8 +1,9 @@
-package dev.catchup.connector.opensearch;
+package dev.catchup.connector.opensearch.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.opensearch.document.Document;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
@@ -35,8 +36,11 @@ class RowEmitterTest {
     List<Long> rowHashes = new ArrayList<>();
     CopySink sink = createSink(rowHashes);
 
-    emitter.putDocument(0, new Document(0, "1", 0, json, null), sink);
-    emitter.putDocument(0, new Document(1, "1", 0, json, "time"), sink);
+    for (String defectiveField : new String[] {null, "time"}) {
+      Row row =
+          emitter.createRow(0, new Document(rowHashes.size(), "1", 0, json, defectiveField, null));
+      emitter.emitRow(row.rowId(), row, sink);
+    }
 
     assertThat(rowHashes).hasSize(2).doesNotHaveDuplicates();
     for (long rowHash : rowHashes) {

@@ -1,4 +1,4 @@
-package dev.catchup.connector.opensearch;
+package dev.catchup.connector.opensearch.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,15 +11,19 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The address, credentials and trusted certificates of a cluster. */
-record Endpoint(String url, @Nullable String authorization, @Nullable Path caFile) {
-  static Endpoint parseOptions(Options options) {
+/** The address, credentials, trusted certificates and request timeout of a cluster. */
+public record Endpoint(
+    String url, @Nullable String authorization, @Nullable Path caFile, Duration requestTimeout) {
+  private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  public static Endpoint parseOptions(Options options) {
     String url = options.getString("url").replaceFirst("/+$", "");
     // The message omits the value, which may contain a password.
     if (!url.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:\\d{1,5})?(/[\\w./-]*)?")) {
@@ -40,7 +44,11 @@ record Endpoint(String url, @Nullable String authorization, @Nullable Path caFil
         user.map(name -> (name + ":" + password.orElseThrow()).getBytes(UTF_8))
             .map(credentials -> "Basic " + Base64.getEncoder().encodeToString(credentials))
             .orElse(null);
-    return new Endpoint(url, authorization, caFile);
+    Duration timeout = options.findDuration("request_timeout").orElse(DEFAULT_REQUEST_TIMEOUT);
+    if (!timeout.isPositive()) {
+      throw new InvalidOptionException("request_timeout", "request_timeout must be positive");
+    }
+    return new Endpoint(url, authorization, caFile, timeout);
   }
 
   SSLContext createSslContext() throws IOException {

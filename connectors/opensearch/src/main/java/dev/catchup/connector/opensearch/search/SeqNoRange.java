@@ -1,17 +1,17 @@
-package dev.catchup.connector.opensearch;
+package dev.catchup.connector.opensearch.search;
 
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** The sequence numbers from {@code start} up to, and excluding, {@code end}. */
-record SeqNoRange(long start, long end) {
+public record SeqNoRange(long start, long end) {
   static final SeqNoRange ALL = new SeqNoRange(0, Long.MAX_VALUE);
 
   /** The number of live documents in a range, and the sum of their sequence numbers. */
-  record Summary(long documentCount, long seqNoSum) {
-    static final Summary EMPTY = new Summary(0, 0);
+  public record Summary(long documentCount, long seqNoSum) {
+    public static final Summary EMPTY = new Summary(0, 0);
 
-    Summary addSummary(Summary other) {
+    public Summary addSummary(Summary other) {
       return new Summary(documentCount + other.documentCount, seqNoSum + other.seqNoSum);
     }
   }

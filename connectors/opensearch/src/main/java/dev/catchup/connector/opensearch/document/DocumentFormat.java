@@ -1,0 +1,74 @@
+package dev.catchup.connector.opensearch.document;
+
+import dev.catchup.spi.Field;
+import dev.catchup.spi.Options;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options that map a document to a row of the view. Each field is a dotted path.
+ *
+ * @param comparedFields empty if the view holds whole documents
+ * @param storedOnlyFields the paths that need not be searchable
+ * @param shardFunction derives the source shard from a document's ID
+ */
+public record DocumentFormat(
+    List<Field> comparedFields,
+    Set<String> storedOnlyFields,
+    String positionField,
+    @Nullable String routingField,
+    @Nullable String shardField,
+    @Nullable ToIntFunction<String> shardFunction) {
+  static final String ID_FIELD = "_id";
+  static final String ROUTING_FIELD = "_routing";
+  static final String VERSION_FIELD = "_version";
+
+  /** Stands for an unset position_field: OpenSearch refuses this member in a document. */
+  private static final String NO_POSITION_FIELD = "_seq_no";
+
+  private static final Set<String> METADATA_FIELDS =
+      Set.of(ID_FIELD, ROUTING_FIELD, VERSION_FIELD, NO_POSITION_FIELD);
+
+  public static DocumentFormat parseOptions(
+      Options options, List<Field> fields, @Nullable ToIntFunction<String> shardFunction) {
+    return new DocumentFormat(
+        List.copyOf(fields),
+        Set.copyOf(options.getStringList("stored_only_fields")),
+        options.findString("position_field").orElse(NO_POSITION_FIELD),
+        options.findString("routing_field").orElse(null),
+        options.findString("shard_field").orElse(null),
+        shardFunction);
+  }
+
+  public boolean hasSourceShards() {
+    return shardField != null || shardFunction != null;
+  }
+
+  /** Returns the members of {@code _source} that the options name. */
+  List<String> listOptionFields() {
+    return Stream.of(positionField, routingField, shardField)
+        .filter(name -> name != null && !METADATA_FIELDS.contains(name))
+        .toList();
+  }
+
+  boolean isDeclared(String path) {
+    return comparedFields.stream().anyMatch(field -> field.name().equals(path));
+  }
+
+  /** Returns the declared field that holds {@code path}, if a search must find its values. */
+  Optional<String> findSearchedField(String path) {
+    if (storedOnlyFields.stream().anyMatch(name -> MemberPaths.isWithin(path, name))) {
+      return Optional.empty();
+    }
+    return comparedFields.isEmpty()
+        ? Optional.of(path)
+        : comparedFields.stream()
+            .map(Field::name)
+            .filter(name -> MemberPaths.isWithin(path, name))
+            .findFirst();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.catchup.connector.opensearch.document;
+
+import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.metadata.IndexSettings;
+import dev.catchup.spi.ConfigurationMismatchException;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns search hits into documents, and judges whether a search finds each by its values. */
+public final class DocumentParser {
+  private static final int MAX_NAMED_FIELD_COUNT = 10;
+
+  private final DocumentFormat format;
+  private final Mapping mapping;
+  private final String probes;
+
+  private DocumentParser(DocumentFormat format, Mapping mapping) {
+    this.format = format;
+    this.mapping = mapping;
+    probes = mapping.formatProbes();
+  }
+
+  public static DocumentParser fetchMapping(RestClient client, String index, DocumentFormat format)
+      throws IOException {
+    JsonNode response = client.fetchJson(IndexSettings.formatPath(index) + "/_mapping");
+    return new DocumentParser(
+        format, new Mapping(response.required(index).required("mappings"), format));
+  }
+
+  /** Returns the optional clauses that a search must have for {@link #parseHit}. */
+  public String getProbes() {
+    return probes;
+  }
+
+  public Document parseHit(JsonNode hit) throws ConfigurationMismatchException {
+    ObjectNode source = (ObjectNode) hit.required("_source");
+    String id = hit.required(DocumentFormat.ID_FIELD).asString();
+    int sourceShard = findSourceShard(id, source);
+    boolean isMisrouted = isMisrouted(hit, id, source);
+    String shardField = format.shardField();
+    if (shardField != null && !format.isDeclared(shardField)) {
+      MemberPaths.removeMember(source, shardField);
+    }
+    JsonNode position =
+        format.positionField().equals(DocumentFormat.VERSION_FIELD)
+            ? hit.required(DocumentFormat.VERSION_FIELD)
+            : MemberPaths.removeMember(source, format.positionField());
+    ValueCheck check = new ValueCheck(mapping.findIgnoredPaths(hit));
+    source.forEachEntry((name, value) -> check.checkValue(name, name, value));
+    if (!position.isMissingNode()) {
+      // The row hasher looks for the position at the top level.
+      source.set(format.positionField(), position);
+    }
+    return new Document(
+        hit.required("_seq_no").asLong(),
+        id,
+        sourceShard,
+        RestClient.JSON.writeValueAsBytes(source),
+        isMisrouted ? DocumentFormat.ROUTING_FIELD : check.defectiveField,
+        check.formatMismatch());
+  }
+
+  private int findSourceShard(String id, JsonNode source) throws ConfigurationMismatchException {
+    ToIntFunction<String> shardFunction = format.shardFunction();
+    String shardField = format.shardField();
+    if (shardFunction != null) {
+      return shardFunction.applyAsInt(id);
+    }
+    // A document without a valid shard is reported in shard 0.
+    return shardField == null
+        ? 0
+        : Math.max(0, findOptionValue(source, "shard_field", shardField).asInt(0));
+  }
+
+  /** A search that is routed by the field's value reads another index shard, or may. */
+  private boolean isMisrouted(JsonNode hit, String id, JsonNode source)
+      throws ConfigurationMismatchException {
+    String field = format.routingField();
+    if (field == null || field.equals(DocumentFormat.ROUTING_FIELD)) {
+      return false;
+    }
+    String expectedRouting =
+        field.equals(DocumentFormat.ID_FIELD)
+            ? id
+            : formatRouting(findOptionValue(source, "routing_field", field), id);
+    return !formatRouting(hit.path(DocumentFormat.ROUTING_FIELD), id).equals(expectedRouting);
+  }
+
+  private static String formatRouting(JsonNode value, String id) {
+    String routing = value.isNull() ? "" : value.asString("");
+    return routing.isEmpty() ? id : routing;
+  }
+
+  private JsonNode findOptionValue(JsonNode source, String option, String path)
+      throws ConfigurationMismatchException {
+    JsonNode value = MemberPaths.findMember(source, path);
+    if (value.isMissingNode() && !mapping.hasField(path)) {
+      throw new ConfigurationMismatchException(
+          "%s is %s, but neither the mapping nor a document has that field; correct the option, or map the field"
+              .formatted(option, path));
+    }
+    return value;
+  }
+
+  /** Collects the values of one document that no search finds. */
+  private final class ValueCheck {
+    private final Set<String> ignoredPaths;
+    private final Set<String> unindexedPaths = new TreeSet<>();
+    private @Nullable String defectiveField;
+
+    ValueCheck(Set<String> ignoredPaths) {
+      this.ignoredPaths = ignoredPaths;
+    }
+
+    void checkValue(String topLevelName, String path, JsonNode value) {
+      if (value.isArray()) {
+        value.forEach(element -> checkValue(topLevelName, path, element));
+      } else if (value.isObject()) {
+        value.forEachEntry((name, member) -> checkValue(topLevelName, path + "." + name, member));
+      } else if (!value.isNull()) {
+        format
+            .findSearchedField(path)
+            .ifPresent(
+                name ->
+                    checkScalar(
+                        format.comparedFields().isEmpty() ? topLevelName : name, path, value));
+      }
+    }
+
+    /** A mapping that indexes no value of a field is a setting of the index, not damage. */
+    @Nullable String formatMismatch() {
+      return unindexedPaths.isEmpty()
+          ? null
+          : "the mapping makes the compared fields %s unsearchable; index them, or list them in the option stored_only_fields"
+              .formatted(unindexedPaths.stream().limit(MAX_NAMED_FIELD_COUNT).toList())
+              .intern();
+    }
+
+    private void checkScalar(String comparedName, String path, JsonNode value) {
+      Mapping.MappedField field = mapping.findEnclosingField(path).orElse(null);
+      if (field == null || !field.isSearchable()) {
+        // The names below the mapped ones may be data, which must not leave the agent.
+        unindexedPaths.add(
+            field != null && field.path().length() > comparedName.length()
+                ? field.path()
+                : comparedName);
+      } else if (!field.isNull(value)
+          && (ignoredPaths.contains(field.path()) || field.exceedsLengthLimit(value))) {
+        defectiveField = comparedName;
+      }
+    }
+  }
+}

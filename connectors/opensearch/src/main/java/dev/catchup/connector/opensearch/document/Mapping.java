@@ -1,0 +1,132 @@
+package dev.catchup.connector.opensearch.document;
+
+import dev.catchup.connector.opensearch.http.RestClient;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** The fields of an index, and how each is indexed. */
+final class Mapping {
+  /** The mapping of the field at {@code path}. */
+  record MappedField(String path, JsonNode definition) {
+    String getType() {
+      return definition.path("type").asString("object");
+    }
+
+    /** A query on a field with {@code index: false} uses its doc values, if it has any. */
+    boolean isSearchable() {
+      return !getType().equals("object")
+          && !getType().equals("nested")
+          && (definition.path("index").asBoolean(true)
+              || (DOC_VALUE_TYPES.contains(getType())
+                  && definition.path("doc_values").asBoolean(true)));
+    }
+
+    /** OpenSearch does not list a value above this limit in {@code _ignored}. */
+    boolean exceedsLengthLimit(JsonNode value) {
+      return definition.has("ignore_above")
+          && value.asString("").length() > definition.path("ignore_above").asInt();
+    }
+
+    /** A number field takes the empty string for null. */
+    boolean isNull(JsonNode value) {
+      return value.isString() && value.asString().isEmpty() && NUMBER_TYPES.contains(getType());
+    }
+  }
+
+  private static final Set<String> NUMBER_TYPES =
+      Set.of(
+          "long",
+          "integer",
+          "short",
+          "byte",
+          "double",
+          "float",
+          "half_float",
+          "scaled_float",
+          "unsigned_long");
+  private static final Set<String> DOC_VALUE_TYPES =
+      addTypes(NUMBER_TYPES, "keyword", "date", "date_nanos", "boolean", "ip", "geo_point");
+
+  /** The types for which an exists query matches exactly the documents with an indexed value. */
+  private static final Set<String> PROBED_TYPES =
+      addTypes(NUMBER_TYPES, "keyword", "text", "date", "boolean", "ip");
+
+  /** Stays below the default limit of 1,024 clauses. */
+  private static final int MAX_PROBE_COUNT = 1000;
+
+  private final Map<String, MappedField> fieldsByPath = new HashMap<>();
+  private final Set<String> probedPaths = new HashSet<>();
+  private final DocumentFormat format;
+
+  Mapping(JsonNode mappings, DocumentFormat format) {
+    this.format = format;
+    addFields("", mappings, false);
+  }
+
+  /**
+   * Returns a JSON array of named exists queries. They reveal a value that was written under an
+   * earlier mapping, which did not index it.
+   */
+  String formatProbes() {
+    return RestClient.JSON.writeValueAsString(
+        probedPaths.stream()
+            .map(path -> Map.of("exists", Map.of("field", path, "_name", path)))
+            .toList());
+  }
+
+  /** Returns the paths that {@code hit} lists as ignored, or whose probe it does not match. */
+  Set<String> findIgnoredPaths(JsonNode hit) {
+    Set<String> paths = new HashSet<>(probedPaths);
+    hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
+    hit.path("_ignored").forEach(path -> paths.add(path.asString()));
+    return paths;
+  }
+
+  boolean hasField(String path) {
+    return fieldsByPath.containsKey(path);
+  }
+
+  /** Returns the field at {@code path}, or else the nearest above it, such as a flat object. */
+  Optional<MappedField> findEnclosingField(String path) {
+    return MemberPaths.streamAncestors(path)
+        .map(fieldsByPath::get)
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  private void addFields(String prefix, JsonNode parent, boolean isNested) {
+    for (Map.Entry<String, JsonNode> property : parent.path("properties").properties()) {
+      MappedField field = new MappedField(prefix + property.getKey(), property.getValue());
+      fieldsByPath.put(field.path(), field);
+      // The values of a nested object are indexed in hidden documents of their own.
+      if (!isNested && canProbe(field)) {
+        probedPaths.add(field.path());
+      }
+      if (field.definition().path("enabled").asBoolean(true)) {
+        addFields(
+            field.path() + ".", field.definition(), isNested || field.getType().equals("nested"));
+      }
+    }
+  }
+
+  private boolean canProbe(MappedField field) {
+    return probedPaths.size() < MAX_PROBE_COUNT
+        && PROBED_TYPES.contains(field.getType())
+        && field.isSearchable()
+        // An exists query would take the name for a pattern, and has no escape character.
+        && !field.path().contains("*")
+        && format.findSearchedField(field.path()).isPresent();
+  }
+
+  private static Set<String> addTypes(Set<String> types, String... otherTypes) {
+    return Stream.concat(types.stream(), Stream.of(otherTypes))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.catchup.connector.opensearch.follow;
+
+import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Infers which writes one replica shows to searches, without refreshing it. No rule relies on the
+ * refresh interval, since a refresh can be late.
+ */
+final class RefreshTracker {
+  /** Statistics that were requested after {@code nanos}. */
+  record Sample(long nanos, ReplicaStats stats) {}
+
+  /** The oldest sample that waits for a later refresh. */
+  private @Nullable Sample pendingSample;
+
+  private @Nullable Sample searchableSample;
+
+  /** Returns whether {@code stats} has no operation beyond those known to be searchable. */
+  boolean isUnchanged(ReplicaStats stats) {
+    return searchableSample != null
+        && searchableSample.stats().localCheckpoint() == stats.maxSeqNo();
+  }
+
+  /**
+   * Adds a sample from before the last read.
+   *
+   * @param isSearchable whether that read is known to have seen all of its operations
+   * @param highestSeqNo the highest sequence number that a read has returned
+   */
+  void addSample(Sample sample, boolean isSearchable, long highestSeqNo) {
+    // An operation that began after a sample is shown only by a refresh that began after it.
+    if (isSearchable || highestSeqNo > sample.stats().maxSeqNo()) {
+      searchableSample = sample;
+      pendingSample = null;
+    } else if (pendingSample == null) {
+      pendingSample = sample;
+    } else if (highestSeqNo > pendingSample.stats().maxSeqNo()
+        // The first of two refreshes may have begun before the sample.
+        || sample.stats().externalRefreshCount()
+            >= pendingSample.stats().externalRefreshCount() + 2) {
+      searchableSample = pendingSample;
+      pendingSample = sample;
+    }
+  }
+
+  /**
+   * Follows the primary under segment replication, where a replica's own statistics run ahead of
+   * its segments. Those are the primary's as of some refresh, so the same inference applies.
+   *
+   * @param showsSameDocuments whether the last reads of both returned the same documents
+   */
+  void followPrimary(RefreshTracker primary, boolean showsSameDocuments, long highestSeqNo) {
+    Sample sample = primary.searchableSample;
+    if (sample != null) {
+      // A refresh of the primary says nothing about this replica.
+      addSample(
+          new Sample(sample.nanos(), sample.stats().withoutRefreshes()),
+          showsSameDocuments,
+          highestSeqNo);
+    }
+  }
+
+  boolean areWritesSearchableBefore(long nanos) {
+    return searchableSample != null && searchableSample.nanos() - nanos >= 0;
+  }
+
+  /** Returns the sequence number through which every operation is searchable. */
+  long getSearchableCheckpoint() {
+    return searchableSample == null ? -1 : searchableSample.stats().localCheckpoint();
+  }
+}

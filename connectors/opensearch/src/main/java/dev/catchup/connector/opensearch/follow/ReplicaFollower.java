@@ -1,0 +1,139 @@
+package dev.catchup.connector.opensearch.follow;
+
+import dev.catchup.connector.opensearch.metadata.Replica;
+import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
+import dev.catchup.connector.opensearch.search.SeqNoRange;
+import dev.catchup.connector.opensearch.search.SeqNoRange.Summary;
+import dev.catchup.spi.KeyId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Follows one replica of one index shard. Each live document has a sequence number of its own, so
+ * the follower is current exactly when it holds the same set of sequence numbers as the replica. A
+ * failed read therefore loses nothing: the next one continues from the set that it left.
+ */
+final class ReplicaFollower {
+  /** The number of buckets into which a differing range is split. */
+  private static final int FAN_OUT = 32;
+
+  /** Keeps a request below the default limits of 1,024 clauses and 65,535 buckets. */
+  private static final int MAX_RANGE_COUNT = 256;
+
+  private static final int MAX_BUCKET_COUNT = FAN_OUT * MAX_RANGE_COUNT;
+
+  private final RowEmitter emitter;
+  private final Consumer<KeyId> changeListener;
+  private final DocumentTable table = new DocumentTable();
+  private final RefreshTracker refreshTracker = new RefreshTracker();
+  private volatile ReplicaStats stats;
+  private volatile long highestSeqNo = -1;
+  private volatile boolean isRetired;
+
+  /** Creates a follower that passes the ID of each changed row to {@code changeListener}. */
+  ReplicaFollower(ReplicaStats stats, RowEmitter emitter, Consumer<KeyId> changeListener) {
+    this.stats = stats;
+    this.emitter = emitter;
+    this.changeListener = changeListener;
+  }
+
+  Replica getReplica() {
+    return stats.replica();
+  }
+
+  DocumentTable getTable() {
+    return table;
+  }
+
+  RefreshTracker getRefreshTracker() {
+    return refreshTracker;
+  }
+
+  long getHighestSeqNo() {
+    return highestSeqNo;
+  }
+
+  boolean isRetired() {
+    return isRetired;
+  }
+
+  /** States that the table no longer describes the replica, which is then read anew. */
+  void markRetired() {
+    isRetired = true;
+  }
+
+  boolean canContinue(ReplicaStats newStats) {
+    return !isRetired && newStats.isSuccessorOf(stats);
+  }
+
+  /** Reads the changes of a {@code snapshot} that was opened after {@code newStats}. */
+  void readChanges(ReplicaSnapshot snapshot, ReplicaStats newStats) throws IOException {
+    stats = newStats;
+    long end = highestSeqNo + 1;
+    readDocuments(snapshot, List.of(new SeqNoRange(end, Long.MAX_VALUE)));
+    // Operations complete out of order, so one can still appear anywhere above the checkpoint.
+    long start = Math.max(refreshTracker.getSearchableCheckpoint() + 1, end - MAX_BUCKET_COUNT);
+    if (start < end) {
+      reconcileRanges(snapshot, List.of(new SeqNoRange(start, end)), 1);
+    }
+    reconcileAllDocuments(snapshot);
+  }
+
+  /** Finds deletes, which no search returns. */
+  private void reconcileAllDocuments(ReplicaSnapshot snapshot) throws IOException {
+    long width = FAN_OUT;
+    while (width <= highestSeqNo) {
+      width *= FAN_OUT;
+    }
+    List<SeqNoRange> root = List.of(new SeqNoRange(0, width));
+    Summary summary = snapshot.summarizeBuckets(root, width).getOrDefault(0L, Summary.EMPTY);
+    if (!summary.equals(table.getSummary())) {
+      reconcileRanges(snapshot, root, width / FAN_OUT);
+    }
+  }
+
+  private void reconcileRanges(ReplicaSnapshot snapshot, List<SeqNoRange> ranges, long width)
+      throws IOException {
+    Map<Long, Summary> remoteBuckets = snapshot.summarizeBuckets(ranges, width);
+    Map<Long, Summary> localBuckets = table.summarizeBuckets(ranges, width);
+    List<List<SeqNoRange>> batches =
+        Stream.concat(remoteBuckets.keySet().stream(), localBuckets.keySet().stream())
+            .distinct()
+            .filter(start -> !Objects.equals(remoteBuckets.get(start), localBuckets.get(start)))
+            .map(start -> new SeqNoRange(start, start + width))
+            .gather(Gatherers.windowFixed(MAX_RANGE_COUNT))
+            .toList();
+    for (List<SeqNoRange> batch : batches) {
+      if (width > 1) {
+        reconcileRanges(snapshot, batch, width / FAN_OUT);
+      } else {
+        batch.forEach(range -> deleteDocument(range.start()));
+        readDocuments(snapshot, batch);
+      }
+    }
+  }
+
+  private void readDocuments(ReplicaSnapshot snapshot, List<SeqNoRange> ranges) throws IOException {
+    snapshot.scanDocuments(
+        ranges,
+        document -> {
+          Row row = emitter.createRow(getReplica().shard(), document);
+          table.putRow(row);
+          changeListener.accept(row.rowId());
+          highestSeqNo = Math.max(highestSeqNo, document.seqNo());
+        });
+  }
+
+  private void deleteDocument(long seqNo) {
+    Row row = table.removeRow(seqNo);
+    if (row != null) {
+      changeListener.accept(row.rowId());
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.catchup.connector.opensearch.follow;
+
+import dev.catchup.connector.opensearch.metadata.Replica;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses one row for each document of an index shard, from what its replicas show.
+ *
+ * <p>Replicas refresh independently, so they differ for a while after each write. The row is then
+ * the oldest state, which is all that every search is sure to see. If the sequence numbers prove
+ * that no refresh will make them agree, the row is damaged: at most one of them is right.
+ */
+final class ReplicaMerger {
+  /** Returns a sequence number that no operation which a replica has shown exceeds. */
+  interface MaxSeqNoSupplier {
+    long fetchMaxSeqNo() throws IOException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMerger.class);
+  private static final long NO_BOUND = Long.MAX_VALUE;
+
+  private final RowEmitter emitter;
+
+  /**
+   * The rows that changed, or on which the replicas disagree. If a replica lacks one although it
+   * has shown its write, the value bounds the sequence number of a delete that would explain that.
+   */
+  private final Object2LongLinkedOpenHashMap<KeyId> deleteBounds =
+      new Object2LongLinkedOpenHashMap<>();
+
+  private boolean isDivergenceLogged;
+
+  ReplicaMerger(RowEmitter emitter) {
+    this.emitter = emitter;
+  }
+
+  void markChanged(KeyId rowId) {
+    deleteBounds.put(rowId, NO_BOUND);
+  }
+
+  /** Must follow a complete read of each of {@code replicas}. */
+  void emitRows(List<ReplicaFollower> replicas, MaxSeqNoSupplier maxSeqNoSupplier, CopySink sink)
+      throws IOException {
+    var entries = deleteBounds.object2LongEntrySet().iterator();
+    while (entries.hasNext()) {
+      Object2LongMap.Entry<KeyId> entry = entries.next();
+      KeyId rowId = entry.getKey();
+      List<Row> rows = new ArrayList<>(replicas.size());
+      List<ReplicaFollower> lackingReplicas = new ArrayList<>();
+      for (ReplicaFollower replica : replicas) {
+        Row row = replica.getTable().findRow(rowId);
+        if (row == null) {
+          lackingReplicas.add(replica);
+        } else {
+          rows.add(row);
+        }
+      }
+      Row oldest = rows.stream().min(Comparator.comparingLong(Row::seqNo)).orElse(null);
+      if (oldest == null || (lackingReplicas.isEmpty() && rows.stream().allMatch(oldest::equals))) {
+        emitter.emitRow(rowId, oldest, sink);
+        entries.remove();
+        continue;
+      }
+      if (entry.getLongValue() == NO_BOUND
+          && lackingReplicas.stream().anyMatch(replica -> hasShown(replica, oldest.seqNo()))) {
+        entry.setValue(maxSeqNoSupplier.fetchMaxSeqNo());
+      }
+      if (hasDiverged(replicas, rows, oldest, entry.getLongValue())) {
+        logDivergence(replicas, oldest);
+        emitter.emitRow(rowId, oldest.markDamaged(), sink);
+      } else {
+        boolean isAbsenceOlder =
+            lackingReplicas.stream()
+                .anyMatch(
+                    replica ->
+                        !hasShown(replica, oldest.seqNo())
+                            && replica.getHighestSeqNo() < oldest.seqNo());
+        emitter.emitRow(rowId, isAbsenceOlder ? null : oldest, sink);
+      }
+    }
+    deleteBounds.trim();
+  }
+
+  /** Returns whether a replica keeps {@code oldest} although it has shown what replaced it. */
+  private static boolean hasDiverged(
+      List<ReplicaFollower> replicas, List<Row> rows, Row oldest, long deleteBound) {
+    if (rows.stream().anyMatch(row -> row.seqNo() == oldest.seqNo() && !row.equals(oldest))) {
+      return true;
+    }
+    long replacementBound =
+        rows.stream()
+            .mapToLong(Row::seqNo)
+            .filter(seqNo -> seqNo > oldest.seqNo())
+            .reduce(deleteBound, Math::min);
+    return replicas.stream()
+        .anyMatch(
+            replica ->
+                hasShown(replica, replacementBound)
+                    && oldest.equals(replica.getTable().findRow(oldest.rowId())));
+  }
+
+  private static boolean hasShown(ReplicaFollower replica, long seqNo) {
+    return replica.getRefreshTracker().getSearchableCheckpoint() >= seqNo;
+  }
+
+  private void logDivergence(List<ReplicaFollower> replicas, Row row) {
+    if (!isDivergenceLogged) {
+      isDivergenceLogged = true;
+      Replica first = replicas.getFirst().getReplica();
+      LOGGER.warn(
+          "The replicas of shard {} of index {} differ at _seq_no {}; such documents are corrupt. The nodes {} hold one version",
+          first.shard(),
+          first.index(),
+          row.seqNo(),
+          replicas.stream()
+              .filter(replica -> row.equals(replica.getTable().findRow(row.rowId())))
+              .map(replica -> replica.getReplica().node())
+              .toList());
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.catchup.connector.opensearch.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.connector.opensearch.document.Document;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.ExpiringHashes;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hashes documents, and passes the changed rows of the assigned source shards to a sink. */
+final class RowEmitter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowEmitter.class);
+
+  private record Mismatch(int sourceShard, String detail) {}
+
+  private final Set<Integer> sourceShards;
+  private final RowHasher hasher;
+  private final RowHasher.JsonRowHasher jsonHasher;
+  private final Map<KeyId, Row> emittedRows = new HashMap<>();
+  private final Map<Mismatch, Integer> rowCountsByMismatch = new LinkedHashMap<>();
+  private boolean isDefectLogged;
+
+  RowEmitter(Set<Integer> sourceShards, RowHasher hasher, String positionField) {
+    this.sourceShards = Set.copyOf(sourceShards);
+    this.hasher = hasher;
+    jsonHasher = hasher.createJsonRowHasher(positionField, new BitSet());
+  }
+
+  void resetShards(CopySink sink) {
+    emittedRows.clear();
+    rowCountsByMismatch.clear();
+    sourceShards.forEach(sink::resetShard);
+  }
+
+  /** Different routing values can put one ID into two index shards, which is a duplicate. */
+  KeyId computeRowId(int indexShard, String id) {
+    return hashText(indexShard + "/" + id);
+  }
+
+  Row createRow(int indexShard, Document document) {
+    RowHasher.JsonRow content =
+        sourceShards.contains(document.sourceShard())
+            ? jsonHasher.hashRow(document.json(), 0, document.json().length)
+            : new RowHasher.JsonRow(0, Positions.NONE);
+    if (document.defectiveField() != null && !isDefectLogged) {
+      isDefectLogged = true;
+      LOGGER.warn(
+          "A search by {} does not find the document with _seq_no {} of index shard {}; such documents are corrupt",
+          document.defectiveField(),
+          document.seqNo(),
+          indexShard);
+    }
+    return new Row(
+        document.seqNo(),
+        computeRowId(indexShard, document.id()),
+        hashText(document.id()),
+        document.sourceShard(),
+        content.position(),
+        content.hash(),
+        document.defectiveField() != null,
+        document.mismatch(),
+        document.computeChecksum(),
+        document.json().length);
+  }
+
+  RowFields hashFields(Document document) {
+    RowFields fields = jsonHasher.hashFields(document.json(), 0, document.json().length);
+    String defectiveField = document.defectiveField();
+    return defectiveField == null
+        ? fields
+        : fields.withField(defectiveField, ExpiringHashes.alterContent(0));
+  }
+
+  /** Makes the sink hold {@code row} under {@code rowId}, or nothing if it is null. */
+  void emitRow(KeyId rowId, @Nullable Row row, CopySink sink) {
+    Row next = row != null && sourceShards.contains(row.sourceShard()) ? row : null;
+    Row previous = next == null ? emittedRows.remove(rowId) : emittedRows.put(rowId, next);
+    if (Objects.equals(previous, next)) {
+      return;
+    }
+    if (previous != null) {
+      countMismatch(previous, -1);
+      if (next == null || next.sourceShard() != previous.sourceShard()) {
+        sink.deleteRow(previous.sourceShard(), rowId);
+      }
+    }
+    if (next != null) {
+      countMismatch(next, 1);
+      long rowHash =
+          next.isDamaged() ? ExpiringHashes.alterContent(next.contentHash()) : next.contentHash();
+      sink.putRow(next.sourceShard(), rowId, next.key(), next.position(), rowHash);
+    }
+  }
+
+  /** Reports the source shards that hold a document which cannot be judged. */
+  void reportMismatches(CopySink sink) throws IOException {
+    for (Mismatch mismatch : rowCountsByMismatch.keySet()) {
+      sink.markMisconfigured(mismatch.sourceShard(), mismatch.detail());
+    }
+  }
+
+  void reportFailure(IOException failure, CopySink sink) throws IOException {
+    String detail = String.valueOf(failure.getMessage());
+    for (int shard : sourceShards) {
+      if (failure instanceof ConfigurationMismatchException) {
+        sink.markMisconfigured(shard, detail);
+      } else {
+        sink.markUnavailable(shard, detail);
+      }
+    }
+  }
+
+  private void countMismatch(Row row, int increment) {
+    String detail = row.mismatch();
+    if (detail != null) {
+      rowCountsByMismatch.merge(
+          new Mismatch(row.sourceShard(), detail),
+          increment,
+          (count, _) -> count + increment == 0 ? null : count + increment);
+    }
+  }
+
+  private KeyId hashText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return hasher.hashKey(bytes, 0, bytes.length);
+  }
+}

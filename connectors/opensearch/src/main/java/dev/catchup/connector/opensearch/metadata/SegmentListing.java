@@ -1,0 +1,57 @@
+package dev.catchup.connector.opensearch.metadata;
+
+import dev.catchup.connector.opensearch.http.RestClient;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The segments of an index, fetched on first use. Create it after the statistics were fetched. */
+public final class SegmentListing {
+  private final RestClient client;
+  private final String index;
+  private @Nullable JsonNode shards;
+
+  public SegmentListing(RestClient client, String index) {
+    this.client = client;
+    this.index = index;
+  }
+
+  /**
+   * Returns whether searches see all that had left the indexing buffer at {@code stats}. Otherwise
+   * a new document is in a segment that is not searched, or a deleted one is still counted.
+   */
+  public boolean areSegmentsSearchable(ReplicaStats stats) throws IOException {
+    if (shards == null) {
+      shards =
+          client
+              .fetchJson(IndexSettings.formatPath(index) + "/_segments")
+              .path("indices")
+              .path(index)
+              .path("shards");
+    }
+    return shards
+        .path(Integer.toString(stats.replica().shard()))
+        .valueStream()
+        .filter(node -> ReplicaStats.getNodeId(node).equals(stats.replica().node()))
+        .anyMatch(node -> showsAllDocuments(node.path("segments"), stats));
+  }
+
+  private static boolean showsAllDocuments(JsonNode segments, ReplicaStats stats) {
+    long searchedCount = 0;
+    long searchedGeneration = -1;
+    long hiddenGeneration = -1;
+    for (JsonNode segment : segments) {
+      long liveCount = segment.required("num_docs").asLong();
+      long generation = segment.required("generation").asLong();
+      if (segment.required("search").asBoolean()) {
+        searchedCount += liveCount;
+        searchedGeneration = Math.max(searchedGeneration, generation);
+      } else if (liveCount > 0 && (stats.isCommitted() || !segment.path("committed").asBoolean())) {
+        // An outdated commit is ignored, because it lists segments that deletes have since emptied.
+        hiddenGeneration = Math.max(hiddenGeneration, generation);
+      }
+    }
+    // A segment that has been merged is older than a searched one.
+    return searchedCount == stats.documentCount() && hiddenGeneration <= searchedGeneration;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.catchup.connector.opensearch.search;
+
+import dev.catchup.connector.opensearch.http.StatusException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Lists documents with their sizes before any is fetched. OpenSearch stores no sizes, so a script
+ * measures each document, of which the node then holds one at a time. Confined to one thread.
+ */
+final class DocumentLister {
+  /** The documents by ascending sequence number, and whether the query may match later ones. */
+  record Listing(List<DocumentSize> documents, boolean isTruncated) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DocumentLister.class);
+  private static final String SIZE_SCRIPT =
+      ", \"script_fields\": {\"size\": {\"script\": \"params._source.toString().length()\"}}";
+
+  /** Stands for the size on a cluster that refuses scripts, and gives pages of 16 documents. */
+  private static final int ASSUMED_BYTE_COUNT = 256 << 10;
+
+  /** Bounds the time of a listing, in which the node parses every listed document. */
+  private static final long TARGET_BYTE_COUNT = 64 << 20;
+
+  private static final int MAX_LIMIT = 4000;
+  private static final int LIMIT_FACTOR = 4;
+
+  private int limit = 64;
+  private boolean areScriptsAllowed = true;
+
+  Listing listDocuments(PointInTime pointInTime, String query) throws IOException {
+    int requestedCount = limit;
+    JsonNode hits;
+    try {
+      hits =
+          pointInTime
+              .sendSearch(
+                  """
+              "query": %s, "size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false%s
+              """
+                      .formatted(query, requestedCount, areScriptsAllowed ? SIZE_SCRIPT : ""))
+              .requiredAt("/hits/hits");
+    } catch (IOException e) {
+      if (areScriptsAllowed && isScriptRefusal(e)) {
+        LOGGER.warn(
+            "Cannot measure documents, and so reads them in small pages: {}", e.getMessage());
+        areScriptsAllowed = false;
+        return listDocuments(pointInTime, query);
+      }
+      // The same listing might time out again.
+      limit = Math.ceilDiv(limit, LIMIT_FACTOR);
+      throw e;
+    }
+    List<DocumentSize> documents =
+        hits.valueStream()
+            .map(
+                hit ->
+                    new DocumentSize(
+                        hit.requiredAt("/sort/0").asLong(),
+                        hit.at("/fields/size/0").asInt(ASSUMED_BYTE_COUNT)))
+            .toList();
+    boolean isTruncated = documents.size() == requestedCount;
+    if (isTruncated) {
+      long byteCount = documents.stream().mapToLong(DocumentSize::byteCount).sum();
+      limit =
+          Math.clamp(
+              TARGET_BYTE_COUNT * requestedCount / (byteCount + 1),
+              1,
+              Math.min(MAX_LIMIT, LIMIT_FACTOR * requestedCount));
+    }
+    return new Listing(documents, isTruncated);
+  }
+
+  private static boolean isScriptRefusal(IOException failure) {
+    return failure instanceof StatusException status
+        && status.getStatusCode() == HttpURLConnection.HTTP_BAD_REQUEST
+        && String.valueOf(status.getMessage()).contains("script");
+  }
+}

@@ -1,0 +1,47 @@
+package dev.catchup.connector.opensearch.search;
+
+import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.http.StatusException;
+import dev.catchup.connector.opensearch.metadata.IndexSettings;
+import dev.catchup.connector.opensearch.metadata.Replica;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import tools.jackson.databind.JsonNode;
+
+/** An unchanging view of one replica, so that a concurrent update never looks like a delete. */
+record PointInTime(RestClient client, String id) {
+  /** The cluster releases a point in time that was unused for this long, as after a crash. */
+  private static final String KEEP_ALIVE = "1m";
+
+  static PointInTime createPointInTime(RestClient client, Replica replica) throws IOException {
+    String path =
+        "%s/_search/point_in_time?keep_alive=%s&allow_partial_pit_creation=false&%s"
+            .formatted(
+                IndexSettings.formatPath(replica.index()), KEEP_ALIVE, replica.formatPreference());
+    return new PointInTime(
+        client, client.sendRequest("POST", path, "").required("pit_id").asString());
+  }
+
+  /**
+   * Runs a search whose body has {@code members}. It has no filter_path, which would parse and
+   * rewrite each _source, and round its numbers.
+   */
+  JsonNode sendSearch(String members) throws IOException {
+    return client.sendRequest(
+        "POST",
+        "/_search?allow_partial_search_results=false",
+        "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": false, %s}"
+            .formatted(id, KEEP_ALIVE, members));
+  }
+
+  /** Returns false if the cluster may still hold the point in time. */
+  boolean tryDelete() {
+    try {
+      client.sendOnce("DELETE", "/_search/point_in_time", "{\"pit_id\": [\"" + id + "\"]}");
+      return true;
+    } catch (IOException e) {
+      return e instanceof StatusException status
+          && status.getStatusCode() == HttpURLConnection.HTTP_NOT_FOUND;
+    }
+  }
+}

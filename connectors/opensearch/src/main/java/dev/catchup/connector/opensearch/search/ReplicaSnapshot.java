@@ -1,0 +1,142 @@
+package dev.catchup.connector.opensearch.search;
+
+import dev.catchup.connector.opensearch.document.Document;
+import dev.catchup.connector.opensearch.document.DocumentFormat;
+import dev.catchup.connector.opensearch.document.DocumentParser;
+import dev.catchup.connector.opensearch.http.RestClient;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The searches of one replica at one point in time. Each response is bounded in bytes. */
+public final class ReplicaSnapshot implements AutoCloseable {
+  private final PointInTime pointInTime;
+  private final String index;
+  private final DocumentFormat format;
+  private final DocumentLister lister;
+  private final Runnable closeAction;
+  private @Nullable DocumentParser parser;
+
+  ReplicaSnapshot(
+      PointInTime pointInTime,
+      String index,
+      DocumentFormat format,
+      DocumentLister lister,
+      Runnable closeAction) {
+    this.pointInTime = pointInTime;
+    this.index = index;
+    this.format = format;
+    this.lister = lister;
+    this.closeAction = closeAction;
+  }
+
+  /** Passes the documents in {@code ranges} to {@code consumer} by ascending sequence number. */
+  public void scanDocuments(List<SeqNoRange> ranges, Consumer<Document> consumer)
+      throws IOException {
+    SeqNoRange window = SeqNoRange.ALL;
+    while (true) {
+      DocumentLister.Listing listing =
+          lister.listDocuments(
+              pointInTime,
+              "{\"bool\": {\"filter\": [%s, %s]}}"
+                  .formatted(
+                      SeqNoRange.formatQuery(ranges), SeqNoRange.formatQuery(List.of(window))));
+      List<DocumentSize> documents = listing.documents();
+      fetchDocuments(documents, consumer);
+      if (listing.isTruncated()) {
+        // Without an upper bound, the server would sort all remaining documents for every listing.
+        long start = documents.getLast().seqNo() + 1;
+        window = new SeqNoRange(start, start + 8 * (start - documents.getFirst().seqNo()));
+      } else if (window.end() < Long.MAX_VALUE) {
+        window = new SeqNoRange(window.end(), Long.MAX_VALUE);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Passes those of {@code documents} that are still live to {@code consumer}, in their order. */
+  public void fetchDocuments(List<DocumentSize> documents, Consumer<Document> consumer)
+      throws IOException {
+    for (LongList page : DocumentSize.splitIntoPages(documents)) {
+      fetchHits(formatQuery(page), page.size()).forEach(consumer);
+    }
+  }
+
+  /** Unlike a real-time get, this causes no refresh, and needs no routing value. */
+  public List<Document> fetchDocumentsWithId(String id) throws IOException {
+    return fetchHits(
+        RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", List.of(id)))), 1);
+  }
+
+  /** Passes the IDs of those of {@code documents} that are still live to {@code consumer}. */
+  public void fetchIds(List<DocumentSize> documents, Consumer<String> consumer) throws IOException {
+    for (LongList page : DocumentSize.splitIntoPages(documents)) {
+      String request =
+          "\"query\": %s, \"size\": %d, \"_source\": false"
+              .formatted(formatQuery(page), page.size());
+      for (JsonNode hit : pointInTime.sendSearch(request).requiredAt("/hits/hits")) {
+        consumer.accept(hit.required("_id").asString());
+      }
+    }
+  }
+
+  /** Returns the nonempty buckets of {@code ranges} by their start, a multiple of {@code width}. */
+  public Map<Long, SeqNoRange.Summary> summarizeBuckets(List<SeqNoRange> ranges, long width)
+      throws IOException {
+    String request =
+        """
+        "query": %s, "size": 0, "aggs": {"ranges": {
+          "histogram": {"field": "_seq_no", "interval": %s, "min_doc_count": 1},
+          "aggs": {"sum": {"sum": {"field": "_seq_no"}}}}}
+        """
+            .formatted(SeqNoRange.formatQuery(ranges), width);
+    Map<Long, SeqNoRange.Summary> summaries = new HashMap<>();
+    for (JsonNode bucket :
+        pointInTime.sendSearch(request).requiredAt("/aggregations/ranges/buckets")) {
+      // A sum above 2^53 is rounded, which only makes the caller compare narrower buckets.
+      summaries.put(
+          (long) bucket.required("key").asDouble(),
+          new SeqNoRange.Summary(
+              bucket.required("doc_count").asLong(),
+              (long) bucket.requiredAt("/sum/value").asDouble()));
+    }
+    return summaries;
+  }
+
+  @Override
+  public void close() {
+    closeAction.run();
+  }
+
+  private List<Document> fetchHits(String query, int maxCount) throws IOException {
+    if (parser == null) {
+      // Read after the point in time, so that it has every dynamically mapped field of the hits.
+      parser = DocumentParser.fetchMapping(pointInTime.client(), index, format);
+    }
+    String request =
+        """
+        "query": {"bool": {"filter": %s, "should": %s}}, "size": %d, "sort": "_doc",
+        "seq_no_primary_term": true, "version": true
+        """
+            .formatted(query, parser.getProbes(), maxCount);
+    List<Document> documents = new ArrayList<>();
+    for (JsonNode hit : pointInTime.sendSearch(request).requiredAt("/hits/hits")) {
+      documents.add(parser.parseHit(hit));
+    }
+    documents.sort(Comparator.comparingLong(Document::seqNo));
+    return documents;
+  }
+
+  private static String formatQuery(LongList seqNos) {
+    return "{\"terms\": {\"_seq_no\": " + Arrays.toString(seqNos.toLongArray()) + "}}";
+  }
+}

@@ -1,0 +1,83 @@
+package dev.catchup.connector.opensearch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import tools.jackson.databind.JsonNode;
+
+/** Gives each test one index of the shared cluster, and readers of it. */
+abstract class IndexTestBase {
+  final TestCluster cluster = TestCluster.INSTANCE;
+  Projection projection = Projection.WHOLE_DOCUMENT;
+  String index;
+
+  private final List<CopyFollower> followers = new ArrayList<>();
+
+  @AfterEach
+  void deleteIndex() throws Exception {
+    for (CopyFollower follower : followers) {
+      follower.close();
+    }
+    if (index != null) {
+      sendRequest("DELETE", "", "");
+    }
+  }
+
+  JsonNode sendRequest(String method, String path, String body) throws Exception {
+    return cluster.sendRequest(method, "/" + index + path, body);
+  }
+
+  void declareFields(FieldType type, String... names) {
+    projection =
+        new Projection(
+            null, null, Stream.of(names).map(name -> new FieldDeclaration(name, type)).toList());
+  }
+
+  CopyFollower followIndex(String name, Map<String, ?> options) throws Exception {
+    var follower =
+        new CopyFollower(
+            cluster.configureCopy(name, options, projection.getFields()),
+            Set.of(0),
+            Hashers.createRowHasher(projection, 1));
+    followers.add(follower);
+    follower.readChanges();
+    return follower;
+  }
+
+  static List<Row> readRows(CopyFollower follower) throws IOException {
+    follower.readChanges();
+    return follower.getSink().getRows(0);
+  }
+
+  /** Returns the row that a source agent expects for {@code json}. */
+  Row createRow(String id, String json) {
+    RowHasher hasher = Hashers.createRowHasher(projection, 1);
+    byte[] key = id.getBytes(UTF_8);
+    byte[] bytes = json.getBytes(UTF_8);
+    long hash = hasher.createJsonRowHasher("", new BitSet()).hashRow(bytes, 0, bytes.length).hash();
+    return new Row(hasher.hashKey(key, 0, key.length), Positions.NONE, hash);
+  }
+
+  void assertMismatch(Map<String, ?> options, String... expectedTexts) {
+    assertThatThrownBy(() -> followIndex(index, options))
+        .isInstanceOf(ConfigurationMismatchException.class)
+        .hasMessageContainingAll(expectedTexts);
+  }
+}

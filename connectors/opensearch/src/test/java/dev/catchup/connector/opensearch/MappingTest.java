@@ -1,0 +1,207 @@
+package dev.catchup.connector.opensearch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.spi.FieldType;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks what the mapping and the settings of an index make of its documents. */
+class MappingTest extends IndexTestBase {
+  private enum Outcome {
+    INTACT,
+    CORRUPT,
+    MISMATCH
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"type": "keyword", "ignore_above": 3}                   | "abc"       | INTACT
+          {"type": "keyword", "ignore_above": 3}                   | "abcd"      | CORRUPT
+          {"type": "keyword", "ignore_above": 3}                   | ["a", 1234] | CORRUPT
+          {"type": "keyword", "index": false}                      | "a"         | INTACT
+          {"type": "date", "index": false}                         | 1           | INTACT
+          {"type": "long", "index": false, "doc_values": false}    | 1           | MISMATCH
+          {"type": "text", "index": false}                         | "a"         | MISMATCH
+          {"type": "text", "index": false}                         | null        | INTACT
+          {"type": "long", "ignore_malformed": true}               | "a"         | CORRUPT
+          {"type": "long"}                                         | ""          | INTACT
+          {"type": "object", "enabled": false}                     | {"a": 1}    | MISMATCH
+          {"type": "object", "dynamic": false}                     | {"a": 1}    | MISMATCH
+          {"type": "nested"}                                       | [{"a": 1}]  | INTACT
+          {"type": "flat_object"}                                  | {"a": 1}    | INTACT
+          {"type": "geo_point"}                                    | {"lat": 1, "lon": 2}      | INTACT
+          {"type": "double"}                                       | 0.12345678901234567890123 | INTACT
+          """)
+  void judgesWhetherValueIsSearchable(String mapping, String value, Outcome expectedOutcome)
+      throws Exception {
+    index = createIndex("{\"properties\": {\"f\": %s}}".formatted(mapping));
+    String json = "{\"f\": %s}".formatted(value);
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    if (expectedOutcome == Outcome.MISMATCH) {
+      assertMismatch(Map.of(), "[f]", "stored_only_fields");
+    } else {
+      List<Row> rows = readRows(followIndex(index, Map.of()));
+      assertThat(rows).hasSize(1);
+      assertThat(rows.contains(createRow("1", json))).isEqualTo(expectedOutcome == Outcome.INTACT);
+    }
+    assertThat(readRows(followIndex(index, Map.of("stored_only_fields", List.of("f")))))
+        .containsExactly(createRow("1", json));
+  }
+
+  @Test
+  void reportsValueWrittenBeforeItsFieldWasMapped() throws Exception {
+    index = cluster.createIndex("{\"mappings\": {\"dynamic\": false}}");
+    String json = "{\"f\": \"\"}";
+    sendRequest("PUT", "/_doc/before?refresh", json);
+    sendRequest("PUT", "/_mapping", "{\"properties\": {\"f\": {\"type\": \"text\"}}}");
+    sendRequest("PUT", "/_doc/after?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .hasSize(2)
+        .contains(createRow("after", json))
+        .doesNotContain(createRow("before", json));
+  }
+
+  @Test
+  void judgesDeclaredPathsOnlyInEitherSpelling() throws Exception {
+    index =
+        createIndex(
+            "{\"dynamic\": false, \"properties\": {\"event.action\": {\"type\": \"keyword\", \"ignore_above\": 4}}}");
+    declareFields(FieldType.STRING, "event.action");
+    sendRequest("PUT", "/_doc/nested", "{\"event\": {\"action\": \"open\", \"unmapped\": 1}}");
+    sendRequest("PUT", "/_doc/dotted", "{\"event.action\": \"open\"}");
+    sendRequest("PUT", "/_doc/long?refresh", "{\"event\": {\"action\": \"close\"}}");
+
+    CopyFollower follower = followIndex(index, Map.of());
+
+    assertThat(readRows(follower))
+        .hasSize(3)
+        .contains(
+            createRow("nested", "{\"event.action\": \"open\"}"),
+            createRow("dotted", "{\"event\": {\"action\": \"open\"}}"))
+        .doesNotContain(createRow("long", "{\"event\": {\"action\": \"close\"}}"));
+    assertThat(
+            follower
+                .getReader()
+                .readRecord(0, "long".getBytes(UTF_8))
+                .getFirst()
+                .hashesByName()
+                .get("event.action"))
+        .isNotEqualTo(createRow("long", "{\"event\": {\"action\": \"close\"}}").rowHash());
+  }
+
+  @Test
+  void readsPositionAndShardFromDottedPaths() throws Exception {
+    index = createIndex("{}");
+    sendRequest(
+        "PUT", "/_doc/1?refresh", "{\"v\": 1, \"kafka\": {\"offset\": 7, \"partition\": 0}}");
+    Row expectedRow = createRow("1", "{\"v\": 1}");
+
+    assertThat(
+            readRows(
+                followIndex(
+                    index,
+                    Map.of("position_field", "kafka.offset", "shard_field", "kafka.partition"))))
+        .containsExactly(new Row(expectedRow.key(), 7, expectedRow.rowHash()));
+    assertMismatch(Map.of("shard_field", "partition"), "shard_field is partition");
+  }
+
+  /** As a pattern, the name would match more fields than a query may have clauses. */
+  @Test
+  void neverSendsFieldNameAsPattern() throws Exception {
+    index = createIndex("{}");
+    String json =
+        IntStream.range(0, 60)
+            .mapToObj(i -> "\"%s\": 1".formatted("*".repeat(i + 1)))
+            .collect(Collectors.joining(",", "{", "}"));
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+  }
+
+  @Test
+  void refusesIndexWithoutSource() throws Exception {
+    index = createIndex("{\"_source\": {\"enabled\": false}}");
+
+    assertMismatch(Map.of(), "does not store _source");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"excludes\": [\"user\"]}",
+        "{\"excludes\": [\"*.name\"]}",
+        "{\"includes\": [\"title\", \"user.id\"]}"
+      })
+  void auditsOnlyFieldsThatSourceKeeps(String filter) throws Exception {
+    index = createIndex("{\"_source\": %s}".formatted(filter));
+    String json = "{\"title\": \"a\", \"user\": {\"name\": \"b\"}}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertMismatch(Map.of(), filter.replace(" ", ""), "declare the fields");
+    declareFields(FieldType.STRING, "title", "user.name");
+    assertMismatch(Map.of(), "omits [user.name]");
+    declareFields(FieldType.JSON, "user");
+    assertMismatch(Map.of(), "omits [user]");
+    declareFields(FieldType.STRING, "title");
+    assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default_pipeline", "final_pipeline"})
+  void namesMemberThatIngestPipelineAdds(String setting) throws Exception {
+    cluster.sendRequest(
+        "PUT",
+        "/_ingest/pipeline/stamp",
+        "{\"processors\": [{\"set\": {\"field\": \"ingested_at\", \"value\": \"{{_ingest.timestamp}}\"}}]}");
+    index = cluster.createIndex("{\"settings\": {\"%s\": \"stamp\"}}".formatted(setting));
+    String json = "{\"title\": \"a\"}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertMismatch(Map.of(), "pipeline stamp", "[ingested_at]", "declare the fields");
+    declareFields(FieldType.STRING, "title");
+    assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+  }
+
+  @Test
+  void reportsDocumentUnderWrongRoutingValue() throws Exception {
+    index =
+        cluster.createIndex(
+            "{\"settings\": {\"number_of_shards\": 2}, \"mappings\": {\"_routing\": {\"required\": true}}}");
+    String json = "{\"tenant\": {\"id\": 7}}";
+    sendRequest("PUT", "/_doc/right?refresh&routing=7", json);
+    sendRequest("PUT", "/_doc/wrong?refresh&routing=8", json);
+
+    assertMismatch(Map.of(), "requires routing", "routing_field");
+    assertMismatch(Map.of("routing_field", "tenant_id"), "routing_field is tenant_id");
+    CopyFollower follower = followIndex(index, Map.of("routing_field", "tenant.id"));
+    assertThat(readRows(follower))
+        .hasSize(2)
+        .contains(createRow("right", json))
+        .doesNotContain(createRow("wrong", json));
+    assertThat(
+            follower.getReader().readRecord(0, "wrong".getBytes(UTF_8)).getFirst().hashesByName())
+        .containsKey("_routing");
+    assertThat(readRows(followIndex(index, Map.of("routing_field", "_routing"))))
+        .contains(createRow("wrong", json));
+  }
+
+  private String createIndex(String mappings) throws Exception {
+    return cluster.createIndex(
+        "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": %s}".formatted(mappings));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.catchup.connector.opensearch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.CopyFollower;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks that a write which no search shows yet is never claimed. */
+class RefreshTest extends IndexTestBase {
+  private static final String DEFAULT_INTERVAL = "cluster.default.index.refresh_interval";
+
+  @AfterEach
+  void resetDefaultInterval() throws Exception {
+    cluster.updateSetting(DEFAULT_INTERVAL, "null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, 2, {}, 2", "PUT, 1, {}, 1", "DELETE, 1, '', 0"})
+  void claimsNoWriteBeforeItsRefresh(String method, String id, String body, int rowCount)
+      throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"refresh_interval\": -1}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+    CopyFollower follower = followIndex(index, Map.of());
+    sendRequest(method, "/_doc/" + id, body);
+    long writeNanos = System.nanoTime();
+
+    // A flush empties the indexing buffer, but makes nothing searchable.
+    for (String action : List.of("/_search", "/_flush", "/_search")) {
+      sendRequest("POST", action, "");
+      assertThat(readRows(follower)).hasSize(1);
+      assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).as(action).isFalse();
+    }
+
+    sendRequest("POST", "/_refresh", "");
+    assertThat(readRows(follower)).hasSize(rowCount);
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+  }
+
+  @Test
+  void waitsForRefreshUnderClusterDefaultInterval() throws Exception {
+    cluster.updateSetting(DEFAULT_INTERVAL, "\"1h\"");
+    index = cluster.createIndex("{\"settings\": {\"number_of_shards\": 2}}");
+    sendRequest("PUT", "/_doc/1", "{}");
+    sendRequest("POST", "/_flush", "");
+    long writeNanos = System.nanoTime();
+    CopyFollower follower = followIndex(index, Map.of());
+
+    // The index API still reports an interval of 1 s.
+    while (System.nanoTime() - writeNanos < TimeUnit.SECONDS.toNanos(3)) {
+      assertThat(readRows(follower)).isEmpty();
+      assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+    }
+    assertThat(follower.getReader().getReorderingWindow()).hasHours(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 60s, PT0S", "2, 60s, PT1M"})
+  void reordersWritesOnlyBetweenIndexShards(
+      int shardCount, String interval, Duration expectedWindow) throws Exception {
+    index =
+        cluster.createIndex(
+            "{\"settings\": {\"number_of_shards\": %d, \"refresh_interval\": \"%s\"}}"
+                .formatted(shardCount, interval));
+
+    assertThat(followIndex(index, Map.of()).getReader().getReorderingWindow())
+        .isEqualTo(expectedWindow);
+  }
+
+  @Test
+  void claimsNoHiddenWriteOfSearchIdleShard() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"search.idle.after\": \"0s\"}}");
+    CopyFollower follower = followIndex(index, Map.of());
+    sendRequest("PUT", "/_doc/1", "{}");
+    sendRequest("POST", "/_flush", "");
+    long writeNanos = System.nanoTime();
+
+    follower.readUntil(
+        () -> assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue());
+
+    assertThat(follower.getSink().getRows(0)).containsExactly(createRow("1", "{}"));
+  }
+
+  @Test
+  void claimsAllWritesOfIdleIndexAtFirstRead() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"refresh_interval\": -1}}");
+    for (int id = 1; id <= 2; id++) {
+      sendRequest("PUT", "/_doc/" + id, "{}");
+      sendRequest("POST", "/_flush", "");
+    }
+    sendRequest("DELETE", "/_doc/2?refresh", "");
+    long writeNanos = System.nanoTime();
+
+    assertThat(followIndex(index, Map.of()).getReader().hasReadWritesBefore(writeNanos)).isTrue();
+  }
+}

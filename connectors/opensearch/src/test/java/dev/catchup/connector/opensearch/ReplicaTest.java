@@ -1,0 +1,134 @@
+package dev.catchup.connector.opensearch;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.catchup.connector.contract.CopyFollower;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Checks that every replica which serves searches is audited. */
+class ReplicaTest extends IndexTestBase {
+  @Test
+  void findsDamageInOneReplicaOnly() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"number_of_replicas\": 1}}");
+    // Random upper-case text is stored without compression, and occurs in no lower-case term.
+    String title =
+        new Random(1)
+            .ints(2000, 'A', 'Z')
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining());
+    String json = "{\"title\": \"" + title + "\"}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+    CopyFollower primary = followIndex(index, Map.of("replica", 0));
+    CopyFollower replica = followIndex(index, Map.of("replica", 1));
+    CopyFollower all = followIndex(index, Map.of());
+    assertThat(readRows(all)).containsExactly(createRow("1", json));
+    assertThat(readRows(replica)).containsExactly(createRow("1", json));
+
+    corruptReplicaText(title.substring(1000, 1012));
+
+    for (CopyFollower follower : List.of(primary, replica, all)) {
+      follower.completeScrubPass();
+    }
+    assertThat(readRows(primary)).containsExactly(createRow("1", json));
+    assertThat(readRows(replica)).hasSize(1).doesNotContain(createRow("1", json));
+    assertThat(readRows(all)).hasSize(1).doesNotContain(createRow("1", json));
+    assertThatIOException()
+        .isThrownBy(() -> followIndex(index, Map.of("replica", 2)))
+        .withMessageContaining("replica 2 of shard 0");
+  }
+
+  @Test
+  void followsReplicasThatComeAndGoWithoutReset() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"number_of_replicas\": 0}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+    CopyFollower follower = followIndex(index, Map.of());
+    long rowCallCount = follower.getSink().getRowCallCount();
+
+    // The third replica has no node, as on a cluster whose status is yellow.
+    sendRequest("PUT", "/_settings", "{\"number_of_replicas\": 2}");
+    cluster.sendRequest("GET", "/_cluster/health/" + index + "?wait_for_active_shards=2", "");
+    assertThat(readRows(follower)).containsExactly(createRow("1", "{}"));
+    sendRequest("PUT", "/_settings", "{\"number_of_replicas\": 0}");
+
+    follower.readUntil(
+        () -> assertThat(follower.getSink().getRowCallCount()).isEqualTo(rowCallCount));
+  }
+
+  @Test
+  void showsOldestStateUntilEveryReplicaHasRefreshed() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"refresh_interval\": -1}}");
+    sendRequest("PUT", "/_doc/updated", "{\"v\": 1}");
+    sendRequest("PUT", "/_doc/deleted?refresh", "{}");
+    CopyFollower follower = followIndex(index, Map.of());
+    sendRequest("PUT", "/_doc/updated", "{\"v\": 2}");
+    sendRequest("PUT", "/_doc/inserted", "{}");
+    sendRequest("DELETE", "/_doc/deleted", "");
+    long writeNanos = System.nanoTime();
+
+    sendRequest("GET", "/_doc/updated?realtime=false&refresh=true&preference=_primary", "");
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(readRows(follower))
+          .containsExactlyInAnyOrder(
+              createRow("updated", "{\"v\": 1}"), createRow("deleted", "{}"));
+    }
+    assertThat(readRows(followIndex(index, Map.of("replica", 0))))
+        .contains(createRow("inserted", "{}"));
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+    sendRequest("POST", "/_refresh", "");
+    assertThat(readRows(follower))
+        .containsExactlyInAnyOrder(createRow("updated", "{\"v\": 2}"), createRow("inserted", "{}"));
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+  }
+
+  @Test
+  void claimsWriteOnceItsSegmentHasReachedEveryReplica() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"replication.type\": \"SEGMENT\"}}");
+    CopyFollower follower = followIndex(index, Map.of());
+    for (int count = 1; count <= 3; count++) {
+      sendRequest("PUT", "/_doc/" + count + "?refresh", "{}");
+      long writeNanos = System.nanoTime();
+
+      follower.readUntil(
+          () -> assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue());
+
+      assertThat(follower.getSink().getRows(0))
+          .hasSize(count)
+          .contains(createRow("" + count, "{}"));
+      assertThat(sendRequest("GET", "/_count?preference=_replica", "").path("count").asInt())
+          .isEqualTo(count);
+    }
+    assertMismatch(Map.of("replica", 1), "segment replication");
+  }
+
+  private void corruptReplicaText(String text) throws Exception {
+    JsonNode shard =
+        cluster.sendRequest("GET", "/_cat/shards/" + index + "?format=json&s=prirep", "").get(1);
+    List<Path> files;
+    try (Stream<Path> paths =
+        Files.walk(cluster.getDirectory().resolve(shard.path("node").asString()))) {
+      String uuid = sendRequest("GET", "/_settings", "").findValue("uuid").asString();
+      files = paths.filter(path -> path.toString().matches(".*" + uuid + "/0/index/_.*")).toList();
+    }
+    for (Path file : files) {
+      int offset = Files.readString(file, ISO_8859_1).indexOf(text);
+      if (offset >= 0) {
+        try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+          output.seek(offset);
+          output.write('0');
+        }
+      }
+    }
+  }
+}

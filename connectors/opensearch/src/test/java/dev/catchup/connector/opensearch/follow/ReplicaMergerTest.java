@@ -1,0 +1,134 @@
+package dev.catchup.connector.opensearch.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.RecordingCopySink;
+import dev.catchup.connector.opensearch.document.Document;
+import dev.catchup.connector.opensearch.metadata.Replica;
+import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.projection.Hashers;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Models replicas that lose an operation, which no request to a real cluster brings about. */
+class ReplicaMergerTest {
+  private static final int KEY_COUNT = 5;
+
+  private record Operation(int key, boolean isDelete) {}
+
+  private final RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
+  private final RowEmitter emitter = new RowEmitter(Set.of(0), hasher, "");
+  private final ReplicaMerger merger = new ReplicaMerger(emitter);
+  private final RecordingCopySink sink = new RecordingCopySink();
+  private final List<Operation> log = new ArrayList<>();
+  private final List<ReplicaFollower> replicas =
+      Stream.of("a", "b", "c")
+          .map(node -> new ReplicaFollower(createStats(node, -1), emitter, merger::markChanged))
+          .toList();
+  private final Set<Long> intactHashes = new HashSet<>();
+
+  @BeforeEach
+  void resetShard() {
+    emitter.resetShards(sink);
+  }
+
+  @Test
+  void neverReportsDamageWhileReplicasRefreshIndependently() throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < 5000; round++) {
+      for (ReplicaFollower replica : replicas) {
+        while (random.nextBoolean()) {
+          log.add(new Operation(random.nextInt(KEY_COUNT), random.nextInt(3) == 0));
+        }
+        if (random.nextInt(3) == 0) {
+          refreshReplica(replica, -1);
+        }
+      }
+      assertThat(countDamagedRows()).as("damaged rows in round %d", round).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, false",
+    "2, 1, false",
+    "0, 0, false",
+    "2, 0, false",
+    "0, 0, true",
+    "2, 0, true"
+  })
+  void reportsOperationThatOneReplicaLost(int replicaIndex, int key, boolean isDelete)
+      throws IOException {
+    log.add(new Operation(0, false));
+    log.add(new Operation(key, isDelete));
+    replicas.forEach(
+        replica -> refreshReplica(replica, replica.equals(replicas.get(replicaIndex)) ? 1 : -1));
+    assertThat(countDamagedRows()).isOne();
+
+    log.add(new Operation(key, false));
+    replicas.forEach(replica -> refreshReplica(replica, -1));
+    assertThat(countDamagedRows()).isZero();
+  }
+
+  /** Makes {@code replica} show the whole log, except the operation {@code lostSeqNo}. */
+  private void refreshReplica(ReplicaFollower replica, int lostSeqNo) {
+    Map<Integer, Integer> lastSeqNosByKey = new HashMap<>();
+    for (int seqNo = (int) replica.getRefreshTracker().getSearchableCheckpoint() + 1;
+        seqNo < log.size();
+        seqNo++) {
+      if (seqNo != lostSeqNo) {
+        lastSeqNosByKey.put(log.get(seqNo).key(), seqNo);
+      }
+    }
+    lastSeqNosByKey.forEach(
+        (key, seqNo) -> {
+          byte[] json = ("{\"v\": " + seqNo + "}").getBytes(UTF_8);
+          Row row = emitter.createRow(0, new Document(seqNo, key.toString(), 0, json, null, null));
+          Row previous = replica.getTable().findRow(row.rowId());
+          if (!log.get(seqNo).isDelete()) {
+            intactHashes.add(row.contentHash());
+            replica.getTable().putRow(row);
+            merger.markChanged(row.rowId());
+          } else if (previous != null) {
+            replica.getTable().removeRow(previous.seqNo());
+            merger.markChanged(row.rowId());
+          }
+        });
+    replica
+        .getRefreshTracker()
+        .addSample(
+            new RefreshTracker.Sample(0, createStats(replica.getReplica().node(), log.size() - 1)),
+            true,
+            -1);
+  }
+
+  private long countDamagedRows() throws IOException {
+    merger.emitRows(replicas, () -> log.size() - 1, sink);
+    return sink.getRows(0).stream().filter(row -> !intactHashes.contains(row.rowHash())).count();
+  }
+
+  private static ReplicaStats createStats(String node, long maxSeqNo) {
+    return new ReplicaStats(
+        new Replica("index", "uuid", 0, node, "a", "history"),
+        maxSeqNo,
+        maxSeqNo,
+        0,
+        0,
+        true,
+        false);
+  }
+}
