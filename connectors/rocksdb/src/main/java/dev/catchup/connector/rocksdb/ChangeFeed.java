@@ -30,6 +30,7 @@ final class ChangeFeed implements Closeable {
   private final Map<Long, TableFile> lostFiles = new HashMap<>();
   private WriterOptions options;
   private long lastSkippedSequence;
+  private boolean hadLoggedWrites;
 
   private ChangeFeed(
       Path directory,
@@ -76,6 +77,7 @@ final class ChangeFeed implements Closeable {
                 directory, schedule, manifest, manifest.getLogNumber(), state.nextSequence());
         opened = feed;
         feed.lastSkippedSequence = state.lastSkippedSequence();
+        feed.hadLoggedWrites = state.hasLoggedWrites();
         if (feed.identity.equals(checkpoint.identity()) && feed.wal.resumeAt(state.position())) {
           return feed;
         }
@@ -151,6 +153,16 @@ final class ChangeFeed implements Closeable {
     return wal.getNextSequence() - 1;
   }
 
+  /** Returns whether the newest write that any file shows went through the WAL. */
+  boolean isLastWriteLogged() {
+    return hasLoggedWrites() && getLastSequence() > lastSkippedSequence;
+  }
+
+  /** Returns the number of flushes of the default column family that this feed has seen. */
+  long getFlushCount() {
+    return manifest.getFlushCount();
+  }
+
   WriterOptions getOptions() {
     return options;
   }
@@ -165,7 +177,8 @@ final class ChangeFeed implements Closeable {
     return new ReaderCheckpoint(
         identity,
         manifest.getPosition(),
-        new WalTailer.State(wal.getPosition(), wal.getNextSequence(), lastSkippedSequence),
+        new WalTailer.State(
+            wal.getPosition(), wal.getNextSequence(), lastSkippedSequence, hasLoggedWrites()),
         schedule.getCurrentShards());
   }
 
@@ -174,6 +187,16 @@ final class ChangeFeed implements Closeable {
     try (manifest) {
       wal.close();
     }
+  }
+
+  /**
+   * The writer stores its options after it has created its first WAL file, and creates another only
+   * if that is not empty.
+   */
+  private boolean hasLoggedWrites() {
+    return hadLoggedWrites
+        || wal.hasReadOperation()
+        || manifest.getLogNumber() > StoreFiles.parseFileNumber(options.fileName());
   }
 
   private boolean isLost(TableFile file) {

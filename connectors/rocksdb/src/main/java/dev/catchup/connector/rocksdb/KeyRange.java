@@ -17,10 +17,14 @@ final class KeyRange {
     return new KeyRange(firstKey, computeSuccessor(lastKey));
   }
 
-  /** Covers the keys that start with {@code prefix}, which must be non-empty UTF-8. */
+  /** Covers the keys that start with {@code prefix}, which must start with UTF-8 text. */
   static KeyRange createForPrefix(byte[] prefix) {
-    byte[] end = prefix.clone();
-    end[end.length - 1]++; // UTF-8 has no byte 0xff, so this cannot overflow.
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) { // UTF-8 has no such byte, so this ends.
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
     return new KeyRange(prefix, end);
   }
 

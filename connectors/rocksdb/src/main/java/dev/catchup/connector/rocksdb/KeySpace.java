@@ -1,6 +1,8 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.Set;
@@ -12,13 +14,21 @@ final class KeySpace {
   private final @Nullable KeyLayout watermarkLayout;
   private final BitSet assignedShards = new BitSet();
 
-  KeySpace(KeyLayout rowLayout, @Nullable KeyLayout watermarkLayout, Set<Integer> shards)
+  /** What follows the shard's prefix in every row key of {@link #getRowRange}. */
+  private final byte[] rowKeyStart;
+
+  KeySpace(
+      KeyLayout rowLayout,
+      @Nullable KeyLayout watermarkLayout,
+      Set<Integer> shards,
+      byte[] rowKeyStart)
       throws IOException {
+    this.rowKeyStart = rowKeyStart;
     this.rowLayout = rowLayout;
     this.watermarkLayout = watermarkLayout;
     shards.forEach(assignedShards::set);
     if (!rowLayout.hasShard() && assignedShards.length() > 1) {
-      throw new IOException(
+      throw new ConfigurationMismatchException(
           "key_layout needs {shard} to hold shard " + (assignedShards.length() - 1));
     }
   }
@@ -41,7 +51,12 @@ final class KeySpace {
   }
 
   KeyRange getRowRange(int shard) {
-    return KeyRange.createForPrefix(rowLayout.buildPrefix(shard));
+    byte[] prefix = rowLayout.buildPrefix(shard);
+    return KeyRange.createForPrefix(
+        ByteBuffer.allocate(prefix.length + rowKeyStart.length)
+            .put(prefix)
+            .put(rowKeyStart)
+            .array());
   }
 
   Optional<byte[]> findWatermarkKey(int shard) {

@@ -34,6 +34,7 @@ final class ManifestTailer implements Closeable {
   private long minLogNumberToKeep;
 
   private long lastSequence;
+  private long flushCount;
 
   /** True until the edit that lists all files, which starts each MANIFEST, has been read. */
   private boolean isSnapshotExpected;
@@ -96,6 +97,10 @@ final class ManifestTailer implements Closeable {
     return lastSequence;
   }
 
+  long getFlushCount() {
+    return flushCount;
+  }
+
   LogPosition getPosition() {
     return reader.getPosition();
   }
@@ -150,6 +155,10 @@ final class ManifestTailer implements Closeable {
     }
     List<TableFile> deletedFiles =
         deletedNumbers.stream().map(liveFiles::remove).filter(Objects::nonNull).toList();
+    // Without logged writes a flush keeps its WAL file. Other edits have no log number.
+    if (edit.logNumber != VersionEdit.ABSENT && !addedFiles.isEmpty()) {
+      flushCount++;
+    }
     boolean isFlush = edit.logNumber > logNumber;
     logNumber = Math.max(logNumber, edit.logNumber);
     consumer.accept(new FileChange(addedFiles, deletedFiles, isFlush));

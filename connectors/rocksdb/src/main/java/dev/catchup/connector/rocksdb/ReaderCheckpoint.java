@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record ReaderCheckpoint(
     String identity, LogPosition manifestPosition, WalTailer.State wal, BitSet currentShards) {
   private static final int EMPTY = 0;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Returns null for an empty checkpoint or one in another format. */
   static @Nullable ReaderCheckpoint read(DataInput input) throws IOException {
@@ -24,7 +24,9 @@ record ReaderCheckpoint(
     }
     String identity = input.readUTF();
     LogPosition manifestPosition = LogPosition.read(input);
-    var wal = new WalTailer.State(LogPosition.read(input), input.readLong(), input.readLong());
+    var wal =
+        new WalTailer.State(
+            LogPosition.read(input), input.readLong(), input.readLong(), input.readBoolean());
     BitSet shards = new BitSet();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       shards.set(input.readInt());
@@ -43,6 +45,7 @@ record ReaderCheckpoint(
     checkpoint.wal.position().write(output);
     output.writeLong(checkpoint.wal.nextSequence());
     output.writeLong(checkpoint.wal.lastSkippedSequence());
+    output.writeBoolean(checkpoint.wal.hasLoggedWrites());
     output.writeInt(checkpoint.currentShards.cardinality());
     for (int shard : checkpoint.currentShards.stream().toArray()) {
       output.writeInt(shard);

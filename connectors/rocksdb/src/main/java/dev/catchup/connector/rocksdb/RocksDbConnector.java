@@ -27,7 +27,8 @@ public final class RocksDbConnector implements CopyConnector {
             .findString("watermark_key")
             .map(template -> parseWatermarkLayout(template, rowLayout))
             .orElse(null),
-        isWatermarkNextToRead(options));
+        isWatermarkNextToRead(options),
+        options.findBoolean("uses_wal").orElse(null));
   }
 
   private static KeyLayout parseRowLayout(String template, List<Field> fields) {

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * A configured RocksDB database.
  *
  * @param watermarkLayout null if the database stores no watermarks
+ * @param usesWal whether the writer logs every write; null if that is inferred from the files
  */
 record RocksDbCopy(
     Path directory,
     KeyLayout rowLayout,
     String positionField,
     @Nullable KeyLayout watermarkLayout,
-    boolean isWatermarkNextToRead)
+    boolean isWatermarkNextToRead,
+    @Nullable Boolean usesWal)
     implements Copy {
   @Override
   public boolean needsLivenessSignal() {
@@ -38,6 +40,13 @@ record RocksDbCopy(
   }
 
   KeySpace createKeySpace(Set<Integer> shards) throws IOException {
-    return new KeySpace(rowLayout, watermarkLayout, shards);
+    return new KeySpace(rowLayout, watermarkLayout, shards, new byte[0]);
+  }
+
+  /** Returns as little of a shard as is sure to hold the rows of {@code recordKey}. */
+  KeySpace createRecordKeySpace(int shard, byte[] recordKey) throws IOException {
+    boolean isKeyFirst = rowLayout.getPlaceholderNames().getFirst().equals(KeyLayout.KEY);
+    return new KeySpace(
+        rowLayout, watermarkLayout, Set.of(shard), isKeyFirst ? recordKey : new byte[0]);
   }
 }

@@ -1,13 +1,20 @@
 package dev.catchup.connector.rocksdb;
 
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -36,7 +43,7 @@ final class RocksDbReader implements CopyReader {
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
-    follower.readChanges(decoder.createListener(sink));
+    follower.readChanges(decoder.createListener(sink, follower::extractValue));
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
           shard, "a compaction filter may have dropped rows, and the scan of the shard is overdue");
@@ -48,20 +55,29 @@ final class RocksDbReader implements CopyReader {
     return scrubber.scrubFiles(maxByteCount);
   }
 
+  /** A write that bypasses the WAL is in no file until the writer flushes it. */
+  @Override
+  public boolean hasReadWritesBefore(long nanos) {
+    return Objects.requireNonNullElseGet(copy.usesWal(), follower::isWalInUse)
+        || follower.areWritesFlushedBefore(nanos);
+  }
+
   @Override
   public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
-    KeySpace keySpace = copy.createKeySpace(Set.of(shard));
-    KeyCollector collector = new KeyCollector();
-    try (var shardFollower = new StoreFollower(copy.directory(), keySpace, new DamageLog(), null)) {
-      shardFollower.readChanges(collector);
-    }
-    for (ByteBuffer storageKey : collector.keys) {
-      byte[] keyBytes = new byte[storageKey.remaining()];
-      storageKey.get(0, keyBytes);
-      if (!keySpace.isWatermarkKey(Bytes.wrap(keyBytes))) {
-        consumer.accept(decoder.extractRecordKey(Bytes.wrap(keyBytes)).toArray());
-      }
-    }
+    collectRows(
+            copy.createKeySpace(Set.of(shard)),
+            (key, _) -> Optional.of(decoder.extractRecordKey(key).toArray()))
+        .forEach(consumer);
+  }
+
+  @Override
+  public List<RowFields> readRecord(int shard, byte[] recordKey) throws IOException {
+    return collectRows(
+        copy.createRecordKeySpace(shard, recordKey),
+        (key, value) ->
+            decoder.extractRecordKey(key).compareToKey(recordKey) == 0
+                ? Optional.of(decoder.hashFields(key, follower.extractValue(value)))
+                : Optional.empty());
   }
 
   @Override
@@ -74,22 +90,33 @@ final class RocksDbReader implements CopyReader {
     follower.close();
   }
 
-  private static final class KeyCollector implements EntryListener {
-    private final Set<ByteBuffer> keys = new HashSet<>();
+  /** Scans {@code keySpace} with a follower of its own, and maps each row's key and value. */
+  private <T> List<T> collectRows(KeySpace keySpace, BiFunction<Bytes, Bytes, Optional<T>> mapper)
+      throws IOException {
+    Map<ByteBuffer, T> resultsByKey = new HashMap<>();
+    try (var scanFollower = new StoreFollower(copy.directory(), keySpace, new DamageLog(), null)) {
+      scanFollower.readChanges(
+          new EntryListener() {
+            @Override
+            public void resetShard(int shard) {
+              resultsByKey.clear();
+            }
 
-    @Override
-    public void resetShard(int shard) {
-      keys.clear();
-    }
+            @Override
+            public void putEntry(int shard, Bytes key, Bytes value) {
+              if (!keySpace.isWatermarkKey(key)) {
+                mapper
+                    .apply(key, value)
+                    .ifPresent(result -> resultsByKey.put(ByteBuffer.wrap(key.toArray()), result));
+              }
+            }
 
-    @Override
-    public void putEntry(int shard, Bytes key, Bytes value) {
-      keys.add(ByteBuffer.wrap(key.toArray()));
+            @Override
+            public void deleteEntry(int shard, Bytes key) {
+              resultsByKey.remove(ByteBuffer.wrap(key.toArray()));
+            }
+          });
     }
-
-    @Override
-    public void deleteEntry(int shard, Bytes key) {
-      keys.remove(ByteBuffer.wrap(key.toArray()));
-    }
+    return List.copyOf(resultsByKey.values());
   }
 }

@@ -4,6 +4,7 @@ import dev.catchup.spi.CopySink;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,8 @@ final class RowDecoder {
     valueHasher = hasher.createJsonRowHasher(copy.positionField(), keyFields);
   }
 
-  EntryListener createListener(CopySink sink) {
+  /** {@code valueExtractor} removes what the engine has added to a value. */
+  EntryListener createListener(CopySink sink, UnaryOperator<Bytes> valueExtractor) {
     return new EntryListener() {
       @Override
       public void resetShard(int shard) {
@@ -54,7 +57,8 @@ final class RowDecoder {
       }
 
       @Override
-      public void putEntry(int shard, Bytes key, Bytes value) {
+      public void putEntry(int shard, Bytes key, Bytes storedValue) {
+        Bytes value = valueExtractor.apply(storedValue);
         if (keySpace.isWatermarkKey(key)) {
           setWatermark(sink, shard, parseWatermark(shard, value));
         } else {
@@ -84,6 +88,20 @@ final class RowDecoder {
         sink.setWatermark(shard, lastWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST));
       }
     };
+  }
+
+  RowFields hashFields(Bytes storageKey, Bytes value) {
+    RowFields fields = valueHasher.hashFields(value.array(), value.offset(), value.length());
+    Bytes[] parts = copy.rowLayout().splitKey(storageKey);
+    for (int i = 0; parts != null && i < parts.length; i++) {
+      if (fieldIndexes[i] >= 0) {
+        fields =
+            fields.withField(
+                hasher.getFields().get(fieldIndexes[i]).name(),
+                hasher.hashString(fieldIndexes[i], parts[i].decodeText()));
+      }
+    }
+    return fields;
   }
 
   Bytes extractRecordKey(Bytes storageKey) {

@@ -26,6 +26,7 @@ final class StoreFollower implements Closeable {
   private final RescanSchedule schedule;
   private final Set<byte[]> unresolvedKeys = new TreeSet<>(Arrays::compareUnsigned);
   private @Nullable ChangeFeed feed;
+  private FlushTracker flushTracker = new FlushTracker();
 
   StoreFollower(
       Path directory, KeySpace keySpace, DamageLog damageLog, @Nullable ReaderCheckpoint checkpoint)
@@ -45,12 +46,15 @@ final class StoreFollower implements Closeable {
   }
 
   void readChanges(EntryListener listener) throws IOException {
+    long startNanos = System.nanoTime();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
         if (feed == null) {
           feed = ChangeFeed.open(directory, schedule);
         }
         if (tryReadChanges(feed, listener)) {
+          flushTracker.recordRead(
+              startNanos, feed.getFlushCount(), feed.getOptions().maxMemtableCount());
           return;
         }
       } catch (StoreChangedException e) {
@@ -59,6 +63,21 @@ final class StoreFollower implements Closeable {
     }
     throw new IOException(
         "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Returns whether the files suggest that each write reaches the WAL file at once. */
+  boolean isWalInUse() {
+    return feed != null && feed.isLastWriteLogged() && !feed.getOptions().buffersWal();
+  }
+
+  boolean areWritesFlushedBefore(long nanos) {
+    return flushTracker.areWritesFlushedBefore(nanos);
+  }
+
+  /** Returns a stored value as the writer's own reads return it. */
+  Bytes extractValue(Bytes stored) {
+    boolean hasSuffix = feed != null && feed.getOptions().hasTimestampSuffix();
+    return hasSuffix ? stored.slice(0, Math.max(0, stored.length() - Integer.BYTES)) : stored;
   }
 
   List<Integer> listOverdueShards() {
@@ -82,6 +101,7 @@ final class StoreFollower implements Closeable {
     LOG.info("Scanning all shards of {}: {}", directory, cause.getMessage());
     schedule.invalidateAll();
     unresolvedKeys.clear();
+    flushTracker = new FlushTracker();
     close();
   }
 

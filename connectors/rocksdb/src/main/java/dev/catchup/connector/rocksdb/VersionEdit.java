@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,8 @@ final class VersionEdit {
       case COMPARATOR, COLUMN_FAMILY_ADD -> decoder.readLengthPrefixed();
       case COLUMN_FAMILY_DROP -> {}
       case BLOB_FILE_ADDITION ->
-          throw new IOException("enable_blob_files is not supported: blobs cannot be scrubbed");
+          throw new ConfigurationMismatchException(
+              "the writer has enable_blob_files, and blobs cannot be scrubbed; turn it off and compact the database");
       default -> {
         if ((tag & IGNORABLE_TAG_MASK) == 0) {
           throw new IOException("MANIFEST has a field with unsupported tag " + tag);
@@ -88,7 +90,9 @@ final class VersionEdit {
         tag != FILE_FIELD_TERMINATOR;
         tag = decoder.readVarint()) {
       if (tag == FILE_FIELD_PATH_ID) {
-        throw new IOException("db_paths and cf_paths are not supported: " + file.getName());
+        throw new ConfigurationMismatchException(
+            "the writer has db_paths or cf_paths; keep all files in one directory, such as "
+                + file.getName());
       }
       decoder.readLengthPrefixed();
     }

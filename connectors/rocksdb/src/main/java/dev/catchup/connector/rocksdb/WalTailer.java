@@ -23,7 +23,8 @@ final class WalTailer implements Closeable {
    *
    * @param lastSkippedSequence the end of the newest gap that may hide a write, or 0
    */
-  record State(LogPosition position, long nextSequence, long lastSkippedSequence) {}
+  record State(
+      LogPosition position, long nextSequence, long lastSkippedSequence, boolean hasLoggedWrites) {}
 
   private final WalFiles files;
   private final NavigableMap<Long, LogPosition> readPositions = new TreeMap<>();
@@ -33,6 +34,7 @@ final class WalTailer implements Closeable {
   private long nextSequence;
   private long seenDamageCount;
   private boolean hasPendingDamage;
+  private boolean hasReadOperation;
 
   /** False until the first read: unflushed batches can precede an ingested file. */
   private boolean isSequenceKnown;
@@ -108,6 +110,10 @@ final class WalTailer implements Closeable {
     return taken;
   }
 
+  boolean hasReadOperation() {
+    return hasReadOperation;
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -169,6 +175,7 @@ final class WalTailer implements Closeable {
       }
       skipThrough(batch.sequence() - 1);
       batch.decodeOperations(handler);
+      hasReadOperation |= batch.operationCount() > 0;
       nextSequence = batch.sequence() + batch.operationCount();
       isSequenceKnown = true;
       hasPendingDamage = false;

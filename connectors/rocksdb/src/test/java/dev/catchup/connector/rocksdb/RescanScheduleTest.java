@@ -12,7 +12,8 @@ class RescanScheduleTest {
   @Test
   void listsFilteredShardAsOverdueUntilItIsScanned() throws IOException {
     KeyLayout layout = new KeyLayout("key_layout", "d/{shard}/{key}");
-    RescanSchedule schedule = new RescanSchedule(new KeySpace(layout, null, Set.of(0, 1, 2)));
+    RescanSchedule schedule =
+        new RescanSchedule(new KeySpace(layout, null, Set.of(0, 1, 2), new byte[0]));
     long startNanos = System.nanoTime();
     schedule.addPacedRange(KeyRange.createClosed("d/1/a".getBytes(UTF_8), "d/2/a".getBytes(UTF_8)));
     long lateNanos = System.nanoTime() + RescanSchedule.MAX_FILTER_SCAN_DELAY.toNanos() + 1;

@@ -15,6 +15,7 @@ import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +26,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TtlDB;
 
 class RocksDbConnectorTest extends StoreTestBase {
   private static final Projection PROJECTION =
@@ -71,6 +76,13 @@ class RocksDbConnectorTest extends StoreTestBase {
       List<String> keys = new ArrayList<>();
       follower.getReader().listKeys(0, key -> keys.add(new String(key, UTF_8)));
       assertThat(keys).containsExactlyInAnyOrder("a", "a", "d/0/misfit");
+      RowFields expectedFields =
+          new RowFields(
+              Map.of("folder", hasher.hashString(0, "inbox"), "title", hasher.hashString(1, "t")),
+              Set.of());
+      assertThat(follower.getReader().readRecord(0, TestStore.encode("a")))
+          .extracting(RowFields::hashesByName)
+          .containsExactly(expectedFields.hashesByName(), expectedFields.hashesByName());
 
       store.getDatabase().delete(TestStore.encode("d/0/inbox/a/0"));
       follower.readChanges();
@@ -130,13 +142,106 @@ class RocksDbConnectorTest extends StoreTestBase {
     assertThatThrownBy(mirror::readEntries).hasMessageContaining("enable_blob_files");
   }
 
-  private CopyFollower follow(Map<String, String> options) throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3600})
+  void readsTheValuesOfATtlDatabase(int ttlSeconds) throws Exception {
+    RocksDB.loadLibrary();
+    try (Options options = new Options().setCreateIfMissing(true).setAllowFAllocate(false);
+        TtlDB database =
+            TtlDB.open(
+                options, temporaryDirectory.resolve("store").toString(), ttlSeconds, false)) {
+      database.put(TestStore.encode("d/0/flushed"), TestStore.encode("{\"title\": \"t\"}"));
+      database.compactRange();
+      database.put(TestStore.encode("d/0/logged"), TestStore.encode("{\"title\": \"t\"}"));
+      database.put(TestStore.encode("w/0"), TestStore.encode("12"));
+      long expectedHash = hasher.hashString(1, "t");
+
+      try (CopyFollower follower = follow(Map.of("watermark_key", "w/{shard}"))) {
+        assertThat(follower.getSink().getRows(0))
+            .extracting(Row::rowHash)
+            .containsExactly(expectedHash, expectedHash);
+        assertThat(follower.getSink().getWatermark(0)).isEqualTo(12);
+        assertThat(follower.getReader().readRecord(0, TestStore.encode("flushed")))
+            .extracting(RowFields::hashesByName)
+            .containsExactly(Map.of("title", expectedHash));
+      }
+    }
+  }
+
+  @Test
+  void claimsAWriteWithoutWalOnlyWhenEveryMemtableIsFlushed() throws Exception {
+    openStore(options -> options.setMaxWriteBufferNumber(3));
+    try (CopyFollower follower = follow(Map.of())) {
+      store.putWithoutWal("d/0/0", "{}");
+      long writeNanos = System.nanoTime();
+      for (int flushCount = 1; flushCount <= 3; flushCount++) {
+        follower.readChanges();
+        assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+        store.flush();
+        store.putWithoutWal("d/0/" + flushCount, "{}");
+        follower.readChanges();
+        assertThat(follower.getSink().getRows(0)).hasSize(flushCount);
+      }
+      assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+      assertThat(follower.getReader().hasReadWritesBefore(System.nanoTime())).isFalse();
+    }
+    assertThat(claimsAllWrites(Map.of())).as("new reader").isFalse();
+    store.stop();
+    store.open();
+    assertThat(claimsAllWrites(Map.of())).as("restarted writer").isFalse();
+  }
+
+  @Test
+  void claimsAllWritesWhileTheNewestIsLogged() throws Exception {
+    openStore();
+    assertThat(claimsAllWrites(Map.of("uses_wal", true))).as("declared").isTrue();
+    store.put("d/0/a", "{}");
+    assertThat(claimsAllWrites(Map.of())).as("unflushed").isTrue();
+    assertThat(claimsAllWrites(Map.of("uses_wal", false))).as("declared").isFalse();
+    store.flush();
+    try (CopyFollower follower = follow(Map.of())) {
+      assertThat(claimsAllWrites(follower)).as("flushed").isTrue();
+      byte[] checkpoint = follower.suspendReader();
+      follower.resumeReader(checkpoint);
+      store.stop();
+      store.open();
+      assertThat(claimsAllWrites(follower)).as("restarted").isTrue();
+      store.putWithoutWal("d/0/b", "{}");
+      store.flush();
+      assertThat(claimsAllWrites(follower)).as("after an unlogged write").isFalse();
+      store.put("d/0/c", "{}");
+      assertThat(claimsAllWrites(follower)).as("after a logged write").isTrue();
+    }
+  }
+
+  @Test
+  void claimsNoWriteInTheWritersWalBuffer() throws Exception {
+    openStore(options -> options.setManualWalFlush(true));
+    store.put("d/0/a", "{}");
+    store.getDatabase().flushWal(false);
+    store.put("d/0/b", "{}");
+    assertThat(claimsAllWrites(Map.of())).isFalse();
+  }
+
+  private boolean claimsAllWrites(Map<String, ?> options) throws IOException {
+    try (CopyFollower follower = follow(options)) {
+      return claimsAllWrites(follower);
+    }
+  }
+
+  private static boolean claimsAllWrites(CopyFollower follower) throws IOException {
+    long startNanos = System.nanoTime();
+    follower.readChanges();
+    return follower.getReader().hasReadWritesBefore(startNanos);
+  }
+
+  private CopyFollower follow(Map<String, ?> options) throws IOException {
     CopyFollower follower = new CopyFollower(configureCopy(options), Set.of(0), hasher);
     follower.readChanges();
     return follower;
   }
 
-  private Copy configureCopy(Map<String, String> overrides) {
+  private Copy configureCopy(Map<String, ?> overrides) {
     Map<String, Object> options = new HashMap<>(overrides);
     options.put("path", temporaryDirectory.resolve("store"));
     options.putIfAbsent("key_layout", "d/{shard}/{key}");

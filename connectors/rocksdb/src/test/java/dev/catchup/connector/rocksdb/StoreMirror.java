@@ -103,7 +103,8 @@ final class StoreMirror implements EntryListener, Closeable {
         new KeySpace(
             new KeyLayout("key_layout", "d/{shard}/{key}"),
             new KeyLayout("watermark_key", "w/{shard}"),
-            IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet()));
+            IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet()),
+            new byte[0]);
     DamageLog damageLog = new DamageLog();
     follower = new StoreFollower(directory, keySpace, damageLog, checkpoint);
     scrubber = new Scrubber(directory, damageLog);

@@ -30,6 +30,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
+import org.rocksdb.WriteOptions;
 
 /** A real database with its own writer handle; a reader shares nothing with it but the files. */
 final class TestStore implements AutoCloseable {
@@ -79,6 +80,12 @@ final class TestStore implements AutoCloseable {
 
   void put(String key, String value) throws RocksDBException {
     database.put(encode(key), encode(value));
+  }
+
+  void putWithoutWal(String key, String value) throws RocksDBException {
+    try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+      database.put(writeOptions, encode(key), encode(value));
+    }
   }
 
   void flush() throws RocksDBException {

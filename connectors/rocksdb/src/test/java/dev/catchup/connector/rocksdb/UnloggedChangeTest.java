@@ -18,8 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RemoveEmptyValueCompactionFilter;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteOptions;
 
 /** Changes that leave no WAL entry. */
 class UnloggedChangeTest extends StoreTestBase {
@@ -69,7 +67,7 @@ class UnloggedChangeTest extends StoreTestBase {
   void failsWhileWritesWithoutWalAreUnflushed() throws Exception {
     openStore();
     mirror.readEntries();
-    putWithoutWal("d/0/unlogged");
+    store.putWithoutWal("d/0/unlogged", "unlogged");
     store.put("w/0", "1");
     assertThatThrownBy(mirror::readEntries).hasMessageContaining("disableWAL");
     mirror.reopen();
@@ -85,7 +83,7 @@ class UnloggedChangeTest extends StoreTestBase {
     store.put("d/0/a", "logged");
     mirror.readEntries();
     Map<Path, Long> fileSizes = readFileSizes();
-    putWithoutWal("d/0/a");
+    store.putWithoutWal("d/0/a", "unlogged");
     assertThat(readFileSizes()).as("no file shows the write").isEqualTo(fileSizes);
     assertThat(mirror.readEntries()).containsEntry("d/0/a", "logged");
     store.flush();
@@ -152,12 +150,6 @@ class UnloggedChangeTest extends StoreTestBase {
       return files
           .filter(file -> !file.endsWith("LOG"))
           .collect(Collectors.toMap(file -> file, file -> file.toFile().length()));
-    }
-  }
-
-  private void putWithoutWal(String key) throws RocksDBException {
-    try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-      store.getDatabase().put(options, encode(key), encode("unlogged"));
     }
   }
 }
