@@ -57,6 +57,11 @@ final class StoredRowHasher implements RowHasher {
   }
 
   @Override
+  public boolean isSinglePrecision(int fieldIndex) {
+    return projection.fields().get(fieldIndex).isSinglePrecision();
+  }
+
+  @Override
   public long hashTerm(int fieldIndex, byte[] term, int offset, int length) {
     return hasher.hashTerm(fieldHashers[fieldIndex].getNameHash(), term, offset, length);
   }

@@ -38,6 +38,11 @@ public interface RowHasher {
 
   long hashDouble(int fieldIndex, double value);
 
+  /** Returns whether a {@link FieldType#DOUBLE} field is compared at 32 bits. */
+  default boolean isSinglePrecision(int fieldIndex) {
+    return false;
+  }
+
   /** Returns the {@code termHash} of a UTF-8 term of a {@link FieldType#TEXT} field. */
   long hashTerm(int fieldIndex, byte[] term, int offset, int length);
 

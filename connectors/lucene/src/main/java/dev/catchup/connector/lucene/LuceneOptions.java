@@ -1,5 +1,6 @@
 package dev.catchup.connector.lucene;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
@@ -53,10 +54,11 @@ record LuceneOptions(
   /** Rejects options that cannot distinguish {@code shards}. */
   void checkShards(Set<Integer> shards) throws IOException {
     if (shards.size() > 1 && shardField == null) {
-      throw new IOException("shard_field is required for %d shards".formatted(shards.size()));
+      throw new ConfigurationMismatchException(
+          "shard_field is required for %d shards".formatted(shards.size()));
     }
     if (shards.size() > 1 && watermarkKey != null && !watermarkKey.contains(SHARD_PLACEHOLDER)) {
-      throw new IOException(
+      throw new ConfigurationMismatchException(
           "watermark_key '%s' must contain %s for %d shards"
               .formatted(watermarkKey, SHARD_PLACEHOLDER, shards.size()));
     }

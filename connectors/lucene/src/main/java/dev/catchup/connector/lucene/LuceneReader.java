@@ -2,13 +2,17 @@ package dev.catchup.connector.lucene;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,12 +24,14 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
 /** Follows the latest commit of an index. It takes no lock and writes nothing. */
 final class LuceneReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 3;
+  private static final int CHECKPOINT_VERSION = 4;
   private static final int MAX_PIN_ATTEMPTS = 20;
 
   /** A commit and its segments by ID. */
@@ -37,6 +43,7 @@ final class LuceneReader implements CopyReader {
   private final RowDeriver deriver;
   private final IndexDirectory directory;
   private final Scrubber scrubber;
+  private final IndexRequirements requirements;
   private final Set<PinnedFile> openFiles = new HashSet<>();
 
   private Map<String, Segment> segments = Map.of();
@@ -46,11 +53,13 @@ final class LuceneReader implements CopyReader {
 
   private Map<Integer, Long> deliveredWatermarks = Map.of();
   private boolean needsReset = true;
+  private boolean isScrubbed;
 
   LuceneReader(LuceneOptions options, Set<Integer> shards, RowHasher hasher) throws IOException {
     this.options = options;
     this.shards = Set.copyOf(shards);
     this.hasher = hasher;
+    this.requirements = new IndexRequirements(options);
     this.deriver = new RowDeriver(options, this.shards, hasher);
     this.directory = IndexDirectory.openDirectory(options.path());
     this.scrubber = new Scrubber(options.path(), options.usesDirectIo());
@@ -58,28 +67,32 @@ final class LuceneReader implements CopyReader {
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
-    PinnedCommit commit = Decoding.runChecked(this::pinLatestCommit);
-    // Before they are verified, so that no pass begins after that and still omits them.
-    scrubber.setFiles(listFiles(commit.segments));
-    if (needsReset) {
-      scrubAllFiles(commit);
+    try {
+      readCommit(sink);
+    } catch (ConfigurationMismatchException e) {
+      // A new reader would verify and decode the whole index in every round.
+      scrubber.setFiles(listFiles(segments));
+      releaseUnusedFiles();
+      for (int shard : shards) {
+        sink.markMisconfigured(shard, String.valueOf(e.getMessage()));
+      }
     }
-    Map<Integer, Long> watermarks = options.parseWatermarks(commit.infos.getUserData(), shards);
-    RowChanges changes = new RowChanges();
-    Map<String, SegmentRows> rows = Decoding.runChecked(() -> readRows(commit, changes));
-    if (needsReset) {
-      shards.forEach(sink::resetShard);
-      needsReset = false;
+  }
+
+  @Override
+  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    List<RowFields> fields = new ArrayList<>();
+    for (Map.Entry<String, Segment> entry : segments.entrySet()) {
+      SegmentRows rows = Objects.requireNonNull(deliveredRows.get(entry.getKey()));
+      IOFunction<SegmentReader, List<RowFields>> lookup =
+          reader ->
+              deriver.readFields(
+                  reader, new BytesRef(key), document -> rows.isLiveInShard(document, shard));
+      fields.addAll(
+          Decoding.runChecked(
+              () -> entry.getValue().readSegment(rows.damage().corrections(), lookup)));
     }
-    changes.deliverTo(sink);
-    if (!watermarks.equals(deliveredWatermarks)) {
-      watermarks.forEach(sink::setWatermark);
-    }
-    segments = commit.segments;
-    deliveredRows = rows;
-    deliveredWatermarks = watermarks;
-    releaseUnusedFiles();
-    reportUnattributedDamage(sink);
+    return fields;
   }
 
   @Override
@@ -93,7 +106,7 @@ final class LuceneReader implements CopyReader {
       SegmentRows rows = Objects.requireNonNull(deliveredRows.get(entry.getKey()));
       RowDeriver.KeyConsumer keyConsumer =
           (document, key) -> {
-            if (rows.liveDocuments().get(document) && rows.table().getShard(document) == shard) {
+            if (rows.isLiveInShard(document, shard)) {
               consumer.accept(BytesRef.deepCopyOf(key).bytes);
             }
           };
@@ -140,6 +153,39 @@ final class LuceneReader implements CopyReader {
     IOUtils.close(scrubber, () -> IOUtils.close(openFiles), directory);
   }
 
+  private void readCommit(CopySink sink) throws IOException {
+    PinnedCommit commit = Decoding.runChecked(this::pinLatestCommit);
+    // Before they are verified, so that no pass begins after that and still omits them.
+    scrubber.setFiles(listFiles(commit.segments));
+    if (needsReset && !isScrubbed) {
+      scrubAllFiles(commit);
+      isScrubbed = true;
+    }
+    Map<Integer, Long> watermarks = options.parseWatermarks(commit.infos.getUserData(), shards);
+    RowChanges changes = new RowChanges();
+    Map<String, SegmentRows> rows = Decoding.runChecked(() -> readRows(commit, changes));
+    if (needsReset) {
+      shards.forEach(sink::resetShard);
+      needsReset = false;
+    }
+    changes.deliverTo(sink);
+    if (!watermarks.equals(deliveredWatermarks)) {
+      watermarks.forEach(sink::setWatermark);
+    }
+    segments = commit.segments;
+    deliveredRows = rows;
+    deliveredWatermarks = watermarks;
+    releaseUnusedFiles();
+    reportUnattributedDamage(sink);
+    if (rows.values().stream().allMatch(SegmentRows::isIntactAndEmpty)) {
+      Decoding.runChecked(
+          () -> {
+            requirements.checkFields(segments.values());
+            return rows;
+          });
+    }
+  }
+
   private long computeConfigurationHash() {
     byte[] text = ("" + options + new TreeSet<>(shards) + hasher.getFields()).getBytes(UTF_8);
     return hasher.hashKey(text, 0, text.length).low();
@@ -148,7 +194,7 @@ final class LuceneReader implements CopyReader {
   /** Opens all files before any is read, because the writer deletes them at its next commit. */
   private PinnedCommit pinLatestCommit() throws IOException {
     for (int attempt = 1; ; attempt++) {
-      SegmentInfos infos = SegmentInfos.readLatestCommit(directory);
+      SegmentInfos infos = requirements.readLatestCommit(directory);
       try {
         return new PinnedCommit(infos, pinSegments(infos));
       } catch (NoSuchFileException e) {
@@ -187,7 +233,12 @@ final class LuceneReader implements CopyReader {
       SegmentRows rows = deliveredRows.get(entry.getKey());
       if (rows == null || !entry.getValue().equals(segments.get(entry.getKey()))) {
         SegmentRows previousRows = rows;
-        rows = entry.getValue().readRows(deriver, previousRows);
+        try {
+          rows = entry.getValue().readRows(deriver, previousRows);
+        } catch (ConfigurationMismatchException e) {
+          requirements.recordRefusal(entry.getKey(), e);
+          throw e;
+        }
         changes.compareSegments(previousRows, rows);
       }
       rowsById.put(entry.getKey(), rows);

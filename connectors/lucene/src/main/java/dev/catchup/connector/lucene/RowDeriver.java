@@ -2,23 +2,29 @@ package dev.catchup.connector.lucene;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntPredicate;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.TaskExecutor;
@@ -82,12 +88,51 @@ final class RowDeriver {
 
   /** Adds the hash of one declared field of each document to {@code rowHashes}. */
   void hashField(SegmentReader reader, int fieldIndex, long[] rowHashes) throws IOException {
+    hashRange(reader, fieldIndex, new DocumentRange(0, rowHashes.length), rowHashes);
+  }
+
+  /** Returns the fields of each document that has {@code key} and passes {@code filter}. */
+  List<RowFields> readFields(SegmentReader reader, BytesRef key, IntPredicate filter)
+      throws IOException {
+    List<RowFields> rows = new ArrayList<>();
+    PostingsEnum postings = reader.postings(new Term(options.keyField(), key), PostingsEnum.NONE);
+    while (postings != null && postings.nextDoc() != NO_MORE_DOCS) {
+      int document = postings.docID();
+      if (filter.test(document)) {
+        RowFields row = new RowFields(Map.of(), listUncomparedNames(reader));
+        long[] hashes = new long[reader.maxDoc()];
+        for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+          hashes[document] = 0;
+          hashRange(reader, fieldIndex, new DocumentRange(document, document + 1), hashes);
+          row = row.withField(hasher.getFields().get(fieldIndex).name(), hashes[document]);
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  private Set<String> listUncomparedNames(SegmentReader reader) {
+    Set<String> names = new HashSet<>();
+    for (FieldInfo info : reader.getFieldInfos()) {
+      if (!readsField(info.name)
+          && !info.name.equals(options.keyField())
+          && !info.isSoftDeletesField()) {
+        names.add(info.name);
+      }
+    }
+    return names;
+  }
+
+  private void hashRange(
+      SegmentReader reader, int fieldIndex, DocumentRange range, long[] rowHashes)
+      throws IOException {
     Field field = hasher.getFields().get(fieldIndex);
     FieldInfo info = reader.getFieldInfos().fieldInfo(field.name());
     if (info != null && field.type() == FieldType.TEXT) {
-      hashText(reader, info, fieldIndex, rowHashes);
+      hashText(reader, info, fieldIndex, range, rowHashes);
     } else if (info != null) {
-      new ValueFieldHasher(hasher, fieldIndex, rowHashes).hashField(reader, info);
+      new ValueFieldHasher(hasher, fieldIndex, rowHashes).hashField(reader, info, range);
     }
   }
 
@@ -153,23 +198,28 @@ final class RowDeriver {
     }
   }
 
-  private void hashText(SegmentReader reader, FieldInfo info, int fieldIndex, long[] rowHashes)
+  private void hashText(
+      SegmentReader reader,
+      FieldInfo info,
+      int fieldIndex,
+      DocumentRange documents,
+      long[] rowHashes)
       throws IOException {
     Terms terms = reader.terms(info.name);
     if (terms == null) {
       return;
     }
     if (!terms.hasPositions()) {
-      throw new IOException(
-          "text field '%s' must be indexed with positions, but has %s"
+      throw new ConfigurationMismatchException(
+          "text field '%s' must be indexed with positions, but has %s; declare it as string if it is not analyzed"
               .formatted(info.name, info.getIndexOptions()));
     }
     int processorCount = Runtime.getRuntime().availableProcessors();
-    int rangeCount = Math.clamp(rowHashes.length / MIN_RANGE_SIZE, 1, processorCount);
-    int rangeSize = Math.ceilDiv(rowHashes.length, rangeCount);
+    int rangeCount = Math.clamp(documents.size() / MIN_RANGE_SIZE, 1, processorCount);
+    int rangeSize = Math.ceilDiv(documents.size(), rangeCount);
     List<Callable<Void>> tasks = new ArrayList<>();
     for (int range = 0; range < rangeCount; range++) {
-      int startDocument = range * rangeSize;
+      int startDocument = documents.start() + range * rangeSize;
       tasks.add(
           () -> {
             hashPostings(terms.iterator(), fieldIndex, startDocument, rangeSize, rowHashes);

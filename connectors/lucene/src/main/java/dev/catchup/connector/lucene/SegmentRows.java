@@ -63,6 +63,14 @@ record SegmentRows(
             .distinct();
   }
 
+  boolean isLiveInShard(int document, int shard) {
+    return liveDocuments.get(document) && table.getShard(document) == shard;
+  }
+
+  boolean isIntactAndEmpty() {
+    return damage.signature().isEmpty() && liveDocuments.scanIsEmpty();
+  }
+
   /** Compares two states of the same segment. */
   boolean sharesTableWith(SegmentRows other) {
     return contentSignature.equals(other.contentSignature);

@@ -3,7 +3,7 @@ package dev.catchup.connector.lucene;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
-import dev.catchup.spi.FieldType;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.util.Set;
@@ -29,17 +29,20 @@ final class ValueFieldHasher {
   private final RowHasher hasher;
   private final int fieldIndex;
   private final long[] rowHashes;
-  private final boolean isFloatingPoint;
+  private final NumberDecoder numbers;
 
   ValueFieldHasher(RowHasher hasher, int fieldIndex, long[] rowHashes) {
     this.hasher = hasher;
     this.fieldIndex = fieldIndex;
     this.rowHashes = rowHashes;
-    this.isFloatingPoint = hasher.getFields().get(fieldIndex).type() == FieldType.DOUBLE;
+    numbers = new NumberDecoder(hasher, fieldIndex);
   }
 
-  /** Reads the first structure that the field has, in the order in which a query prefers them. */
-  void hashField(SegmentReader reader, FieldInfo info) throws IOException {
+  /**
+   * Reads the first structure that the field has, in the order in which a query prefers them.
+   * Documents outside {@code range} may be omitted.
+   */
+  void hashField(SegmentReader reader, FieldInfo info, DocumentRange range) throws IOException {
     if (info.getIndexOptions() != IndexOptions.NONE) {
       hashTerms(Terms.getTerms(reader, info.name).iterator());
     } else if (info.getPointDimensionCount() > 0) {
@@ -49,8 +52,11 @@ final class ValueFieldHasher {
         case NUMERIC, SORTED_NUMERIC -> hashNumericValues(reader, info);
         case SORTED, SORTED_SET -> hashSortedValues(DocValues.getSortedSet(reader, info.name));
         case BINARY -> hashBinaryValues(DocValues.getBinary(reader, info.name));
-        case NONE -> hashStoredValues(reader, info);
+        case NONE -> hashStoredValues(reader, info, range);
       }
+    }
+    if (range.size() == rowHashes.length) {
+      numbers.checkDeclaredType();
     }
   }
 
@@ -68,8 +74,8 @@ final class ValueFieldHasher {
   private void hashPoints(SegmentReader reader, FieldInfo info) throws IOException {
     int size = info.getPointNumBytes();
     if (info.getPointDimensionCount() != 1 || (size != Integer.BYTES && size != Long.BYTES)) {
-      throw new IOException(
-          "point field '%s' must have 1 dimension of 4 or 8 bytes, but has %d of %d bytes"
+      throw new ConfigurationMismatchException(
+          "point field '%s' must have 1 dimension of 4 or 8 bytes, but has %d of %d bytes; remove it from the view's fields"
               .formatted(info.name, info.getPointDimensionCount(), size));
     }
     PointValues points = reader.getPointValues(info.name);
@@ -91,22 +97,22 @@ final class ValueFieldHasher {
           @Override
           public void visit(int document, byte[] value) {
             rowHashes[document] +=
-                size == Long.BYTES
-                    ? hashSortableLong(NumericUtils.sortableBytesToLong(value, 0))
-                    : hashSortableInt(NumericUtils.sortableBytesToInt(value, 0));
+                numbers.hashSortableBits(
+                    size == Long.BYTES
+                        ? NumericUtils.sortableBytesToLong(value, 0)
+                        : NumericUtils.sortableBytesToInt(value, 0));
           }
         });
   }
 
   private void hashNumericValues(SegmentReader reader, FieldInfo info) throws IOException {
-    // DoubleDocValuesField stores raw bits; sorted numeric values hold the sortable encoding.
-    boolean hasRawBits = isFloatingPoint && info.getDocValuesType() == DocValuesType.NUMERIC;
+    boolean hasRawBits = info.getDocValuesType() == DocValuesType.NUMERIC;
     SortedNumericDocValues values = DocValues.getSortedNumeric(reader, info.name);
     while (values.nextDoc() != NO_MORE_DOCS) {
       for (int i = values.docValueCount(); i > 0; i--) {
         long value = values.nextValue();
         rowHashes[values.docID()] +=
-            hashSortableLong(hasRawBits ? NumericUtils.sortableDoubleBits(value) : value);
+            hasRawBits ? numbers.hashRawBits(value) : numbers.hashSortableBits(value);
       }
     }
   }
@@ -125,10 +131,11 @@ final class ValueFieldHasher {
     }
   }
 
-  private void hashStoredValues(SegmentReader reader, FieldInfo info) throws IOException {
+  private void hashStoredValues(SegmentReader reader, FieldInfo info, DocumentRange range)
+      throws IOException {
     StoredFields storedFields = reader.getFieldsReader().getMergeInstance();
     Set<String> fieldNames = Set.of(info.name);
-    for (int document = 0; document < rowHashes.length; document++) {
+    for (int document = range.start(); document < range.end(); document++) {
       for (IndexableField field : storedFields.document(document, fieldNames)) {
         rowHashes[document] += hashStoredValue(field);
       }
@@ -137,26 +144,12 @@ final class ValueFieldHasher {
 
   long hashStoredValue(IndexableField field) {
     Number number = field.numericValue();
-    if (number instanceof Double || number instanceof Float) {
-      return hasher.hashDouble(fieldIndex, number.doubleValue());
-    }
+
     if (number != null) {
-      return hasher.hashLong(fieldIndex, number.longValue());
+      return numbers.hashStoredNumber(number);
     }
     String text = field.stringValue();
     return text == null ? hashBytes(field.binaryValue()) : hasher.hashString(fieldIndex, text);
-  }
-
-  private long hashSortableLong(long value) {
-    return isFloatingPoint
-        ? hasher.hashDouble(fieldIndex, NumericUtils.sortableLongToDouble(value))
-        : hasher.hashLong(fieldIndex, value);
-  }
-
-  private long hashSortableInt(int value) {
-    return isFloatingPoint
-        ? hasher.hashDouble(fieldIndex, NumericUtils.sortableIntToFloat(value))
-        : hasher.hashLong(fieldIndex, value);
   }
 
   private long hashBytes(BytesRef value) {

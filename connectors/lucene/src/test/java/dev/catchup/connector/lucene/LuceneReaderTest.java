@@ -1,14 +1,19 @@
 package dev.catchup.connector.lucene;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.FieldType;
+import dev.catchup.spi.RowFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.DoubleDocValuesField;
@@ -62,7 +67,30 @@ class LuceneReaderTest extends IndexTestBase {
     document.add(new StoredField("id", "key-1"));
     writer.addDocument(document);
     writer.commit();
-    assertThat(readRows()).isEmpty();
+    assertThatThrownBy(this::readRows)
+        .isInstanceOf(ConfigurationMismatchException.class)
+        .hasMessageContaining("set key_field");
+
+    writer.deleteAll();
+    writer.addDocuments(List.of(createDocument(2, 6, "text"), document));
+    writer.commit();
+    assertThat(readRows()).containsExactly(projectRow(2, 6, "text"));
+  }
+
+  @Test
+  void readsEachFieldOfLiveDocumentsOnDemand() throws IOException {
+    writer.addDocuments(
+        List.of(createDocument(1, 5, "old text"), createDocument(4, 6, "other text")));
+    writer.commit();
+    Document document = createDocument(1, 7, "new text");
+    document.add(new StoredField("note", "not compared"));
+    writer.updateDocument(createKeyTerm(1), document);
+    writer.commit();
+    follower.readChanges();
+
+    assertThat(follower.getReader().readRecord(1, "key-1".getBytes(UTF_8)))
+        .containsExactly(
+            new RowFields(Map.of("body", projectRow(1, 7, "new text").rowHash()), Set.of("note")));
   }
 
   @Test
