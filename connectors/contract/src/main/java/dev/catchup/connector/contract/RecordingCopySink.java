@@ -29,7 +29,7 @@ public final class RecordingCopySink implements CopySink {
   private long resetCount;
   private @Nullable IntConsumer unavailableShardConsumer;
 
-  /** Without a consumer, an unavailable shard fails the whole read. */
+  /** Without a consumer, an unavailable or misconfigured shard fails the whole read. */
   public void setUnavailableShardConsumer(IntConsumer consumer) {
     unavailableShardConsumer = consumer;
   }
@@ -75,6 +75,15 @@ public final class RecordingCopySink implements CopySink {
   public void markUnavailable(int shard, String detail) throws IOException {
     if (unavailableShardConsumer == null) {
       CopySink.super.markUnavailable(shard, detail);
+    } else {
+      unavailableShardConsumer.accept(shard);
+    }
+  }
+
+  @Override
+  public void markMisconfigured(int shard, String detail) throws IOException {
+    if (unavailableShardConsumer == null) {
+      CopySink.super.markMisconfigured(shard, detail);
     } else {
       unavailableShardConsumer.accept(shard);
     }

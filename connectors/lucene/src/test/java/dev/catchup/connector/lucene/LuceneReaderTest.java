@@ -72,6 +72,7 @@ class LuceneReaderTest extends IndexTestBase {
         .hasMessageContaining("set key_field");
 
     writer.deleteAll();
+    document.removeField("id");
     writer.addDocuments(List.of(createDocument(2, 6, "text"), document));
     writer.commit();
     assertThat(readRows()).containsExactly(projectRow(2, 6, "text"));
