@@ -3,7 +3,9 @@ package dev.catchup.config;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.WatermarkSource;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy whose watermarks come from its {@code watermark_source}, not from its own store. */
 record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) implements Copy {
+  /**
+   * How long a new reader waits for its first visible watermark. After that the copy claims nothing
+   * until it has one, so that a store which refreshes or flushes rarely is judged by its contents.
+   */
+  private static final Duration FIRST_WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+
   @Override
   public boolean needsLivenessSignal() {
     return copy.needsLivenessSignal();
@@ -52,6 +61,7 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     private final Set<Integer> shards;
     private final PendingWatermarks pendingWatermarks = new PendingWatermarks();
     private WatermarkSource.@Nullable Reader watermarkReader;
+    private OptionalLong firstReadNanos = OptionalLong.empty();
 
     Reader(CopyReader storeReader, Set<Integer> shards) {
       this.storeReader = storeReader;
@@ -73,20 +83,25 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
       }
       pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
+      firstReadNanos = OptionalLong.of(firstReadNanos.orElseGet(System::nanoTime));
+      boolean isWaiting =
+          System.nanoTime() - firstReadNanos.getAsLong() < FIRST_WATERMARK_TIMEOUT.toNanos();
       Map<Integer, Long> visibleWatermarks =
           pendingWatermarks.releaseWatermarks(storeReader::hasReadWritesBefore);
       for (int shard : shards) {
         Long watermark = watermarks.get(shard);
-        Long visibleWatermark = visibleWatermarks.get(shard);
+
         if (isMisconfigured) {
           sink.markMisconfigured(shard, absenceCause);
         } else if (watermark == null) {
           sink.markUnavailable(shard, absenceCause);
-        } else if (visibleWatermark == null) {
+        } else if (isWaiting && !visibleWatermarks.containsKey(shard)) {
           sink.markUnavailable(shard, "the store's acknowledged writes are not visible yet");
         } else {
           // A rewind takes effect at once, because its replay can already be visible.
-          sink.setWatermark(shard, Math.min(watermark, visibleWatermark));
+          sink.setWatermark(
+              shard,
+              Math.min(watermark, visibleWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST)));
         }
       }
     }
