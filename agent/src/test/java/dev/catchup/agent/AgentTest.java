@@ -199,7 +199,8 @@ class AgentTest {
                 .waitForReport(0, report -> report.scrubProblem() != null)
                 .scrubProblem()
                 .detail())
-        .contains("scrub_period", "scrub_max_rate");
+        .containsPattern("the scrub fails|has not completed a pass")
+        .doesNotContain("scrub_max_rate");
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * bounds detection is the time from the start of one pass to the end of the next.
  */
 public final class ScrubSchedule {
+  /** What recent steps have read, and how long they waited for the store and for the limit. */
+  private record Effort(double byteCount, double readSeconds, double throttledSeconds) {}
+
   private static final double PASS_PERIODS = 0.1;
   private static final double DETECTION_PERIODS = 1.1;
 
@@ -24,6 +29,8 @@ public final class ScrubSchedule {
   private volatile Duration period;
   private volatile long passByteCount;
   private volatile boolean isPaused;
+  private volatile Effort effort = new Effort(0, 0, 0);
+  private volatile @Nullable String failure;
 
   public ScrubSchedule(Duration period, long maxBytesPerSecond, long startNanos) {
     this.startNanos = startNanos;
@@ -49,6 +56,23 @@ public final class ScrubSchedule {
     return scalePeriod(PASS_PERIODS * Math.min(1, byteCount / (totalByteCount + 1.0)));
   }
 
+  /** Adds a successful step to the measurements from which {@link #findProblem} advises. */
+  void recordEffort(ScrubStep step, Duration readDuration, Duration throttledDuration) {
+    // Earlier steps fade within about one pass.
+    double weight = 1 - Math.min(1, step.readByteCount() / (step.passByteCount() + 1.0));
+    Effort previous = effort;
+    effort =
+        new Effort(
+            weight * previous.byteCount() + step.readByteCount(),
+            weight * previous.readSeconds() + readDuration.toNanos() / 1e9,
+            weight * previous.throttledSeconds() + throttledDuration.toNanos() / 1e9);
+    failure = null;
+  }
+
+  void recordFailure(String cause) {
+    failure = cause;
+  }
+
   /** Returns the time from the end of a pass to the start of the next; may be negative. */
   Duration computePause(Duration passDuration) {
     Duration nominalDuration = scalePeriod(PASS_PERIODS);
@@ -62,14 +86,37 @@ public final class ScrubSchedule {
     if (ageNanos <= scalePeriod(OVERDUE_PERIODS).toNanos()) {
       return null;
     }
+    return new Problem(Reason.SCRUB_OVERDUE, formatAdvice());
+  }
+
+  /** Names only the options that would end the delay. */
+  private String formatAdvice() {
+    String cause = failure;
+    if (cause != null) {
+      return "the scrub fails: " + cause;
+    }
+    Effort recent = effort;
     double neededRate = 2000.0 * passByteCount / scalePeriod(DETECTION_PERIODS).toMillis();
-    return new Problem(
-        Reason.SCRUB_OVERDUE,
-        ("scrub_period is %d s, which needs %.0f MiB/s for this store; scrub_max_rate is %d MiB/s for"
-                + " the whole agent. Raise it, or raise scrub_period to accept later detection of"
-                + " flipped bits")
-            .formatted(
-                period.toSeconds(), Math.ceil(neededRate / (1 << 20)), maxBytesPerSecond >> 20));
+    double storeRate = recent.byteCount() / recent.readSeconds();
+    double actualRate = recent.byteCount() / (recent.readSeconds() + recent.throttledSeconds());
+    if (recent.byteCount() == 0 || actualRate >= neededRate) {
+      return "the scrub has not completed a pass in time, although its steps were fast enough for scrub_period; it was paused or restarted, or the store has not answered its present step";
+    }
+    String need =
+        "scrub_period is %d s, which needs %s for this store"
+            .formatted(period.toSeconds(), formatRate(neededRate));
+    String periodAdvice =
+        "scrub_period to at least %.0f s to accept later detection of flipped bits"
+            .formatted(Math.ceil(period.toMillis() / 1000.0 * neededRate / actualRate));
+    return storeRate >= neededRate
+        ? "%s; scrub_max_rate is %s for the whole agent. Raise it, or raise %s"
+            .formatted(need, formatRate(maxBytesPerSecond), periodAdvice)
+        : "%s, but the store delivers %s. Raise %s"
+            .formatted(need, formatRate(storeRate), periodAdvice);
+  }
+
+  private static String formatRate(double bytesPerSecond) {
+    return String.format(Locale.ROOT, "%.1f MiB/s", bytesPerSecond / (1 << 20));
   }
 
   private Duration scalePeriod(double factor) {

@@ -77,9 +77,15 @@ final class Scrubber implements AutoCloseable {
       if (!thread.isClosed()) {
         LOGGER.warn("A step of the scrub failed: {}", e.toString());
       }
+      schedule.recordFailure(String.valueOf(e.getMessage()));
       return RETRY_DELAY;
     }
+    long readEndNanos = System.nanoTime();
     byteLimiter.acquire(Math.clamp(step.readByteCount(), 1, Integer.MAX_VALUE));
+    schedule.recordEffort(
+        step,
+        Duration.ofNanos(readEndNanos - stepStartNanos),
+        Duration.ofNanos(System.nanoTime() - readEndNanos));
     Duration stepDuration = schedule.recordStep(step.readByteCount(), step.passByteCount());
     if (!step.isPassComplete()) {
       // Until the first pass ends nothing is known of the storage, so that pass is not paced.

@@ -1,0 +1,52 @@
+package dev.catchup.agent.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.spi.CopyReader.ScrubStep;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class ScrubScheduleTest {
+  /** A pass of this size needs 100 MiB/s at a period of 40 s. */
+  private static final ScrubStep STEP = new ScrubStep(10 << 20, 2200L << 20, false);
+
+  private final ScrubSchedule schedule = new ScrubSchedule(Duration.ofSeconds(40), 50 << 20, 0);
+
+  @Test
+  void advisesHigherRateOnlyIfLimitDelaysScrub() {
+    recordStep(10, 190);
+
+    assertThat(getAdvice())
+        .contains("needs 100.0 MiB/s", "scrub_max_rate is 50.0 MiB/s", "at least 80 s");
+  }
+
+  @Test
+  void advisesLongerPeriodIfStoreIsTooSlow() {
+    recordStep(1000, 0);
+
+    assertThat(getAdvice())
+        .contains("the store delivers 10.0 MiB/s", "at least 400 s")
+        .doesNotContain("scrub_max_rate");
+  }
+
+  @Test
+  void namesFailureUntilNextStepSucceeds() {
+    schedule.recordFailure("HTTP 403");
+    assertThat(getAdvice()).isEqualTo("the scrub fails: HTTP 403");
+
+    recordStep(10, 0);
+    assertThat(getAdvice()).doesNotContain("HTTP 403", "Raise");
+  }
+
+  private void recordStep(long readMillis, long throttledMillis) {
+    schedule.recordEffort(STEP, Duration.ofMillis(readMillis), Duration.ofMillis(throttledMillis));
+    schedule.recordStep(STEP.readByteCount(), STEP.passByteCount());
+  }
+
+  private String getAdvice() {
+    return schedule
+        .findProblem(new ReadTime(Duration.ofMinutes(1).toNanos(), OptionalLong.empty()))
+        .detail();
+  }
+}
