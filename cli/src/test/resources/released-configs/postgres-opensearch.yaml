@@ -1,0 +1,18 @@
+cluster: shop
+source:
+  connector: kafka
+  shards: 3
+  options: {bootstrap_servers: "${env:KAFKA_ADDRESS}", topic: shop.public.orders, format: debezium}
+views:
+  search: {watermark: contiguous, max_lag: 10s}
+copies:
+  - view: search
+    connector: opensearch
+    options:
+      url: ${env:OPENSEARCH_URL}
+      index: orders
+      partition_count: 3
+      partition_key: '{"id":{_id}}'
+    watermark_source:
+      connector: kafka
+      options: {bootstrap_servers: "${env:KAFKA_ADDRESS}", topic: shop.public.orders, group: search-sink}

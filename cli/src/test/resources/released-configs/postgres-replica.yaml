@@ -1,0 +1,14 @@
+cluster: shop
+source:
+  connector: postgresql
+  options: {url: "${env:PRIMARY_URL}", table: orders}
+views:
+  subscriber: {watermark: contiguous}
+  standby: {watermark: contiguous}
+copies:
+  - view: subscriber
+    connector: postgresql
+    options: {url: "${env:SUBSCRIBER_URL}", table: orders, watermark_source: subscription}
+  - view: standby
+    connector: postgresql
+    options: {url: "${env:STANDBY_URL}", table: orders, watermark_source: replay}
