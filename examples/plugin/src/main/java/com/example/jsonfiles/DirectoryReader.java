@@ -6,11 +6,13 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.HashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.KeyId;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -61,6 +63,18 @@ final class DirectoryReader implements CopyReader {
   @Override
   public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
     listFiles().forEach(file -> consumer.accept(parseKey(file)));
+  }
+
+  @Override
+  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    // The key is never resolved as a path, since it could lead out of the directory.
+    for (Path file : listFiles()) {
+      if (Arrays.equals(parseKey(file), key)) {
+        byte[] json = Files.readAllBytes(file);
+        return List.of(jsonHasher.hashFields(json, 0, json.length));
+      }
+    }
+    return List.of();
   }
 
   @Override
