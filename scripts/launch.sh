@@ -26,7 +26,7 @@ exec_java() {
 # Lists only the jars that a client needs, because the JVM opens each one to look for services.
 exec_client() {
   local class_path='' jar
-  for jar in "$2"/{dev.catchup.catchup-{cli,config}-,info.picocli.,tools.jackson.}*.jar \
+  for jar in "$2"/{dev.catchup.catchup-{cli,config,spi}-,info.picocli.,tools.jackson.}*.jar \
     "$2"/com.fasterxml.jackson.core.jackson-annotations-*.jar; do
     class_path+=${class_path:+:}$jar
   done

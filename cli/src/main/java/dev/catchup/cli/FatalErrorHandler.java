@@ -1,6 +1,6 @@
 package dev.catchup.cli;
 
-import dev.catchup.cli.server.ErrorText;
+import dev.catchup.cli.terminal.ErrorText;
 import dev.catchup.cli.terminal.ExitCodes;
 
 /**

@@ -77,6 +77,7 @@ class ArchitectureTest {
             "com.sun.net..",
             "dev.catchup.cli..",
             "dev.catchup.config",
+            "dev.catchup.spi",
             "org.jspecify..",
             "picocli..",
             "tools.jackson..")

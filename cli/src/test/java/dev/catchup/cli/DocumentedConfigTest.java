@@ -46,6 +46,8 @@ class DocumentedConfigTest {
     assertThat(checkConfig(readExample().replace("doc.state != ", "doc.state = ")).errorOutput())
         .contains("\n   | doc.state = 'archived'\n")
         .doesNotContain("\\u000a");
+    assertThat(checkConfig(readExample().replace("'archived'", "‘archived’")).errorOutput())
+        .contains("The filter has U+2018");
   }
 
   private CommandResult checkConfig(String text) throws IOException {

@@ -7,13 +7,19 @@ import java.util.regex.Pattern;
 /** Finds characters from web pages and word processors that look like YAML syntax, but are text. */
 final class LookalikeCharacters {
   private static final Pattern SPACE = Pattern.compile("[\\p{Zs}\\u200B&&[^ ]]");
-  private static final Pattern LEADING_QUOTE = Pattern.compile("^[\\u2018-\\u201F]");
+  private static final Pattern QUOTE = Pattern.compile("[\\u2018-\\u201F]");
+  private static final Pattern LEADING_QUOTE = Pattern.compile("^" + QUOTE.pattern());
 
   private LookalikeCharacters() {}
 
   /** Describes the first such character of a scalar that is written without quotes. */
   static Optional<String> findInPlainScalar(String text) {
     return findCharacter(SPACE, text).or(() -> findCharacter(LEADING_QUOTE, text));
+  }
+
+  /** Describes the first such character of an expression that does not compile. */
+  static Optional<String> findInExpression(String text) {
+    return findCharacter(SPACE, text).or(() -> findCharacter(QUOTE, text));
   }
 
   /** Describes the first such space of a file; the parser often fails only on a later line. */

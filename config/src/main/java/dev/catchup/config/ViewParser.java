@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Parses the {@code views} section. */
 final class ViewParser {
@@ -56,15 +57,22 @@ final class ViewParser {
         .getMappingOrEmpty("fields")
         .entries()
         .forEach((name, field) -> fields.add(parseField(name, field)));
+    String filter = projection.findScalar("filter", String::strip).orElse(null);
     try {
       return new Projection(
-          projection.findScalar("filter", String::strip).orElse(null),
+          filter,
           projection.findScalar("rows", String::strip).orElse(null),
           fields,
           projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false),
           projection.findValue("ttl").map(ViewParser::parseTtl).orElse(null));
     } catch (InvalidOptionException e) {
-      throw projection.createError(e.getOptionName(), String.valueOf(e.getMessage()));
+      String hint =
+          Optional.ofNullable(filter)
+              .filter(_ -> e.getOptionName().equals("filter"))
+              .flatMap(LookalikeCharacters::findInExpression)
+              .map(character -> "\nThe filter has " + character + "; use the ASCII character")
+              .orElse("");
+      throw projection.createError(e.getOptionName(), e.getMessage() + hint);
     }
   }
 

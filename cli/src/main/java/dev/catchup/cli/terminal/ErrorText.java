@@ -1,7 +1,8 @@
-package dev.catchup.cli.server;
+package dev.catchup.cli.terminal;
 
-import com.google.common.base.Throwables;
 import dev.catchup.spi.Secrets;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 
 /** Formats errors without the secrets of the configuration. */
 public final class ErrorText {
@@ -12,6 +13,8 @@ public final class ErrorText {
   }
 
   public static String formatStackTrace(Throwable error) {
-    return Secrets.redactSecrets(Throwables.getStackTraceAsString(error));
+    StringWriter trace = new StringWriter();
+    error.printStackTrace(new PrintWriter(trace));
+    return Secrets.redactSecrets(trace.toString());
   }
 }
