@@ -8,14 +8,16 @@ import ch.qos.logback.core.spi.FilterReply;
 import dev.catchup.config.MonitorConfig;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
 /**
- * Blocks the syncs of one monitor's Raft log until it is closed. Ratis has no injection point for
- * that, but its log worker passes its name to a logger before each sync. That name is unique if the
- * cluster's name is.
+ * Blocks or delays the syncs of one monitor's Raft log until it is closed. Ratis has no injection
+ * point for that, but its log worker passes its name to a logger before each sync. That name is
+ * unique if the cluster's name is.
  */
 final class LogSyncStall extends TurboFilter implements AutoCloseable {
   private static final String SYNC_MESSAGE_FORMAT = "{}: flush {}";
@@ -23,9 +25,15 @@ final class LogSyncStall extends TurboFilter implements AutoCloseable {
   private final LoggerContext loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
   private final CompletableFuture<Boolean> closeSignal = new CompletableFuture<>();
   private final String memberId;
+  private final LongSupplier delayMillis;
   private volatile boolean hasBlockedSync;
 
   LogSyncStall(MonitorConfig node) {
+    this(node, () -> Long.MAX_VALUE);
+  }
+
+  LogSyncStall(MonitorConfig node, LongSupplier delayMillis) {
+    this.delayMillis = delayMillis;
     String groupId = node.dataDirectory().resolve("raft").toFile().list()[0];
     memberId = node.name() + "@" + RaftGroupId.valueOf(UUID.fromString(groupId));
     loggerContext.addTurboFilter(this);
@@ -45,7 +53,10 @@ final class LogSyncStall extends TurboFilter implements AutoCloseable {
       Throwable error) {
     if (SYNC_MESSAGE_FORMAT.equals(format) && arguments[0].toString().startsWith(memberId)) {
       hasBlockedSync = true;
-      closeSignal.join();
+      closeSignal
+          .copy()
+          .completeOnTimeout(true, delayMillis.getAsLong(), TimeUnit.MILLISECONDS)
+          .join();
     }
     return FilterReply.NEUTRAL;
   }

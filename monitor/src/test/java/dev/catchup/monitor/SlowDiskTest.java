@@ -4,7 +4,11 @@ import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -32,18 +36,64 @@ class SlowDiskTest extends ClusterFixture {
     }
     waitForFindingOnAllMonitors(1);
 
-    try (LogSyncStall stall = stallMonitor(leader)) {
-      assertAnswersDuringStall(stall, 2);
-    }
-    waitForFindingOnAllMonitors(2);
-
     try (LogSyncStall _ = stallMonitor(follower)) {
-      JsonNode findings = openFinding(leader, 3);
-
-      assertThat(cluster.getVerdict(otherFollower, 3).get("findings")).isEqualTo(findings);
-      assertThat(cluster.getVerdict(follower, 3).get("reason").asString("")).isEqualTo("no_quorum");
+      for (int shard = 2; shard < SHARD_COUNT; shard++) {
+        JsonNode findings = openFinding(leader, shard);
+        for (int index : List.of(follower, otherFollower)) {
+          JsonNode verdict = cluster.getVerdict(index, shard);
+          assertThat(verdict.get("status").asString()).as("%s", verdict).isEqualTo("MISSING");
+          assertThat(verdict.get("findings")).isEqualTo(findings);
+        }
+      }
+      cluster.getAgent().setGaps(2);
+      waitForStatus(follower, 2, "CAUGHT_UP");
     }
-    waitForFindingOnAllMonitors(3);
+    // The follower now receives the same entries through its log, and must not apply them again.
+    cluster.stopMonitors(otherFollower);
+    openFinding(leader, 0);
+    assertSameState(leader, follower);
+    cluster.stopMonitors(follower);
+    cluster.startMonitors(follower, otherFollower);
+    waitForQuorum(follower);
+    assertSameState(leader, follower);
+  }
+
+  @Test
+  void commitsUnderAnotherLeaderWhileTheLeadersDiskIsStalled() throws Exception {
+    int leader = cluster.findLeader(0);
+    try (LogSyncStall _ = stallMonitor(leader)) {
+      cluster.getAgent().setGaps(1, 41);
+      waitForFindingOnAllMonitors(1);
+      assertThat(cluster.findLeader(leader)).isNotEqualTo(leader);
+      cluster.getAgent().setGaps(2, 41);
+      waitForFindingOnAllMonitors(2);
+    }
+  }
+
+  @Test
+  void answersAndNeverRegressesWhileSyncsTakeUpTo1500Millis() throws Exception {
+    try (LogSyncStall _ = delayMonitorRandomly(0);
+        LogSyncStall _ = delayMonitorRandomly(1);
+        LogSyncStall _ = delayMonitorRandomly(2)) {
+      long startNanos = System.nanoTime();
+      int findingCount = 0;
+      while (findingCount < 60) {
+        // Four new gaps per second keep an entry in flight at all times.
+        long gapCount = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 250;
+        assertThat(gapCount).as("gaps reported before 60 were findings").isLessThan(500);
+        cluster
+            .getAgent()
+            .setGaps(1, LongStream.rangeClosed(1, gapCount).map(n -> n * 10).toArray());
+        for (int index = 0; index < MONITOR_COUNT; index++) {
+          JsonNode verdict = cluster.getVerdict(index, 1);
+          assertThat(verdict.get("reason").asString(""))
+              .as("%s", verdict)
+              .isNotEqualTo("no_quorum");
+          assertThat(verdict.get("findings").size()).isGreaterThanOrEqualTo(findingCount);
+          findingCount = verdict.get("findings").size();
+        }
+      }
+    }
   }
 
   @Test
@@ -59,6 +109,16 @@ class SlowDiskTest extends ClusterFixture {
                   .contains("a disk is stalled"));
     }
     waitForFindingOnAllMonitors(1);
+  }
+
+  private void assertSameState(int first, int second) throws Exception {
+    assertThat(cluster.get(second, "/api/v1/findings?state=all").body())
+        .isEqualTo(cluster.get(first, "/api/v1/findings?state=all").body());
+  }
+
+  private LogSyncStall delayMonitorRandomly(int index) {
+    SplittableRandom random = new SplittableRandom(index);
+    return new LogSyncStall(cluster.getNode(index), () -> random.nextLong(1_501));
   }
 
   private LogSyncStall stallMonitor(int index) {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The periodic work of a leader: refreshing witnesses and connections, following the configuration,
- * and yielding to a monitor that reaches other agents.
+ * and yielding to a monitor that reaches other agents or has a working disk.
  */
 final class LeaderTasks {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
@@ -34,6 +34,7 @@ final class LeaderTasks {
   private final ReplicaContext context;
   private final RatisReplica replica;
   private final FollowerConnections connections;
+  private final DiskStallDetector stallDetector = new DiskStallDetector();
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(Void.TYPE);
   private long lastRunNanos = System.nanoTime() - INTERVAL.toNanos();
   private long lastUpToDateNanos = System.nanoTime();
@@ -48,6 +49,9 @@ final class LeaderTasks {
   void runIfDue() throws InterruptedException {
     long nowNanos = System.nanoTime();
     Optional<PeerStatus> local = replica.findStatus();
+    if (local.isPresent() && stallDetector.recordStatus(local.get(), nowNanos)) {
+      resignOverStalledDisk(local.get());
+    }
     if (local.isEmpty() || !replica.getInfo().isLeaderReady()) {
       lastUpToDateNanos = nowNanos;
       lastFullReachNanos = nowNanos;
@@ -70,6 +74,21 @@ final class LeaderTasks {
     }
     if (pendingChange.isDone()) {
       yieldToBetterConnectedPeer(statuses);
+    }
+  }
+
+  private void resignOverStalledDisk(PeerStatus local) throws InterruptedException {
+    if (!local.getReplica().getIsLeader() || !pendingChange.isDone()) {
+      return;
+    }
+    List<PeerStatus> statuses = context.collectStatuses(local, STATUS_TIMEOUT, _ -> false);
+    Optional<String> successor = DiskStallDetector.findSuccessor(statuses, replica.getMembership());
+    if (successor.isPresent()) {
+      LOG.warn("The disk of {} is stalled; resigning as leader", context.node.dataDirectory());
+      // Ratis refuses a transfer until the first entry of the term is committed.
+      trackChange(
+          replica.requests.transferLeadership(
+              replica.getInfo().isLeaderReady() ? successor.get() : null));
     }
   }
 

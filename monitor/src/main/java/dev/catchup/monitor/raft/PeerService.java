@@ -1,10 +1,15 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
+import dev.catchup.protocol.v1.ReadEntriesRequest;
+import dev.catchup.protocol.v1.ReadEntriesResponse;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
@@ -18,47 +23,69 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 final class PeerService {
   private final PeerStatusRequest identity;
   private final Supplier<Optional<PeerStatus>> localStatus;
+  private final Function<LogPosition, Optional<ReadEntriesResponse>> localEntries;
 
   /**
-   * Creates the service.
+   * Creates the service. Both functions return empty while the local log is unavailable.
    *
-   * @param identity the only request that is answered, so no other node counts toward a majority
-   * @param localStatus empty while the local log is unavailable
+   * @param identity the only one that is answered, so no other node counts toward a majority
    */
-  PeerService(PeerStatusRequest identity, Supplier<Optional<PeerStatus>> localStatus) {
+  PeerService(
+      PeerStatusRequest identity,
+      Supplier<Optional<PeerStatus>> localStatus,
+      Function<LogPosition, Optional<ReadEntriesResponse>> localEntries) {
     this.identity = identity;
     this.localStatus = localStatus;
+    this.localEntries = localEntries;
   }
 
   ServerServiceDefinition createDefinition() {
-    io.grpc.MethodDescriptor<PeerStatusRequest, PeerStatus> method =
-        PeerServiceGrpc.getGetStatusMethod();
     return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
         .addMethod(
-            MethodDescriptor.newBuilder(
-                    new RelocatedMarshaller<>(method.getRequestMarshaller()),
-                    new RelocatedMarshaller<>(method.getResponseMarshaller()))
-                .setType(MethodDescriptor.MethodType.UNARY)
-                .setFullMethodName(method.getFullMethodName())
-                .build(),
-            ServerCalls.asyncUnaryCall(this::sendStatus))
+            relocateMethod(PeerServiceGrpc.getGetStatusMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) -> sendResponse(request, localStatus, response)))
+        .addMethod(
+            relocateMethod(PeerServiceGrpc.getReadEntriesMethod()),
+            ServerCalls.asyncUnaryCall(this::sendEntries))
         .build();
   }
 
-  private void sendStatus(PeerStatusRequest request, StreamObserver<PeerStatus> response) {
-    if (!request.equals(identity)) {
+  private void sendEntries(
+      ReadEntriesRequest request, StreamObserver<ReadEntriesResponse> response) {
+    sendResponse(
+        request.getIdentity(),
+        () -> localEntries.apply(RecoveryCodec.decodePosition(request.getAfter())),
+        response);
+  }
+
+  private <R> void sendResponse(
+      PeerStatusRequest expectedIdentity,
+      Supplier<Optional<R>> handler,
+      StreamObserver<R> response) {
+    if (!expectedIdentity.equals(identity)) {
       String description =
           "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();
       response.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
       return;
     }
-    Optional<PeerStatus> status = localStatus.get();
-    if (status.isEmpty()) {
+    Optional<R> message = handler.get();
+    if (message.isEmpty()) {
       response.onError(Status.UNAVAILABLE.withDescription("the log is not open").asException());
       return;
     }
-    response.onNext(status.get());
+    response.onNext(message.get());
     response.onCompleted();
+  }
+
+  private static <Q, R> MethodDescriptor<Q, R> relocateMethod(
+      io.grpc.MethodDescriptor<Q, R> method) {
+    return MethodDescriptor.newBuilder(
+            new RelocatedMarshaller<>(method.getRequestMarshaller()),
+            new RelocatedMarshaller<>(method.getResponseMarshaller()))
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(method.getFullMethodName())
+        .build();
   }
 
   private record RelocatedMarshaller<T>(io.grpc.MethodDescriptor.Marshaller<T> delegate)

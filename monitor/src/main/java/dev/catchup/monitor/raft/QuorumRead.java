@@ -21,7 +21,9 @@ import java.util.function.Supplier;
  */
 record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> replicas) {
   /** While an entry is not applied, the monitors are asked again: a leader may respond by then. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
 
   /** Returns whether every entry that was committed before the call is now applied. */
   boolean awaitCurrentState(Duration timeout) throws InterruptedException {
@@ -36,7 +38,7 @@ record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> repli
       // In term 0 the inventory is not committed yet, so there is no state to serve.
       Optional<LogPosition> position =
           pollMonitors(replica, quorum, timeout).filter(found -> found.term() > 0);
-      if (position.isEmpty() || replica.awaitApplied(position.get(), POLL_INTERVAL)) {
+      if (position.isEmpty() || catchUp(replica, position.get())) {
         replica.setUnappliedPosition(null);
         // After a change of membership, entries may be committed by a majority that was not asked.
         return position.isPresent() && replica.getMembership().equals(membership);
@@ -48,18 +50,34 @@ record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> repli
     }
   }
 
-  /** Returns the read position, once it is applied or every call has ended. */
+  /** Returns whether {@code position} is applied, from the local log or from a peer's. */
+  private static boolean catchUp(RatisReplica replica, LogPosition position)
+      throws InterruptedException {
+    if (!replica.awaitApplied(position, POLL_INTERVAL)) {
+      replica.fetchEntries(FETCH_TIMEOUT);
+    }
+    return replica.awaitApplied(position, Duration.ZERO);
+  }
+
+  /** Returns the read position; empty if no majority responds within {@code timeout}. */
   private Optional<LogPosition> pollMonitors(
       RatisReplica replica, ReadQuorum quorum, Duration timeout) throws InterruptedException {
     PeerStatus local = replica.findStatus().orElse(null);
     if (local == null || !local.getIsReadQuorumMember()) {
       return Optional.empty();
     }
+    long graceEndNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
+    // A further response may lower the position, but a paused monitor must not delay the fetch.
     List<PeerStatus> statuses =
         context.collectStatuses(
             local,
             timeout,
-            received -> recordStatuses(quorum, received).filter(replica::isApplied).isPresent());
+            received ->
+                recordStatuses(quorum, received)
+                    .filter(
+                        position ->
+                            replica.isApplied(position) || graceEndNanos - System.nanoTime() <= 0)
+                    .isPresent());
     return recordStatuses(quorum, statuses);
   }
 

@@ -6,6 +6,7 @@ import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReplicaStatus;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
+import dev.catchup.protocol.v1.ReadEntriesResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -39,6 +40,7 @@ final class RatisReplica implements AutoCloseable {
   final RatisRequests requests;
 
   private final ReplicaContext context;
+  private final AppliedState appliedState;
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -50,13 +52,12 @@ final class RatisReplica implements AutoCloseable {
 
   private RatisReplica(ReplicaContext context) throws IOException {
     this.context = context;
-    RatisStateMachine machine = new RatisStateMachine(context.applier);
-    stateMachine = machine;
-    gate =
-        new RecoveryGate(
-            () -> toPosition(machine.getLastAppliedTermIndex()), () -> getInfo().getCurrentTerm());
+    appliedState = new AppliedState(context.applier);
+    stateMachine = new RatisStateMachine(appliedState);
+    gate = new RecoveryGate(appliedState::getPosition, () -> getInfo().getCurrentTerm());
     PeerService peerService =
-        new PeerService(context.createRequest(context.node.name()), this::findStatus);
+        new PeerService(
+            context.createRequest(context.node.name()), this::findStatus, this::readEntries);
     Parameters parameters = new Parameters();
     context
         .transport
@@ -139,6 +140,7 @@ final class RatisReplica implements AutoCloseable {
       return Optional.of(
           status
               .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
+              .setSyncedIndex(division.getRaftLog().getFlushIndex())
               .setInventoryFingerprint(context.getInventoryFingerprint())
               .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
               .setReachedAgents(context.reachedAgents.encodeBits())
@@ -192,19 +194,41 @@ final class RatisReplica implements AutoCloseable {
   }
 
   boolean isApplied(LogPosition position) {
-    return !toPosition(stateMachine.getLastAppliedTermIndex()).isBefore(position);
+    return !appliedState.getPosition().isBefore(position);
   }
 
   boolean awaitApplied(LogPosition position, Duration timeout) throws InterruptedException {
-    return stateMachine.awaitApplied(
-            TermIndex.valueOf(position.term(), position.index()),
-            System.nanoTime() + timeout.toNanos())
-        && isOpen;
+    return appliedState.awaitPosition(position, timeout) && isOpen;
+  }
+
+  /** Applies the committed entries that a peer has and this monitor's log has not delivered. */
+  void fetchEntries(Duration timeout) throws InterruptedException {
+    try {
+      for (ReadEntriesResponse response :
+          context.collectEntries(appliedState.getPosition(), timeout)) {
+        CommittedEntries.applyEntries(response, getMembership(), appliedState);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Cannot apply a peer's entries: {}", e.toString());
+    }
+  }
+
+  /** Returns empty unless this monitor's log can be trusted. */
+  private Optional<ReadEntriesResponse> readEntries(LogPosition after) {
+    try {
+      return findStatus().filter(PeerStatus::getIsReadQuorumMember).isEmpty()
+          ? Optional.empty()
+          : Optional.of(CommittedEntries.readEntries(division.getRaftLog(), after));
+    } catch (IOException | IllegalStateException | IllegalArgumentException e) {
+      LOG.debug("The log was closed or purged during a read of its entries", e);
+      return Optional.empty();
+    }
   }
 
   @Override
   public void close() {
     isOpen = false;
+    appliedState.close();
     stateMachine.prepareStop();
     try {
       server.close();

@@ -23,6 +23,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.JavaUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Submits requests to the Ratis server of this process. */
 final class RatisRequests {
@@ -61,14 +62,15 @@ final class RatisRequests {
     return callInBackground(() -> server.setConfiguration(request));
   }
 
-  CompletableFuture<Void> transferLeadership(String monitorName) {
+  /** Without {@code monitorName}, the leader steps down and the others hold an election. */
+  CompletableFuture<Void> transferLeadership(@Nullable String monitorName) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             clientId,
             server.getId(),
             groupId,
             lastCallId.incrementAndGet(),
-            RaftPeerId.valueOf(monitorName),
+            monitorName == null ? null : RaftPeerId.valueOf(monitorName),
             TRANSFER_TIMEOUT_MILLIS);
     return callInBackground(() -> server.transferLeadership(request));
   }

@@ -54,6 +54,10 @@ final class RatisSettings {
     // A power loss can tear the last entry. Dropping it is safe: every start assumes an old disk.
     RaftServerConfigKeys.Log.setCorruptionPolicy(
         properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    // A follower syncs once for each request, so with several in flight one that is slightly slower
+    // than the majority falls behind without bound. With one, the next request holds all new
+    // entries.
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
     configureTimeouts(properties);
     configureCompaction(properties);
     return properties;

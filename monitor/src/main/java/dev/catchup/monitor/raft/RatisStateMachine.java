@@ -1,10 +1,8 @@
 package dev.catchup.monitor.raft;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -17,30 +15,15 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
-/** Passes committed entries and snapshots between Ratis and a {@link ReplicatedLog.Applier}. */
+/** Passes committed entries and snapshots between Ratis and an {@link AppliedState}. */
 final class RatisStateMachine extends BaseStateMachine {
   private final SnapshotStore storage;
-  private final ReplicatedLog.Applier applier;
-  private final Object appliedSignal = new Object();
+  private final AppliedState state;
   private volatile @Nullable Throwable logFailure;
 
-  RatisStateMachine(ReplicatedLog.Applier applier) {
-    this.applier = applier;
-    storage = new SnapshotStore(applier);
-  }
-
-  /** Returns false if {@code position} is not applied by {@code deadlineNanos}. */
-  boolean awaitApplied(TermIndex position, long deadlineNanos) throws InterruptedException {
-    synchronized (appliedSignal) {
-      while (getLastAppliedTermIndex().compareTo(position) < 0) {
-        long remainingNanos = deadlineNanos - System.nanoTime();
-        if (remainingNanos <= 0) {
-          return false;
-        }
-        TimeUnit.NANOSECONDS.timedWait(appliedSignal, remainingNanos);
-      }
-      return true;
-    }
+  RatisStateMachine(AppliedState state) {
+    this.state = state;
+    storage = new SnapshotStore(state);
   }
 
   /** Returns why Ratis cannot write its log any more, if it cannot. */
@@ -95,12 +78,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Throws if the entry cannot be applied, which stops Ratis: skipping it would lose findings. */
   @Override
   public TransactionContext applyTransactionSerial(TransactionContext transaction) {
-    LogEntryProto entry = transaction.getLogEntry();
-    try {
-      applier.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot apply the log entry at index " + entry.getIndex(), e);
-    }
+    state.applyEntry(transaction.getLogEntry());
     return transaction;
   }
 
@@ -112,14 +90,12 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   protected boolean updateLastAppliedTermIndex(TermIndex position) {
-    synchronized (appliedSignal) {
-      appliedSignal.notifyAll();
-      return super.updateLastAppliedTermIndex(position);
-    }
+    state.advancePosition(RatisReplica.toPosition(position));
+    return super.updateLastAppliedTermIndex(position);
   }
 
   @Override
   public long takeSnapshot() throws IOException {
-    return storage.advanceWrite(getLastAppliedTermIndex());
+    return storage.advanceWrite(getLastAppliedTermIndex().getIndex());
   }
 }

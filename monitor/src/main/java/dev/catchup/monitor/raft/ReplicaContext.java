@@ -9,6 +9,8 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
+import dev.catchup.protocol.v1.ReadEntriesRequest;
+import dev.catchup.protocol.v1.ReadEntriesResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ public final class ReplicaContext implements AutoCloseable {
   public final ReachedAgents reachedAgents = new ReachedAgents();
 
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
+  private final Broadcaster<ReadEntriesRequest, ReadEntriesResponse> entrySources;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
   private volatile LogPosition suspectedLoss = LogPosition.EMPTY;
@@ -47,6 +50,7 @@ public final class ReplicaContext implements AutoCloseable {
     this.transport = transport;
     witnesses = new Witnesses(transport);
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
+    entrySources = new Broadcaster<>(transport, PeerServiceGrpc.getReadEntriesMethod());
     groupId = RatisSettings.createGroupId(config);
     witnesses.applyConfig(config);
     reachedAgents.applyConfig(config);
@@ -95,6 +99,7 @@ public final class ReplicaContext implements AutoCloseable {
     config.monitors().forEach(monitor -> addresses.put(monitor.name(), monitor.raftAddress()));
     addresses.remove(node.name());
     peers.setTargets(addresses);
+    entrySources.setTargets(addresses);
   }
 
   /**
@@ -112,6 +117,19 @@ public final class ReplicaContext implements AutoCloseable {
             responses -> isSufficient.test(prependStatus(localStatus, responses))));
   }
 
+  /** Returns the peers' responses, once one has entries or every call has ended. */
+  List<ReadEntriesResponse> collectEntries(LogPosition after, Duration timeout)
+      throws InterruptedException {
+    return entrySources.collectResponses(
+        name ->
+            ReadEntriesRequest.newBuilder()
+                .setIdentity(createRequest(name))
+                .setAfter(RecoveryCodec.encodePosition(after))
+                .build(),
+        timeout,
+        responses -> responses.stream().anyMatch(response -> response.getEntriesCount() > 0));
+  }
+
   PeerStatusRequest createRequest(String monitorName) {
     return PeerStatusRequest.newBuilder()
         .setGroupId(groupId.getUuid().toString())
@@ -122,6 +140,7 @@ public final class ReplicaContext implements AutoCloseable {
   @Override
   public void close() {
     peers.close();
+    entrySources.close();
     witnesses.close();
   }
 

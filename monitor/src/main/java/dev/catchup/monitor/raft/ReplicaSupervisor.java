@@ -133,9 +133,9 @@ final class ReplicaSupervisor implements AutoCloseable {
   private static Problem describeUnappliedPosition(LogPosition position) {
     return new Problem(
         Reason.NO_QUORUM,
-        "a majority of the monitors responds, but this monitor has not applied the log up to "
+        "a majority of the monitors responds, but none has supplied the committed log up to "
             + position
-            + "; a disk is stalled, or no leader reaches this monitor");
+            + "; a disk is stalled on a majority, or there is no leader");
   }
 
   private Optional<Problem> findDiskProblem() throws IOException {

@@ -34,21 +34,22 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         }
       };
 
-  private final ReplicatedLog.Applier applier;
+  private final AppliedState state;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile boolean isSuspended = true;
   private volatile boolean isStopping;
+  private AppliedState.@Nullable Capture pendingCapture;
   private @Nullable CompletableFuture<Long> pendingWrite;
 
-  SnapshotStore(ReplicatedLog.Applier applier) {
-    this.applier = applier;
+  SnapshotStore(AppliedState state) {
+    this.state = state;
   }
 
   /** Restores the latest snapshot into the applier, returns its position, and permits writes. */
   synchronized Optional<TermIndex> restoreLatestSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = loadLatestSnapshot();
     if (snapshot != null) {
-      restoreSnapshot(snapshot.getFile());
+      restoreSnapshot(snapshot.getFile(), snapshot.getTermIndex());
     }
     latestSnapshot = snapshot;
     isSuspended = false;
@@ -56,21 +57,27 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   }
 
   /**
-   * Starts a write of the applier's state, which is at {@code position}, unless one is pending.
+   * Starts a write of the state, unless one is pending.
    *
+   * @param logIndex the last entry that was applied from this monitor's log; a state that is ahead
+   *     of it is kept, and written once the log has reached it
    * @return the index of the pending write once it is durable; until then {@link
    *     RaftLog#INVALID_LOG_INDEX}, for which Ratis purges nothing and calls again after the next
    *     commit
    */
-  synchronized long advanceWrite(TermIndex position) throws IOException {
+  synchronized long advanceWrite(long logIndex) throws IOException {
     if (isSuspended) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     if (pendingWrite == null) {
-      ReplicatedLog.CapturedState state = applier.captureState();
+      AppliedState.Capture capture = pendingCapture == null ? state.captureState() : pendingCapture;
+      pendingCapture = capture.position().index() > logIndex ? capture : null;
+      if (pendingCapture != null) {
+        return RaftLog.INVALID_LOG_INDEX;
+      }
       pendingWrite =
           CompletableFuture.supplyAsync(
-              () -> writeSnapshot(state, position),
+              () -> writeSnapshot(capture),
               Thread.ofPlatform().name("snapshot-writer").daemon()::start);
     }
     CompletableFuture<Long> write = pendingWrite;
@@ -96,6 +103,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
       pendingWrite.exceptionally(_ -> RaftLog.INVALID_LOG_INDEX).join();
       pendingWrite = null;
     }
+    pendingCapture = null;
     isSuspended = true;
   }
 
@@ -111,12 +119,13 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
 
-  private long writeSnapshot(ReplicatedLog.CapturedState state, TermIndex position) {
+  private long writeSnapshot(AppliedState.Capture capture) {
+    TermIndex position = TermIndex.valueOf(capture.position().term(), capture.position().index());
     File file = getSnapshotFile(position.getTerm(), position.getIndex());
     try {
       AtomicFileOutputStream output = new AtomicFileOutputStream(file);
       try {
-        state.writeTo(output);
+        capture.state().writeTo(output);
       } catch (IOException | RuntimeException e) {
         output.abort();
         throw e;
@@ -137,7 +146,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     }
   }
 
-  private void restoreSnapshot(FileInfo file) throws IOException {
+  private void restoreSnapshot(FileInfo file, TermIndex position) throws IOException {
     Path path = file.getPath();
     MD5Hash expectedChecksum = file.getFileDigest();
     if (expectedChecksum != null
@@ -145,7 +154,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
       throw new IOException("snapshot " + path + " does not match its checksum");
     }
     try (InputStream input = Files.newInputStream(path)) {
-      applier.restoreSnapshot(input);
+      state.restoreSnapshot(RatisReplica.toPosition(position), input);
     }
   }
 }
