@@ -145,3 +145,60 @@ tests:
             exp_annotations:
               summary: View-shards have been UNKNOWN or LAGGING throughout 45 minutes, with changing causes.
               runbook_url: docs/runbook.md#unknown
+
+  - name: each problem of a node raises one alert, however many monitors see it
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x400}
+      - {series: 'catchup_quorum{job="catchup", instance="b"}', values: 1x400}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x400}
+      - {series: 'catchup_leader{job="catchup", instance="b"}', values: 0x400}
+      - {series: 'catchup_node_up{job="catchup", instance="a", node="source-1", role="agent"}', values: 0x20}
+      - {series: 'catchup_node_up{job="catchup", instance="b", node="source-1", role="agent"}', values: 0x20}
+      - {series: 'catchup_node_up{job="catchup", instance="a", node="copy-0", role="agent"}', values: 1x20}
+      - {series: 'catchup_degraded_source_shards{job="catchup", instance="a", ready_agents="0"}', values: 0x20}
+      - {series: 'catchup_degraded_source_shards{job="catchup", instance="a", ready_agents="1"}', values: 8x20}
+      - {series: 'catchup_node_config_rejected{job="catchup", instance="a", node="copy-0"}', values: 1x5 0x5}
+      - {series: 'catchup_node_config_rejected{job="catchup", instance="b", node="copy-0"}', values: 1x5 0x5}
+      - {series: 'catchup_node_certificate_expiry_timestamp_seconds{job="catchup", instance="a", node="copy-0"}', values: 864000x5}
+      - {series: 'catchup_node_certificate_expiry_timestamp_seconds{job="catchup", instance="a", node="copy-1"}', values: 8640000x5}
+      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-0", version="first_release"}', values: 1x400}
+      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-1", version="2"}', values: 1x400}
+      - {series: 'catchup_node_version{job="catchup", instance="b", node="copy-1", version="2"}', values: 1x400}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CatchupAgentDown
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, node: source-1}
+            exp_annotations:
+              summary: Agent source-1 does not answer the monitors.
+              runbook_url: docs/runbook.md#nodes
+      - eval_time: 16m
+        alertname: CatchupSourceShardsAtRisk
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning}
+            exp_annotations:
+              summary: 8 shard(s) are down to one source agent.
+              runbook_url: docs/runbook.md#nodes
+      - eval_time: 3m
+        alertname: CatchupConfigRejected
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, node: copy-0}
+            exp_annotations:
+              summary: Node copy-0 rejected its configuration file, and keeps the previous one.
+              runbook_url: docs/runbook.md#nodes
+      - {eval_time: 8m, alertname: CatchupConfigRejected, exp_alerts: []}
+      - eval_time: 1m
+        alertname: CatchupCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning, node: copy-0}
+            exp_annotations:
+              summary: The certificate of node copy-0 expires in 10 day(s).
+              runbook_url: docs/runbook.md#nodes
+      - eval_time: 361m
+        alertname: CatchupVersionsDiffer
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: warning}
+            exp_annotations:
+              summary: The nodes run 2 different versions; finish the upgrade.
+              runbook_url: docs/runbook.md#nodes

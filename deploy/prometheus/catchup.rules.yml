@@ -105,3 +105,52 @@ groups:
         annotations:
           summary: Monitor {{ $labels.instance }} is down or outside the quorum of the others.
           runbook_url: docs/runbook.md#no_quorum
+
+      # Monitors that are down have their own alert above.
+      - alert: CatchupAgentDown
+        expr: |
+          max without (instance, role) (
+            catchup_node_up{role="agent"} and ignoring (node, role) catchup:selected_monitor:quorum
+          ) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Agent {{ $labels.node }} does not answer the monitors.
+          runbook_url: docs/runbook.md#nodes
+
+      # Shards without any source agent are UNKNOWN, and so raise CatchupUnknown.
+      - alert: CatchupSourceShardsAtRisk
+        expr: |
+          max without (instance, ready_agents) (
+            catchup_degraded_source_shards{ready_agents="1"}
+              and ignoring (ready_agents) catchup:selected_monitor:quorum
+          ) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shard(s) are down to one source agent."
+          runbook_url: docs/runbook.md#nodes
+
+      - alert: CatchupConfigRejected
+        expr: max without (instance) (catchup_node_config_rejected) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} rejected its configuration file, and keeps the previous one.
+          runbook_url: docs/runbook.md#nodes
+
+      - alert: CatchupCertificateExpiring
+        expr: |
+          (max without (instance) (catchup_node_certificate_expiry_timestamp_seconds) - time()) / 86400 < 30
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of node {{ $labels.node }} expires in {{ printf "%.0f" $value }} day(s).
+          runbook_url: docs/runbook.md#nodes
+
+      - alert: CatchupVersionsDiffer
+        expr: count without (version) (count without (instance, node) (catchup_node_version)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes run {{ $value }} different versions; finish the upgrade.
+          runbook_url: docs/runbook.md#nodes

@@ -11,7 +11,7 @@ alerting:
         - targets: ["127.0.0.1:9093"]
 
 scrape_configs:
-  # The rules expect this job name. List every monitor; agents serve no metrics.
+  # The rules expect this job name. List every monitor; they export the agents' metrics too.
   - job_name: catchup
     static_configs:
       - targets: ["127.0.0.1:7420", "127.0.0.1:7422", "127.0.0.1:7424"]

@@ -10,12 +10,15 @@ import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRecordEndpoint;
 import dev.catchup.agent.source.SourceRole;
 import dev.catchup.agent.source.peer.TransferEndpoint;
+import dev.catchup.agent.source.SourceStatusReporter;
 import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigStatus;
 import dev.catchup.config.DataDirectories;
+import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
 import dev.catchup.protocol.tls.NodeIdentity;
@@ -34,6 +37,7 @@ public final class Agent implements AutoCloseable {
   private final CopyRole copyRole;
   private final AccessPolicy accessPolicy;
   private final SourceRecordEndpoint sourceRecords;
+  private final NodeEndpoint nodeEndpoint;
   private final Server server;
 
   private Agent(
@@ -43,6 +47,7 @@ public final class Agent implements AutoCloseable {
       CopyRole copyRole,
       AccessPolicy accessPolicy,
       SourceRecordEndpoint sourceRecords,
+      NodeEndpoint nodeEndpoint,
       Server server) {
     this.name = name;
     this.checkpoints = checkpoints;
@@ -50,6 +55,7 @@ public final class Agent implements AutoCloseable {
     this.copyRole = copyRole;
     this.accessPolicy = accessPolicy;
     this.sourceRecords = sourceRecords;
+    this.nodeEndpoint = nodeEndpoint;
     this.server = server;
   }
 
@@ -76,6 +82,9 @@ public final class Agent implements AutoCloseable {
     SourceRole sourceRole = new SourceRole(transport, throttles, checkpoints);
     CopyRole copyRole = new CopyRole(transport, throttles, checkpoints);
     SourceRecordEndpoint sourceRecords = new SourceRecordEndpoint(sourceRole, cluster);
+    NodeEndpoint nodeEndpoint =
+        new NodeEndpoint(
+            nodeName, config.dataDirectory(), transport, new SourceStatusReporter(sourceRole));
     Address address = config.listenAddress();
     Server server =
         transport.startServer(
@@ -89,10 +98,11 @@ public final class Agent implements AutoCloseable {
             sourceRecords,
             new CopyRecordEndpoint(copyRole),
             throttles,
+            nodeEndpoint,
             new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
     Agent agent =
-        new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, sourceRecords, server);
+        new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, sourceRecords, nodeEndpoint, server);
     agent.applyConfig(cluster);
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;
@@ -113,6 +123,11 @@ public final class Agent implements AutoCloseable {
     sourceRole.applyConfig(cluster, config);
     copyRole.applyConfig(cluster, config);
     checkpoints.deleteUnusedFiles();
+  }
+
+  /** Sets what {@code catchup nodes} shows about this node's configuration file. */
+  public void setConfigStatus(ConfigStatus status) {
+    nodeEndpoint.setConfigStatus(status.digest(), status.loadedAtMillis(), status.rejection());
   }
 
   /** Stops the agent, and writes its final checkpoints. */

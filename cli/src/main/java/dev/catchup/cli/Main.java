@@ -4,6 +4,7 @@ import dev.catchup.cli.client.BackupCommand;
 import dev.catchup.cli.client.ExplainCommand;
 import dev.catchup.cli.client.FindingsCommand;
 import dev.catchup.cli.client.IncidentsCommand;
+import dev.catchup.cli.client.NodesCommand;
 import dev.catchup.cli.client.StatusCommand;
 import dev.catchup.cli.client.ThrottleCommand;
 import dev.catchup.cli.client.WaitCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       StatusCommand.class,
       IncidentsCommand.class,
+      NodesCommand.class,
       ExplainCommand.class,
       WaitCommand.class,
       FindingsCommand.class,

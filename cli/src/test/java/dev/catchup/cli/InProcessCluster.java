@@ -216,7 +216,7 @@ final class InProcessCluster implements AutoCloseable {
         copies);
   }
 
-  private Address getAddress(String name) {
+  Address getAddress(String name) {
     return addresses.computeIfAbsent(name, _ -> new Address("127.0.0.1", findFreePort()));
   }
 }

@@ -63,6 +63,16 @@ class NodeSecurityTest {
     cluster.close();
   }
 
+  @Test
+  void showsWhenEachCertificateExpires() {
+    String output =
+        cluster.waitForSuccess(config.monitors().getFirst(), "reader", "nodes").output();
+
+    assertThat(output.lines())
+        .filteredOn(line -> line.matches(".* up .* 20\\d\\d-\\d\\d-\\d\\dT\\S+Z"))
+        .hasSize(6);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "source-0," + COLLECT_REPORTS,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConfigWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigWatcher.class);
+  private static final int DIGEST_BYTE_COUNT = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** How many polls, 10 s, a file that is written in place must be stable to remove view-shards. */
@@ -34,6 +36,8 @@ public final class ConfigWatcher implements AutoCloseable {
   private Map<String, Object> loadedAttributes;
   private Map<String, Object> polledAttributes;
   private ClusterConfig appliedConfig;
+  private ConfigStatus status;
+  private Consumer<ConfigStatus> statusConsumer = _ -> {};
   private int remainingPollCount;
   private boolean isRemovalDelayed;
 
@@ -50,10 +54,17 @@ public final class ConfigWatcher implements AutoCloseable {
     polledAttributes = loadedAttributes;
     initialConfig = ConfigLoader.load(file, isLocalAgent);
     appliedConfig = initialConfig;
+    status = readStatus(file);
   }
 
   public ClusterConfig getInitialConfig() {
     return initialConfig;
+  }
+
+  /** Passes {@code consumer} the present status and each later one. Call before polling starts. */
+  public void reportStatusTo(Consumer<ConfigStatus> consumer) {
+    statusConsumer = consumer;
+    consumer.accept(status);
   }
 
   /** Calls {@code consumer} on one background thread, for each version after the first. */
@@ -87,6 +98,7 @@ public final class ConfigWatcher implements AutoCloseable {
     loadedAttributes = attributes;
     try {
       ClusterConfig config = ConfigLoader.load(file, isLocalAgent);
+      ConfigStatus newStatus = readStatus(file);
       if (!config.findCertificateDirectory().equals(initialConfig.findCertificateDirectory())) {
         throw new ConfigException(
             file,
@@ -103,12 +115,34 @@ public final class ConfigWatcher implements AutoCloseable {
       } else if (attributes.equals(readAttributes(file))) {
         consumer.accept(config);
         appliedConfig = config;
+        setStatus(newStatus);
         LOGGER.info("Reloaded {}", file);
       }
     } catch (ConfigException e) {
       LOGGER.error("Keeping the previous configuration: {}", e.getMessage());
+      setStatus(new ConfigStatus(status.digest(), status.loadedAtMillis(), e.getMessage()));
     } catch (RuntimeException e) {
       LOGGER.error("Cannot apply the configuration in {}", file, e);
+      setStatus(
+          new ConfigStatus(
+              status.digest(),
+              status.loadedAtMillis(),
+              "cannot apply " + file + "; see the node's log"));
+    }
+  }
+
+  private void setStatus(ConfigStatus newStatus) {
+    status = newStatus;
+    statusConsumer.accept(newStatus);
+  }
+
+  private static ConfigStatus readStatus(Path file) {
+    try {
+      byte[] digest = TextDigests.createSha256().digest(Files.readAllBytes(file));
+      return new ConfigStatus(
+          HexFormat.of().formatHex(digest, 0, DIGEST_BYTE_COUNT), System.currentTimeMillis(), null);
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot read the file: " + e.getMessage());
     }
   }
 

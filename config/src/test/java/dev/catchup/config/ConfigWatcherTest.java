@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +64,24 @@ class ConfigWatcherTest {
     pollFile(2);
 
     assertThat(deliveredNames).containsExactly("repaired");
+  }
+
+  @Test
+  void reportsRejectionUntilAValidVersionIsLoaded() throws IOException {
+    List<ConfigStatus> statuses = new ArrayList<>();
+    watcher.reportStatusTo(statuses::add);
+    renameCluster("[invalid");
+    pollFile(2);
+    renameCluster("repaired");
+    pollFile(2);
+
+    assertThat(statuses)
+        .map(status -> status.rejection() != null)
+        .containsExactly(false, true, false);
+    assertThat(statuses.get(1).rejection()).contains("invalid YAML");
+    assertThat(statuses.get(1).digest())
+        .isEqualTo(statuses.get(0).digest())
+        .isNotEqualTo(statuses.get(2).digest());
   }
 
   @Test

@@ -2,12 +2,14 @@ package dev.catchup.monitor;
 
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigStatus;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.http.ApiServer;
+import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.operator.AgentClient;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.operator.ThrottlePublisher;
@@ -19,6 +21,7 @@ import dev.catchup.monitor.state.EvidenceCheckpointer;
 import dev.catchup.monitor.state.Proposer;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
+import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.tls.NodeIdentity;
 import java.io.IOException;
@@ -45,6 +48,8 @@ public final class Monitor implements AutoCloseable {
   private final Proposer proposer;
   private final Collector collector;
   private final AgentClient agents;
+  private final NodeEndpoint nodeEndpoint;
+  private final NodeRegistry nodes;
   private final ThrottlePublisher throttlePublisher;
 
   private Monitor(ClusterConfig initialConfig, MonitorConfig node, SpaceProbe spaceProbe)
@@ -64,9 +69,12 @@ public final class Monitor implements AutoCloseable {
     agents = new AgentClient(config::get, transport);
     OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     lagRecorder = LagRecorder.start(state);
+    nodeEndpoint = replicaContext.nodeEndpoint;
+    nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
     try {
-      apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, operator);
+      apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, nodes, operator);
     } catch (IOException | RuntimeException e) {
+      nodes.close();
       lagRecorder.close();
       log.close();
       throw e;
@@ -115,7 +123,13 @@ public final class Monitor implements AutoCloseable {
     state.update(locked -> locked.applySettings(settings));
     log.applyConfig(newConfig, settings.computeInventoryFingerprint());
     collector.applyConfig(newConfig);
+    nodes.applyConfig(newConfig);
     proposer.signalChange();
+  }
+
+  /** Sets what {@code catchup nodes} shows about this node's configuration file. */
+  public void setConfigStatus(ConfigStatus status) {
+    nodeEndpoint.setConfigStatus(status.digest(), status.loadedAtMillis(), status.rejection());
   }
 
   /** See {@link ApiServer#listRoutes}. */
@@ -128,6 +142,7 @@ public final class Monitor implements AutoCloseable {
     apiServer.close();
     lagRecorder.close();
     throttlePublisher.close();
+    nodes.close();
     agents.close();
     collector.close();
     checkpointer.close();

@@ -215,6 +215,16 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
         default: {$ref: '#/components/responses/Error'}
 
+  /api/v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The health of every monitor and agent, as this monitor knows it
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeList'}}}
+        default: {$ref: '#/components/responses/Error'}
+
   /api/v1/backup:
     get:
       operationId: getBackup
@@ -634,6 +644,48 @@ components:
         leader: {type: [string, 'null']}
         members: {type: array, items: {type: string}}
         monitors: {type: array, items: {$ref: '#/components/schemas/Monitor'}}
+    NodeConfig:
+      type: object
+      required: [digest, loaded_at, rejection]
+      properties:
+        digest: {type: string, description: The first 8 digits of the SHA-256 of the file that is in use}
+        loaded_at: {$ref: '#/components/schemas/Time'}
+        rejection: {type: [string, 'null'], description: Why the present file is not in use}
+    Node:
+      description: Unless state is up, version, config and certificate_expires_at are the last known
+      type: object
+      required: [name, roles, address, state, response_age_seconds, first_release, version,
+        uptime_seconds, certificate_expires_at, config, problems]
+      properties:
+        name: {type: string}
+        roles: {type: array, items: {type: string, enum: [monitor, source_agent, copy_agent]}}
+        address: {type: string}
+        state: {type: string, enum: [up, down, unknown]}
+        response_age_seconds: {$ref: '#/components/schemas/Seconds'}
+        first_release: {type: boolean, description: The node is up but too old to report anything else}
+        version: {type: [string, 'null']}
+        uptime_seconds: {$ref: '#/components/schemas/Seconds'}
+        certificate_expires_at: {$ref: '#/components/schemas/Time'}
+        config: {oneOf: [{$ref: '#/components/schemas/NodeConfig'}, {type: 'null'}]}
+        problems: {type: array, items: {type: string}}
+    DegradedShards:
+      type: object
+      required: [ready_agent_count, shards]
+      properties:
+        ready_agent_count: {type: integer}
+        shards: {type: array, items: {type: integer}}
+    NodeList:
+      type: object
+      required: [monitor, leader, nodes, source_agents_per_shard, degraded_shards]
+      properties:
+        monitor: {type: string}
+        leader: {type: [string, 'null']}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        source_agents_per_shard: {type: integer}
+        degraded_shards:
+          description: The shards with fewer ready source agents than source_agents_per_shard; null if unknown
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/DegradedShards'}
     Backup:
       type: object
       required: [backup_version, cluster, state]

@@ -19,7 +19,9 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -122,12 +124,19 @@ public final class Transport {
     return channel;
   }
 
-  /** Returns the status code and the cause of a failed call. */
+  /** Returns the cause of a failed call, as the object of "failed with". */
   public static String describeError(Throwable error) {
     Status status = Status.fromThrowable(error);
     Throwable cause = status.getCause();
     if (cause instanceof SSLException) {
       return status.getCode() + ": TLS failed: " + Throwables.getRootCause(cause).getMessage();
+    }
+    if (status.getCode() == Status.Code.DEADLINE_EXCEEDED
+        || cause instanceof ConnectTimeoutException) {
+      return "a timeout";
+    }
+    if (cause instanceof ConnectException) {
+      return "a refused connection";
     }
     return status.getCode() + ": " + (cause != null ? cause.getMessage() : status.getDescription());
   }

@@ -20,6 +20,6 @@ public final class AgentCommand extends NodeCommand {
   @Override
   Server startServer(ClusterConfig config, String nodeName) throws IOException {
     Agent agent = Agent.start(config, nodeName);
-    return new Server(agent::applyConfig, agent);
+    return new Server(agent::applyConfig, agent::setConfigStatus, agent);
   }
 }

@@ -20,6 +20,6 @@ public final class MonitorCommand extends NodeCommand {
   @Override
   Server startServer(ClusterConfig config, String nodeName) throws IOException {
     Monitor monitor = Monitor.start(config, nodeName);
-    return new Server(monitor::applyConfig, monitor);
+    return new Server(monitor::applyConfig, monitor::setConfigStatus, monitor);
   }
 }

@@ -22,14 +22,15 @@ public final class RunCommand extends ServerCommand {
     List<Server> nodes = new ArrayList<>();
     for (AgentConfig node : config.agents()) {
       Agent agent = Agent.start(config, node.name());
-      nodes.add(new Server(agent::applyConfig, agent));
+      nodes.add(new Server(agent::applyConfig, agent::setConfigStatus, agent));
     }
     for (MonitorConfig node : config.monitors()) {
       Monitor monitor = Monitor.start(config, node.name());
-      nodes.add(new Server(monitor::applyConfig, monitor));
+      nodes.add(new Server(monitor::applyConfig, monitor::setConfigStatus, monitor));
     }
     return new Server(
         newConfig -> nodes.forEach(node -> node.configConsumer().accept(newConfig)),
+        status -> nodes.forEach(node -> node.statusConsumer().accept(status)),
         () -> {
           for (Server node : nodes.reversed()) {
             node.resource().close();

@@ -3,6 +3,7 @@ package dev.catchup.cli.server;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigStatus;
 import dev.catchup.config.ConfigWatcher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +23,10 @@ import picocli.CommandLine.Spec;
  */
 abstract class ServerCommand implements Callable<Integer> {
   /** One or more started nodes. */
-  record Server(Consumer<ClusterConfig> configConsumer, AutoCloseable resource) {}
+  record Server(
+      Consumer<ClusterConfig> configConsumer,
+      Consumer<ConfigStatus> statusConsumer,
+      AutoCloseable resource) {}
 
   interface ServerFactory {
     Server startServer(ClusterConfig config) throws IOException;
@@ -46,6 +50,7 @@ abstract class ServerCommand implements Callable<Integer> {
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {
       Server server = factory.startServer(watcher.getInitialConfig());
+      watcher.reportStatusTo(server.statusConsumer());
       watcher.startPolling(server.configConsumer());
       Runtime.getRuntime()
           .addShutdownHook(

@@ -5,6 +5,7 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.monitor.summary.LagRecorder;
@@ -27,6 +28,7 @@ record ApiContext(
     SharedState state,
     ReplicatedLog log,
     LagRecorder lagRecorder,
+    NodeRegistry nodes,
     Executor listExecutor) {
 
   /**

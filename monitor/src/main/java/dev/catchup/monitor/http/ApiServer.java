@@ -13,6 +13,7 @@ import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.file.HttpFile;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
@@ -54,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
       SharedState state,
       ReplicatedLog log,
       LagRecorder lagRecorder,
+      NodeRegistry nodes,
       OperatorContext operator)
       throws IOException {
     ExecutorService listExecutor =
@@ -74,7 +76,8 @@ public final class ApiServer implements AutoCloseable {
     Optional<NodeCredentials> credentials = operator.transport().findCredentials();
     addPort(builder, node.httpListenAddress().toSocketAddress(), credentials);
     builder.decorator(new AccessControl(config, credentials.isPresent()));
-    addRoutes(builder, new ApiContext(node.name(), config, state, log, lagRecorder, listExecutor));
+    addRoutes(
+        builder, new ApiContext(node.name(), config, state, log, lagRecorder, nodes, listExecutor));
     WebUi.addRoutes(builder);
     OperatorRoutes.addRoutes(builder, operator);
     ApiServer apiServer = new ApiServer(builder.build(), listExecutor);
@@ -138,6 +141,7 @@ public final class ApiServer implements AutoCloseable {
     addGetRoute(builder, "/api/v1/incidents", new IncidentsEndpoint(api));
     addGetRoute(builder, "/api/v1/findings", new FindingsEndpoint(api));
     addGetRoute(builder, "/api/v1/cluster", new ClusterEndpoint(api));
+    addGetRoute(builder, "/api/v1/nodes", new NodesEndpoint(api));
     addGetRoute(builder, "/api/v1/backup", new BackupEndpoint(api));
     addGetRoute(
         builder,

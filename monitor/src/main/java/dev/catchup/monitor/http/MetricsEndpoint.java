@@ -18,6 +18,7 @@ record MetricsEndpoint(ApiContext api) implements HttpService {
           MetricsScrape scrape =
               new MetricsScrape(
                   api.listVerdicts((_, _) -> true, noQuorumSinceNanos),
+                  api.nodes().getHealth(),
                   noQuorumSinceNanos.isEmpty(),
                   api.log().isLeader(),
                   System.currentTimeMillis());

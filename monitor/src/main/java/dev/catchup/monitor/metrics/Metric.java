@@ -17,6 +17,12 @@ enum Metric {
   MAX_LAG_SECONDS("view", "The largest lag among the view-shards that are not UNKNOWN."),
   LAG_ENTRIES("view", "Unverified entries of the view-shards that are not UNKNOWN."),
   TRANSIENT_GAPS("view", "Gaps that closed before confirmation, since each audit session began."),
+  NODE_UP("node role", "1 if the node answers this monitor, and 0 if it does not."),
+  NODE_VERSION("node version", "1 for the version that the node runs."),
+  NODE_UPTIME_SECONDS("node", "The time since the node started."),
+  NODE_CONFIG_REJECTED("node", "1 if the node has rejected its configuration file."),
+  NODE_CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS("node", "When the node's certificate expires."),
+  DEGRADED_SOURCE_SHARDS("ready_agents", "Shards with fewer ready source agents than expected."),
   MAX_EVIDENCE_AGE_SECONDS("view", "The age of the oldest evidence; +Inf if any is absent."),
   MAX_STORAGE_CHECK_AGE_SECONDS(
       "view", "The age of the oldest storage check; +Inf if any is absent.");

@@ -7,6 +7,7 @@ import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.nodes.ClusterHealth;
 import dev.catchup.monitor.summary.IncidentGrouper;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
@@ -28,7 +29,11 @@ import java.util.stream.Stream;
  * @param timeMillis the wall clock when {@code verdicts} were evaluated
  */
 public record MetricsScrape(
-    List<Verdict> verdicts, boolean hasQuorum, boolean isLeader, long timeMillis) {
+    List<Verdict> verdicts,
+    ClusterHealth health,
+    boolean hasQuorum,
+    boolean isLeader,
+    long timeMillis) {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final PrometheusRegistry JVM_REGISTRY = createJvmRegistry();
@@ -64,6 +69,7 @@ public record MetricsScrape(
               setAges(gauges, view, viewVerdicts);
             });
     IncidentSeries.setIncidents(gauges, IncidentGrouper.groupVerdicts(verdicts, timeMillis));
+    NodeSeries.setNodes(gauges, health);
     return gauges;
   }
 

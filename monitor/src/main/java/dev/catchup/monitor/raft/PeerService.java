@@ -1,7 +1,9 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.v1.NodeServiceGrpc;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
@@ -17,9 +19,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
-/**
- * Serves {@code catchup.v1.PeerService} from the gRPC server of Ratis, which has relocated classes.
- */
+/** Serves a monitor's own services from the gRPC server of Ratis, which has relocated classes. */
 final class PeerService {
   private final PeerStatusRequest identity;
   private final Supplier<Optional<PeerStatus>> localStatus;
@@ -48,6 +48,25 @@ final class PeerService {
         .addMethod(
             relocateMethod(PeerServiceGrpc.getReadEntriesMethod()),
             ServerCalls.asyncUnaryCall(this::sendEntries))
+        .build();
+  }
+
+  static ServerServiceDefinition relocateNodeService(NodeEndpoint endpoint) {
+    return ServerServiceDefinition.builder(NodeServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            relocateMethod(NodeServiceGrpc.getGetNodeStatusMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) -> {
+                  if (endpoint.isAddressedBy(request)) {
+                    response.onNext(endpoint.createStatus());
+                    response.onCompleted();
+                  } else {
+                    response.onError(
+                        Status.FAILED_PRECONDITION
+                            .withDescription("this is another node")
+                            .asException());
+                  }
+                }))
         .build();
   }
 

@@ -66,7 +66,11 @@ final class RatisReplica implements AutoCloseable {
         .ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
-        (builder, _) -> builder.addService(peerService.createDefinition()).intercept(gate));
+        (builder, _) ->
+            builder
+                .addService(peerService.createDefinition())
+                .addService(PeerService.relocateNodeService(context.nodeEndpoint))
+                .intercept(gate));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(context.node.name()))

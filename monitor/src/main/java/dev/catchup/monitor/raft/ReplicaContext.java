@@ -4,6 +4,7 @@ import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerServiceGrpc;
@@ -27,6 +28,7 @@ public final class ReplicaContext implements AutoCloseable {
   final ReplicatedLog.RecoveryTarget recoveryTarget;
   final Witnesses witnesses;
   final Transport transport;
+  public final NodeEndpoint nodeEndpoint;
   public final ReachedAgents reachedAgents = new ReachedAgents();
 
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
@@ -48,6 +50,7 @@ public final class ReplicaContext implements AutoCloseable {
     this.applier = applier;
     this.recoveryTarget = recoveryTarget;
     this.transport = transport;
+    nodeEndpoint = new NodeEndpoint(node.name(), node.dataDirectory(), transport, _ -> {});
     witnesses = new Witnesses(transport);
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     entrySources = new Broadcaster<>(transport, PeerServiceGrpc.getReadEntriesMethod());

@@ -11,6 +11,7 @@ import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.TestVerdicts;
+import dev.catchup.monitor.nodes.ClusterHealth;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,9 @@ class MetricsScrapeTest {
   }
 
   private static List<String> scrapeLines(List<Verdict> verdicts, boolean hasQuorum) {
-    byte[] text = new MetricsScrape(verdicts, hasQuorum, false, 0).encodeMetrics();
+    byte[] text =
+        new MetricsScrape(verdicts, new ClusterHealth(List.of(), 0, 0), hasQuorum, false, 0)
+            .encodeMetrics();
     return new String(text, UTF_8).lines().toList();
   }
 

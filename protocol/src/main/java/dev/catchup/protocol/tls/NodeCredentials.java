@@ -16,11 +16,15 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /** The key and the certificate of one node, and the certificate authorities that it trusts. */
 public final class NodeCredentials {
@@ -83,6 +87,21 @@ public final class NodeCredentials {
     return certificateChain;
   }
 
+  /** Returns when the node's certificate chain expires, or the authority that signed it. */
+  public Instant computeExpiry() {
+    X500Principal issuer = certificateChain.getLast().getIssuerX500Principal();
+    // During a rotation, several authorities may have the issuer's name.
+    Stream<Instant> authorityExpiry =
+        authorities.stream()
+            .filter(authority -> authority.getSubjectX500Principal().equals(issuer))
+            .map(NodeCredentials::getExpiry)
+            .max(Comparator.naturalOrder())
+            .stream();
+    return Stream.concat(certificateChain.stream().map(NodeCredentials::getExpiry), authorityExpiry)
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
   public KeyManager createKeyManager() {
     AdvancedTlsX509KeyManager manager = new AdvancedTlsX509KeyManager();
     manager.updateIdentityCredentials(certificateChain.toArray(X509Certificate[]::new), privateKey);
@@ -107,6 +126,10 @@ public final class NodeCredentials {
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalStateException("cannot create a trust manager", e);
     }
+  }
+
+  private static Instant getExpiry(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
   }
 
   private void verifyChain() throws GeneralSecurityException {

@@ -1,0 +1,58 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.protocol.NodeEndpoint;
+import dev.catchup.protocol.v1.NodeStatus;
+import dev.catchup.protocol.v1.SourceStatus;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Adds to an agent's status which shards of the source it is ready to audit copies against. */
+public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStatus.Builder> {
+  /** The default {@code max_verdict_age}. */
+  private static final long MAX_HEAD_AGE_MILLIS = 10_000;
+
+  @Override
+  public void accept(NodeStatus.Builder status) {
+    SourceReplica replica = role.findReplica();
+    if (replica == null) {
+      return;
+    }
+    SourceStatus.Builder source = status.getSourceBuilder();
+    Optional<Problem> replicaProblem = Optional.ofNullable(replica.getProblem());
+    long maxHeadAgeMillis = 0;
+    for (int number : new TreeSet<>(replica.getDefinition().shards())) {
+      FollowedShard shard = Objects.requireNonNull(replica.findShard(number));
+      // An operator's pause is no fault of this agent.
+      Optional<Problem> problem =
+          replicaProblem
+              .or(() -> shard.findHeadProblem(MAX_HEAD_AGE_MILLIS))
+              .filter(found -> found.reason() != Reason.PAUSED);
+      if (problem.isEmpty()) {
+        source.addReadyShards(number);
+      } else if (!source.hasProblem()) {
+        source.setProblem("shard " + number + ": " + problem.get().detail());
+      }
+      maxHeadAgeMillis = Math.max(maxHeadAgeMillis, shard.getHeadAgeMillis());
+    }
+    source.setFollowedShardCount(replica.getDefinition().shards().size());
+    NodeEndpoint.addGauge(
+        status,
+        "source_followed_shards",
+        "Shards that the agent follows.",
+        source.getFollowedShardCount());
+    NodeEndpoint.addGauge(
+        status,
+        "source_ready_shards",
+        "Followed shards whose head is current.",
+        source.getReadyShardsCount());
+    NodeEndpoint.addGauge(
+        status,
+        "source_max_head_age_seconds",
+        "The age of the oldest head that the agent has reached.",
+        maxHeadAgeMillis / 1e3);
+  }
+}
