@@ -9,8 +9,8 @@ import dev.catchup.agent.source.AuditEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRecordEndpoint;
 import dev.catchup.agent.source.SourceRole;
-import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.source.SourceStatusReporter;
+import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
@@ -102,7 +102,15 @@ public final class Agent implements AutoCloseable {
             new WitnessEndpoint(),
             new ReportEndpoint(nodeName, copyRole));
     Agent agent =
-        new Agent(nodeName, checkpoints, sourceRole, copyRole, accessPolicy, sourceRecords, nodeEndpoint, server);
+        new Agent(
+            nodeName,
+            checkpoints,
+            sourceRole,
+            copyRole,
+            accessPolicy,
+            sourceRecords,
+            nodeEndpoint,
+            server);
     agent.applyConfig(cluster);
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;

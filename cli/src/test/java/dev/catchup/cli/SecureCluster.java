@@ -35,7 +35,7 @@ final class SecureCluster implements AutoCloseable {
   final List<Monitor> monitors = new ArrayList<>();
 
   private final InMemorySource source = new InMemorySource();
-  private final InMemoryCopy copy = new InMemoryCopy();
+  final InMemoryCopy copy = new InMemoryCopy();
   private final List<Agent> agents = new ArrayList<>();
 
   /** Writes the files, and starts no node. */
@@ -56,7 +56,7 @@ final class SecureCluster implements AutoCloseable {
       String key = "raft_address: \"";
       text = text.replace(key + monitor.raftAddress(), key + createAddresses(1));
     }
-    Files.writeString(configFile, text);
+    Files.writeString(configFile, text.replace("\n  replica:\n", "\n  replica:\n    watermark: contiguous\n"));
   }
 
   void startNodes() throws IOException {

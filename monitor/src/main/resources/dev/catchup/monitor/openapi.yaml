@@ -23,6 +23,10 @@ paths:
         - $ref: '#/components/parameters/Shard'
         - {name: host, in: query, schema: {type: string}}
         - {name: status, in: query, schema: {$ref: '#/components/schemas/Status'}}
+        - {name: reason, in: query, schema: {type: string}}
+        - {name: has_findings, in: query, schema: {type: boolean, default: false}}
+        - {name: order, in: query, schema: {type: string, enum: [lag, status]}}
+        - $ref: '#/components/parameters/Offset'
         - $ref: '#/components/parameters/Limit'
       responses:
         '200':
@@ -84,6 +88,9 @@ paths:
         - $ref: '#/components/parameters/View'
         - $ref: '#/components/parameters/Shard'
         - {name: state, in: query, schema: {type: string, enum: [open, closed, all], default: open}}
+        - {name: host, in: query, schema: {type: string}}
+        - {name: order, in: query, schema: {type: string, enum: [shard, size], default: shard}}
+        - $ref: '#/components/parameters/Offset'
         - {name: partial, in: query, schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/Limit'
       responses:
@@ -115,6 +122,7 @@ paths:
       operationId: getFinding
       summary: One finding, with its first 20 keys
       parameters:
+        - {name: skip_keys, in: query, schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/FindingId'
       responses:
         '200':
@@ -287,6 +295,7 @@ components:
     View: {name: view, in: query, schema: {type: string}}
     Shard: {name: shard, in: query, schema: {type: integer, minimum: 0}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
+    Offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
     PathView: {name: view, in: path, required: true, schema: {type: string}}
     PathShard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
     FindingId: {name: id, in: path, required: true, schema: {type: string}, example: f-41}
@@ -375,6 +384,7 @@ components:
         host: {type: [string, 'null']}
         status: {$ref: '#/components/schemas/Status'}
         reason: {$ref: '#/components/schemas/Reason'}
+        evidence_current: {type: boolean, description: 'If false, the figures are the last known'}
         reason_detail: {type: string}
         reason_age_seconds: {$ref: '#/components/schemas/Seconds'}
         throttle: {oneOf: [{$ref: '#/components/schemas/Throttle'}, {type: 'null'}]}
@@ -417,16 +427,18 @@ components:
     HeatMapView:
       description: statuses, shards and hosts have one element for each view-shard
       type: object
-      required: [name, statuses, shards, hosts]
+      required: [name, statuses, shards, shards_with_findings, hosts]
       properties:
         name: {type: string}
         statuses: {type: string, pattern: '^[CLMU]*$', description: The first letter of each status}
         shards: {type: array, items: {type: integer}}
+        shards_with_findings: {type: array, items: {type: integer}, description: Whatever their status is}
         hosts: {type: array, items: {type: integer}, description: Indexes into HeatMap.hosts}
     HeatMap:
       type: object
-      required: [cluster, monitor, hosts, views]
+      required: [cluster, monitor, problem_node_count, hosts, views]
       properties:
+        problem_node_count: {type: integer}
         cluster: {type: string}
         monitor: {type: string}
         hosts: {type: array, items: {type: string}}
@@ -521,7 +533,7 @@ components:
     FindingDetail:
       type: object
       allOf: [{$ref: '#/components/schemas/FindingEntry'}]
-      required: [keys, keys_complete, keys_problem]
+      description: The three properties are absent with skip_keys=true
       properties:
         keys: {type: array, items: {$ref: '#/components/schemas/ComparedKey'}}
         keys_complete: {type: boolean}
@@ -637,8 +649,15 @@ components:
         raft_address: {type: string}
     Cluster:
       type: object
-      required: [cluster, monitor, leader, members, monitors]
+      required: [cluster, monitor, leader, members, monitors, views, hosts, token]
       properties:
+        views: {type: array, items: {type: string}}
+        hosts: {type: array, items: {type: string}, description: The copy agents}
+        token:
+          description: That of the request; null without a security section
+          type: [object, 'null']
+          required: [name, role]
+          properties: {name: {type: string}, role: {type: string, enum: [read, operate]}}
         cluster: {type: string}
         monitor: {type: string}
         leader: {type: [string, 'null']}

@@ -1,21 +1,30 @@
 package dev.catchup.monitor;
 
-import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import org.awaitility.core.ThrowingRunnable;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-/** Headless Chromium. It reads the page by script, because a refresh replaces elements. */
-final class Browser implements AutoCloseable {
-  final ChromeDriver driver;
+/** Headless Chromium, operated with the mouse and the keyboard as a user would. */
+public final class Browser implements AutoCloseable {
+  public final ChromeDriver driver;
 
-  Browser() {
+  public Browser() {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
@@ -26,6 +35,7 @@ final class Browser implements AutoCloseable {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--window-size=1400,1000");
+    options.setAcceptInsecureCerts(true); // A test cluster has an authority of its own.
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium does not start as root otherwise.
     }
@@ -37,29 +47,99 @@ final class Browser implements AutoCloseable {
             options);
   }
 
-  void waitForText(String selector, String... expected) {
-    waitUntilAsserted(
-        () ->
-            assertThat(
-                    (String)
-                        driver.executeScript(
-                            "return document.querySelector(arguments[0])?.textContent ?? ''",
-                            selector))
-                .contains(expected));
+  /** Loads {@code url} anew, at the width of a desktop. */
+  public void openPage(String url) {
+    driver.get("about:blank");
+    setWidth(1280);
+    driver.get(url);
   }
 
-  long countElements(String selector) {
+  public void setWidth(int width) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  public void saveDownloadsIn(Path directory) {
+    driver.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", directory.toString()));
+  }
+
+  /** Returns the visible text of every match of {@code selector}, with single spaces. */
+  public String getText(String selector) {
+    return (String)
+        driver.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText ?? e.textContent).join(' ').replace(/\\s+/g, ' ').trim()",
+            selector);
+  }
+
+  public String waitForText(String selector, String... expected) {
+    AtomicReference<String> text = new AtomicReference<>();
+    waitUntilAsserted(
+        () -> {
+          text.set(getText(selector));
+          assertThat(text.get()).contains(expected);
+        });
+    return text.get();
+  }
+
+  public long countElements(String selector) {
     return (Long)
         driver.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
   }
 
-  /** Clicks the link or button with this text, after the call returns, so a dialog may open. */
-  void clickText(String text) {
-    waitForText("body", text);
-    driver.executeScript(
-        "const target = [...document.querySelectorAll('a, button')].find(e => e.textContent === arguments[0]);"
-            + " setTimeout(() => target.click())",
-        text);
+  public WebElement findElement(String selector) {
+    waitUntilAsserted(() -> assertThat(countElements(selector)).as(selector).isPositive());
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** Clicks the first link or button whose text is {@code text}. */
+  public void clickText(String text) {
+    By locator = By.xpath("(//a | //button)[normalize-space() = '" + text + "']");
+    waitUntilAsserted(() -> assertThat(driver.findElements(locator)).as(text).isNotEmpty());
+    driver.findElement(locator).click();
+  }
+
+  public void selectFilter(String name, String value) {
+    findElement("select[name=" + name + "] option[value='" + value + "']").click();
+  }
+
+  /**
+   * Asserts that nothing is wider than the screen, and that no number or label is broken or tiny.
+   */
+  public void assertReadable() {
+    assertThat(
+            (List<?>)
+                driver.executeScript(
+                    """
+            const problems = document.documentElement.scrollWidth > innerWidth ? ['the page scrolls sideways'] : [];
+            const walker = document.createTreeWalker(document.querySelector('main'), NodeFilter.SHOW_TEXT);
+            while (walker.nextNode()) {
+              for (const word of walker.currentNode.data.matchAll(/(?<!\\S)[\\w,]{2,12}(?!\\S)/g)) {
+                const range = new Range();
+                range.setStart(walker.currentNode, word.index);
+                range.setEnd(walker.currentNode, word.index + word[0].length);
+                const boxes = [...range.getClientRects()];
+                if (boxes.length > 1 || boxes[0]?.height < 11) problems.push(word[0]);
+              }
+            }
+            return problems;
+            """))
+        .isEmpty();
+  }
+
+  /** Saves a picture under {@code target/screenshots}, for a person to look at. */
+  public void saveScreenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  public static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .pollInterval(Duration.ofMillis(50))
+        .untilAsserted(assertion);
   }
 
   @Override

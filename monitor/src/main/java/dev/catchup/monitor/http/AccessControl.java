@@ -32,7 +32,7 @@ final class AccessControl implements DecoratingHttpServiceFunction {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern PORT_AND_BRACKETS = Pattern.compile(":\\d*$|[\\[\\]]");
   private static final Set<String> PUBLIC_ROUTES =
-      Set.of("/healthz", "/readyz", "/", "/ui", "/ui/*");
+      Set.of("/healthz", "/readyz", "/", "/ui", "/ui/*", "/ui/lit/*");
   private static final Set<String> OPERATE_GET_ROUTES = Set.of("/api/v1/backup");
 
   private static final AttributeKey<TokenConfig> TOKEN =

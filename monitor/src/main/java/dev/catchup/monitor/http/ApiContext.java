@@ -8,6 +8,8 @@ import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.monitor.summary.Incident;
+import dev.catchup.monitor.summary.IncidentGrouper;
 import dev.catchup.monitor.summary.LagRecorder;
 import java.util.List;
 import java.util.OptionalLong;
@@ -46,6 +48,12 @@ record ApiContext(
     return respondAfterBarrier(
         listExecutor,
         noQuorumSinceNanos -> handler.apply(listVerdicts((_, _) -> true, noQuorumSinceNanos)));
+  }
+
+  List<Incident> listIncidents(List<Verdict> verdicts) {
+    long timeMillis = System.currentTimeMillis();
+    return IncidentGrouper.groupVerdicts(
+        verdicts, timeMillis, verdict -> lagRecorder.recordLagOnset(verdict, timeMillis));
   }
 
   List<Verdict> listVerdicts(

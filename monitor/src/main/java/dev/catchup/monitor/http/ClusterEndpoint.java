@@ -5,7 +5,12 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.TokenConfig;
+import dev.catchup.config.ViewConfig;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** {@code GET /api/v1/cluster}: this monitor's local knowledge, which needs no quorum. */
 record ClusterEndpoint(ApiContext api) implements HttpService {
@@ -18,6 +23,10 @@ record ClusterEndpoint(ApiContext api) implements HttpService {
           json.writeStringProperty("cluster", config.name());
           json.writeStringProperty("monitor", api.monitorName());
           json.writeStringProperty("leader", api.log().findLeaderName().orElse(null));
+          Json.writeStrings(json, "views", config.views().stream().map(ViewConfig::name).toList());
+          Json.writeStrings(
+              json, "hosts", config.listCopyAgents().stream().map(AgentConfig::name).toList());
+          writeToken(json, AccessControl.findToken(context).orElse(null));
           json.writeArrayPropertyStart("members");
           api.log().listMemberNames().forEach(json::writeString);
           json.writeEndArray();
@@ -31,5 +40,16 @@ record ClusterEndpoint(ApiContext api) implements HttpService {
                 json.writeStringProperty("raft_address", monitor.raftAddress().toString());
               });
         });
+  }
+
+  private static void writeToken(JsonGenerator json, @Nullable TokenConfig token) {
+    if (token == null) {
+      json.writeNullProperty("token");
+      return;
+    }
+    json.writeObjectPropertyStart("token");
+    json.writeStringProperty("name", token.name());
+    json.writeStringProperty("role", Json.formatEnum(token.role()));
+    json.writeEndObject();
   }
 }

@@ -60,6 +60,9 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
   HttpResponse showFinding(ServiceRequestContext context, AggregatedHttpRequest request)
       throws InterruptedException {
     FindingEntry entry = getEntry(operator, getId(context));
+    if (new Query(context, "skip_keys").isEnabled("skip_keys")) {
+      return Json.createResponse(HttpStatus.OK, json -> FindingJson.writeEntry(json, entry));
+    }
     List<KeyExporter.Row> rows = new ArrayList<>();
     KeyExporter exporter = new KeyExporter(operator, SHOW_CALL_TIMEOUT, rows::addAll);
     // One more key than is shown tells whether there are others.

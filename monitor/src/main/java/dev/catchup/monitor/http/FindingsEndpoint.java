@@ -5,10 +5,13 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.CopyConfig;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.operator.FindingEntry;
 import dev.catchup.monitor.state.SharedState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,12 +25,24 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
     ALL
   }
 
+  /** Orders the open findings. Closed ones follow them, from the newest closure to the oldest. */
+  private enum Order {
+    SHARD,
+    SIZE
+  }
+
+  private static final Comparator<FindingEntry> LARGEST_FIRST =
+      Comparator.comparingLong(
+          entry -> entry.closure() == null ? -entry.finding().group().recordCount() : 1);
+
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    Query query = new Query(context, "view", "shard", "state", "limit", "partial");
+    Query query =
+        new Query(context, "view", "shard", "host", "state", "order", "offset", "limit", "partial");
     boolean acceptsPartial = query.isEnabled("partial");
-    int limit = query.findNumber("limit").orElse(Integer.MAX_VALUE);
-    Predicate<ViewShard> filter = query.createViewShardFilter();
+    Page page = Page.parse(query);
+    Order order = query.findEnum("order", Order.class).orElse(Order.SHARD);
+    Predicate<ViewShard> filter = query.createViewShardFilter().and(createHostFilter(query));
     StateFilter stateFilter = query.findEnum("state", StateFilter.class).orElse(StateFilter.OPEN);
     return api.respondAfterBarrier(
         api.listExecutor(),
@@ -44,6 +59,7 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
           List<FindingEntry> rows =
               api.state().read(state -> listRows(state, stateFilter)).stream()
                   .filter(row -> filter.test(row.finding().viewShard()))
+                  .sorted(order == Order.SIZE ? LARGEST_FIRST : (_, _) -> 0)
                   .toList();
           if (rows.isEmpty() && !api.state().read(state -> state.hasViewShard(filter))) {
             throw query.createNoMatchError();
@@ -56,7 +72,7 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
                 Json.writeObjects(
                     json,
                     "findings",
-                    rows.subList(0, Math.min(limit, rows.size())),
+                    page.selectRows(rows),
                     row -> FindingJson.writeEntry(json, row));
               });
         });
@@ -76,6 +92,22 @@ record FindingsEndpoint(ApiContext api) implements HttpService {
                 ("findings may be unlisted for %d view-shard(s), such as %s shard %d, that have not"
                         + " been audited since the monitors started with an empty or possibly old log")
                     .formatted(viewShards.size(), first.view(), first.shard()));
+  }
+
+  /** Selects the view-shards that the configuration now assigns to the parameter {@code host}. */
+  private Predicate<ViewShard> createHostFilter(Query query) {
+    String host = query.findText("host").orElse(null);
+    if (host == null) {
+      return _ -> true;
+    }
+    List<CopyConfig> copies =
+        api.config().get().findAgent(host).map(AgentConfig::copies).orElse(List.of());
+    return viewShard ->
+        copies.stream()
+            .anyMatch(
+                copy ->
+                    copy.view().equals(viewShard.view())
+                        && copy.shards().contains(viewShard.shard()));
   }
 
   private static List<FindingEntry> listRows(MonitorState state, StateFilter stateFilter) {

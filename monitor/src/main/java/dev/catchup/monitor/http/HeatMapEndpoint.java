@@ -10,6 +10,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.verdict.Verdict;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,6 +29,11 @@ record HeatMapEndpoint(ApiContext api) implements HttpService {
     List<String> hosts = verdicts.stream().map(Verdict::owner).distinct().sorted().toList();
     json.writeStringProperty("cluster", api.config().get().name());
     json.writeStringProperty("monitor", api.monitorName());
+    json.writeNumberProperty(
+        "problem_node_count",
+        api.nodes().getHealth().nodes().stream()
+            .filter(node -> !node.listProblems(Instant.now()).isEmpty())
+            .count());
     Json.writeStrings(json, "hosts", hosts);
     Json.writeObjects(
         json,
@@ -42,6 +48,11 @@ record HeatMapEndpoint(ApiContext api) implements HttpService {
               "statuses",
               cells.stream().map(cell -> cell.status().name().substring(0, 1)).collect(joining()));
           writeNumbers(json, "shards", cells, cell -> cell.viewShard().shard());
+          writeNumbers(
+              json,
+              "shards_with_findings",
+              cells.stream().filter(cell -> !cell.findings().isEmpty()).toList(),
+              cell -> cell.viewShard().shard());
           writeNumbers(json, "hosts", cells, cell -> Collections.binarySearch(hosts, cell.owner()));
         });
   }

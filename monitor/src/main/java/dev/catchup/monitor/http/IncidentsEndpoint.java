@@ -9,7 +9,6 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.summary.Incident;
-import dev.catchup.monitor.summary.IncidentGrouper;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
@@ -21,8 +20,7 @@ record IncidentsEndpoint(ApiContext api) implements HttpService {
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     return api.respondWithVerdicts(
         verdicts -> {
-          List<Incident> incidents =
-              IncidentGrouper.groupVerdicts(verdicts, System.currentTimeMillis());
+          List<Incident> incidents = api.listIncidents(verdicts);
           return Json.createResponse(
               HttpStatus.OK,
               json ->

@@ -6,7 +6,9 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.metrics.MetricsScrape;
+import java.util.List;
 
 /** {@code GET /metrics}. Without a quorum it still answers, because alerts must continue. */
 record MetricsEndpoint(ApiContext api) implements HttpService {
@@ -15,13 +17,14 @@ record MetricsEndpoint(ApiContext api) implements HttpService {
     return api.respondAfterBarrier(
         api.listExecutor(),
         noQuorumSinceNanos -> {
+          List<Verdict> verdicts = api.listVerdicts((_, _) -> true, noQuorumSinceNanos);
           MetricsScrape scrape =
               new MetricsScrape(
-                  api.listVerdicts((_, _) -> true, noQuorumSinceNanos),
+                  verdicts,
+                  api.listIncidents(verdicts),
                   api.nodes().getHealth(),
                   noQuorumSinceNanos.isEmpty(),
-                  api.log().isLeader(),
-                  System.currentTimeMillis());
+                  api.log().isLeader());
           return HttpResponse.of(
               HttpStatus.OK, MediaType.parse(MetricsScrape.CONTENT_TYPE), scrape.encodeMetrics());
         });

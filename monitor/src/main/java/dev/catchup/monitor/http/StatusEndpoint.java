@@ -5,9 +5,11 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,21 +17,41 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
 /** {@code GET /api/v1/status}. */
 record StatusEndpoint(ApiContext api) implements HttpService {
+  /** Both put the worst status first. STATUS keeps the order stable while only the lags change. */
+  private enum Order {
+    LAG,
+    STATUS
+  }
+
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    Query query = new Query(context, "view", "shard", "host", "status", "limit");
+    Query query =
+        new Query(
+            context,
+            "view",
+            "shard",
+            "host",
+            "status",
+            "reason",
+            "has_findings",
+            "order",
+            "offset",
+            "limit");
     Predicate<ViewShard> viewShardFilter = query.createViewShardFilter();
     String host = query.findText("host").orElse(null);
     BiPredicate<ViewShard, String> filter =
         (viewShard, owner) ->
             viewShardFilter.test(viewShard) && (host == null || host.equals(owner));
     Status status = query.findEnum("status", Status.class).orElse(null);
-    Optional<Integer> limit = query.findNumber("limit");
+    Reason reason = query.findEnum("reason", Reason.class).orElse(null);
+    boolean requiresFindings = query.isEnabled("has_findings");
+    UnaryOperator<List<Verdict>> selectPage = createPageSelector(query);
     return api.respondAfterBarrier(
         api.listExecutor(),
         noQuorumSinceNanos -> {
@@ -38,7 +60,9 @@ record StatusEndpoint(ApiContext api) implements HttpService {
           if (verdicts.isEmpty()) {
             throw query.createNoMatchError();
           }
-          if (status != null && status != Status.UNKNOWN) {
+          if (requiresFindings
+              || (status != null && status != Status.UNKNOWN)
+              || (reason != null && reason != Reason.NO_QUORUM)) {
             // Every verdict is UNKNOWN without a quorum; an empty list would read as "none
             // missing".
             ApiException.requireQuorum(noQuorumSinceNanos);
@@ -46,17 +70,38 @@ record StatusEndpoint(ApiContext api) implements HttpService {
           List<Verdict> matching =
               verdicts.stream()
                   .filter(verdict -> status == null || verdict.status() == status)
+                  .filter(
+                      verdict ->
+                          reason == null
+                              || (verdict.problem() != null
+                                  && verdict.problem().reason() == reason))
+                  .filter(verdict -> !requiresFindings || !verdict.findings().isEmpty())
                   .toList();
-          return createResponse(matching, limit, timeMillis);
+          return createResponse(matching, selectPage.apply(matching), timeMillis);
         });
   }
 
+  private static UnaryOperator<List<Verdict>> createPageSelector(Query query) {
+    Page page = Page.parse(query);
+    // The verdicts are listed by view and shard, and the sort is stable.
+    Optional<Comparator<Verdict>> order =
+        query
+            .findEnum("order", Order.class)
+            .or(() -> query.findNumber("limit").map(_ -> Order.LAG))
+            .map(
+                value ->
+                    value == Order.LAG
+                        ? Verdict.WORST_FIRST
+                        : Comparator.comparing(Verdict::status));
+    return verdicts ->
+        page.selectRows(
+            order
+                .map(comparator -> verdicts.stream().sorted(comparator).toList())
+                .orElse(verdicts));
+  }
+
   private HttpResponse createResponse(
-      List<Verdict> matching, Optional<Integer> limit, long timeMillis) {
-    List<Verdict> listed =
-        limit
-            .map(count -> matching.stream().sorted(Verdict.WORST_FIRST).limit(count).toList())
-            .orElse(matching);
+      List<Verdict> matching, List<Verdict> listed, long timeMillis) {
     Map<String, List<Verdict>> verdictsByView =
         matching.stream()
             .collect(

@@ -45,6 +45,7 @@ final class VerdictJson {
       writeThrottle(json, verdict.throttle());
       json.writeEndObject();
     }
+    json.writeBooleanProperty("evidence_current", verdict.hasCurrentEvidence());
     writeSource(json, verdict.measurement());
     writeMeasurement(
         json, Objects.requireNonNullElse(verdict.measurement(), NO_MEASUREMENT), timeMillis);

@@ -8,7 +8,7 @@ import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.nodes.ClusterHealth;
-import dev.catchup.monitor.summary.IncidentGrouper;
+import dev.catchup.monitor.summary.Incident;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,15 +25,13 @@ import java.util.stream.Stream;
 /**
  * The metrics of a monitor at one instant. A figure that is not known is absent or infinite, never
  * 0.
- *
- * @param timeMillis the wall clock when {@code verdicts} were evaluated
  */
 public record MetricsScrape(
     List<Verdict> verdicts,
+    List<Incident> incidents,
     ClusterHealth health,
     boolean hasQuorum,
-    boolean isLeader,
-    long timeMillis) {
+    boolean isLeader) {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final PrometheusRegistry JVM_REGISTRY = createJvmRegistry();
@@ -68,7 +66,7 @@ public record MetricsScrape(
               setCurrentFigures(gauges, view, viewVerdicts);
               setAges(gauges, view, viewVerdicts);
             });
-    IncidentSeries.setIncidents(gauges, IncidentGrouper.groupVerdicts(verdicts, timeMillis));
+    IncidentSeries.setIncidents(gauges, incidents);
     NodeSeries.setNodes(gauges, health);
     return gauges;
   }

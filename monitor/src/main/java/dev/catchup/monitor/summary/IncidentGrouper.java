@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.summary.Incident.Member;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Groups verdicts by view, host and onset, so that one bad deploy or dead host is one incident. */
@@ -24,8 +24,13 @@ public final class IncidentGrouper {
 
   private IncidentGrouper() {}
 
-  /** Returns the most severe incident first, and within a status the newest. */
-  public static List<Incident> groupVerdicts(List<Verdict> verdicts, long timeMillis) {
+  /**
+   * Returns the most severe incident first, and within a status the newest.
+   *
+   * @param getLagOnsetMillis returns when the lag of a LAGGING verdict began
+   */
+  public static List<Incident> groupVerdicts(
+      List<Verdict> verdicts, long timeMillis, ToLongFunction<Verdict> getLagOnsetMillis) {
     List<Member> findings = new ArrayList<>();
     List<Member> lagging = new ArrayList<>();
     Map<Reason, List<Member>> outages = new EnumMap<>(Reason.class);
@@ -35,13 +40,12 @@ public final class IncidentGrouper {
           .forEach(
               finding -> findings.add(new Member(verdict, finding, finding.firstSeenMillis())));
       Problem problem = verdict.problem();
-      Measurement measurement = verdict.measurement();
       if (problem != null) {
         outages
             .computeIfAbsent(problem.reason(), _ -> new ArrayList<>())
             .add(new Member(verdict, null, timeMillis - verdict.problemAgeMillis()));
-      } else if (verdict.status() == Status.LAGGING && measurement != null) {
-        lagging.add(new Member(verdict, null, timeMillis - measurement.lagMillis()));
+      } else if (verdict.status() == Status.LAGGING) {
+        lagging.add(new Member(verdict, null, getLagOnsetMillis.applyAsLong(verdict)));
       }
     }
     List<Incident> incidents = new ArrayList<>(groupByViewOrHost(Status.MISSING, findings));

@@ -25,6 +25,24 @@ public final class LagHistory {
 
   private final float[] lagSeconds = new float[SAMPLE_COUNT];
   private long sampleCount;
+  private long onsetMillis = -1;
+
+  /**
+   * Returns when the present episode of lag began: when the oldest entry that the copy lacked, as
+   * it was first seen LAGGING, was committed. The episode lasts until {@link #endEpisode}.
+   *
+   * @param oldestEntryMillis when the oldest entry that the copy lacks now was committed
+   */
+  synchronized long recordOnset(long oldestEntryMillis) {
+    if (onsetMillis < 0) {
+      onsetMillis = oldestEntryMillis;
+    }
+    return onsetMillis;
+  }
+
+  synchronized void endEpisode() {
+    onsetMillis = -1;
+  }
 
   /** Adds a sample; NaN if the lag is unknown. */
   synchronized void addSample(float seconds) {

@@ -2,16 +2,19 @@ package dev.catchup.monitor.summary;
 
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.state.SharedState;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Samples the lag of every view-shard. The history is soft state of one monitor. */
 public final class LagRecorder implements AutoCloseable {
@@ -19,7 +22,7 @@ public final class LagRecorder implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("lag-recorder").daemon().factory());
-  private volatile Map<ViewShard, LagHistory> histories = Map.of();
+  private final Map<ViewShard, LagHistory> histories = new ConcurrentHashMap<>();
 
   private LagRecorder(SharedState state) {
     this.state = state;
@@ -39,6 +42,14 @@ public final class LagRecorder implements AutoCloseable {
     return history == null ? new LagHistory() : history;
   }
 
+  /** Returns when the lag of a LAGGING verdict began, which stays the same while it lasts. */
+  public long recordLagOnset(Verdict verdict, long timeMillis) {
+    Measurement measurement = Objects.requireNonNull(verdict.measurement());
+    return histories
+        .computeIfAbsent(verdict.viewShard(), _ -> new LagHistory())
+        .recordOnset(timeMillis - measurement.ageMillis() - measurement.lagMillis());
+  }
+
   @Override
   public void close() {
     executor.shutdownNow();
@@ -51,16 +62,23 @@ public final class LagRecorder implements AutoCloseable {
             locked ->
                 locked.listVerdicts(
                     (_, _) -> true, new ReadTime(System.nanoTime(), OptionalLong.empty())));
-    Map<ViewShard, LagHistory> updated = HashMap.newHashMap(verdicts.size());
+    long timeMillis = System.currentTimeMillis();
     for (Verdict verdict : verdicts) {
       Measurement measurement = verdict.measurement();
-      LagHistory history = getHistory(verdict.viewShard());
+      LagHistory history = histories.computeIfAbsent(verdict.viewShard(), _ -> new LagHistory());
       history.addSample(
           measurement != null && measurement.lagMillis() >= 0 && verdict.hasCurrentEvidence()
               ? measurement.lagMillis() / 1000f
               : Float.NaN);
-      updated.put(verdict.viewShard(), history);
+      // An UNKNOWN interval does not show that the lag has ended.
+      if (verdict.status() == Status.LAGGING) {
+        recordLagOnset(verdict, timeMillis);
+      } else if (verdict.status() != Status.UNKNOWN) {
+        history.endEpisode();
+      }
     }
-    histories = updated;
+    histories
+        .keySet()
+        .retainAll(verdicts.stream().map(Verdict::viewShard).collect(Collectors.toSet()));
   }
 }

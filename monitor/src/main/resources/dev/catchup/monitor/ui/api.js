@@ -1,8 +1,9 @@
 // Calls to the monitor that served the page.
 
-const TIMEOUT_MILLIS = 4000;
+const DEFAULT_TIMEOUT_MILLIS = 4000;
 const TOKEN_KEY = 'catchup-token';
 
+/** statusCode is undefined if no response arrived. */
 export class ApiError extends Error {
   constructor(statusCode, message) {
     super(message);
@@ -10,32 +11,39 @@ export class ApiError extends Error {
   }
 }
 
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** Forgets the token if it is null. */
 export function setToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
+  if (token === null) {
+    sessionStorage.removeItem(TOKEN_KEY);
+  } else {
+    sessionStorage.setItem(TOKEN_KEY, token);
+  }
 }
 
-export async function getJson(path) {
-  return (await sendRequest(path, {signal: AbortSignal.timeout(TIMEOUT_MILLIS)})).json();
+/** Returns "?name=value&..." without the empty values, or nothing if all are empty. */
+export function formatQuery(parameters) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => (value ?? '') !== ''));
+  return query.size ? `?${query}` : '';
 }
 
-export async function postJson(path, body) {
-  const headers = {'Content-Type': 'application/json'};
-  return (await sendRequest(path, {method: 'POST', headers, body: JSON.stringify(body)})).json();
+export async function getJson(path, parameters = {}, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
+  return (await sendRequest(path + formatQuery(parameters), {signal: AbortSignal.timeout(timeoutMillis)})).json();
 }
 
-/** Saves a response as a file. A plain link could not carry the token. */
-export async function downloadFile(path, fileName) {
-  const link = document.createElement('a');
-  link.href = URL.createObjectURL(await (await sendRequest(path, {})).blob());
-  link.download = fileName;
-  link.click();
-  URL.revokeObjectURL(link.href);
+export async function postJson(path, body, timeoutMillis) {
+  const options = {method: 'POST', body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMillis)};
+  return (await sendRequest(path, {...options, headers: {'Content-Type': 'application/json'}})).json();
 }
 
-async function sendRequest(path, options) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const headers = {...options.headers, ...(token && {Authorization: `Bearer ${token}`})};
-  const response = await fetch(`../api/v1/${path}`, {...options, headers, cache: 'no-store'});
+export async function sendRequest(path, options) {
+  const headers = {...options.headers, ...(hasToken() && {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`})};
+  const response = await fetch(`../api/v1/${path}`, {...options, headers, cache: 'no-store'}).catch(() => {
+    throw new ApiError(undefined, 'the monitor does not answer');
+  });
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));
     throw new ApiError(response.status, body.error ?? `HTTP status ${response.status}`);

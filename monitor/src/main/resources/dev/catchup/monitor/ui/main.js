@@ -1,103 +1,116 @@
-// Shows the page that the URL names, refreshes it, and turns it to unknown if the monitor is lost.
+// Shows the page that the URL names, refreshes it, and marks it as outdated if the monitor is lost.
 
-import {setToken} from './api.js';
-import {createElement, createStatusLabel, formatSeconds} from './dom.js';
-import {findingsPage} from './findings-page.js';
-import {hostsPage, viewsPage} from './heat-map-page.js';
-import {incidentsPage} from './incidents-page.js';
-import {recordPage} from './record-page.js';
-import {viewShardPage} from './view-shard-page.js';
+import {getJson} from './api.js';
+import {renderActivities} from './components/activities.js';
+import {renderFilters} from './components/filters.js';
+import {formatSeconds} from './components/format.js';
+import {renderHeader, renderSignIn, setSearchText} from './components/header.js';
+import {html, nothing} from './lit/lit-html.js';
+import {findingPage} from './pages/finding-page.js';
+import {findingsPage} from './pages/findings-page.js';
+import {hostsPage, viewsPage} from './pages/heat-map-page.js';
+import {incidentsPage} from './pages/incidents-page.js';
+import {nodesPage} from './pages/nodes-page.js';
+import {recordPage} from './pages/record-page.js';
+import {viewShardPage} from './pages/view-shard-page.js';
+import {viewShardsPage} from './pages/view-shards-page.js';
+import {parseRoute} from './route.js';
+import {drawScreen, startDrawing} from './screen.js';
 
 const REFRESH_MILLIS = 2000;
-const MAX_DATA_AGE_MILLIS = 6500;
+const DEFAULT_MAX_DATA_AGE_MILLIS = 6500;
 
-// A page has loadData(parameters), renderData(data) and optionally renderUnknown(lastData).
+// A page has getTitle(context), loadData(parameters, previousData), renderData(data, context), and
+// optionally filters and maxDataAgeMillis. The context has parameters, data, cluster and isOutdated.
+// While isOutdated, a page must state nothing as current.
 const PAGES = new Map([
-  ['/', viewsPage],
-  ['/hosts', hostsPage],
-  ['/incidents', incidentsPage],
-  ['/findings', findingsPage],
-  ['/record', recordPage],
-  ['/view-shard', viewShardPage],
+  ['', viewsPage],
+  ['hosts', hostsPage],
+  ['view-shards', viewShardsPage],
+  ['view-shard', viewShardPage],
+  ['incidents', incidentsPage],
+  ['findings', findingsPage],
+  ['finding', findingPage],
+  ['record', recordPage],
+  ['nodes', nodesPage],
 ]);
+const MISSING_PAGE = {
+  getTitle: () => 'No such page',
+  loadData: async () => ({}),
+  renderData: () => html`<section><a href="#/">Go to the overview</a></section>`,
+};
 
-const main = document.querySelector('main');
-const connectionBanner = document.getElementById('connection');
-const tokenForm = document.getElementById('token');
 let visit;
+let cluster;
 
 function openPage() {
-  const url = new URL(location.hash.slice(1) || '/', location.origin);
-  for (const link of document.querySelectorAll('nav a')) {
-    link.ariaCurrent = link.hash === `#${url.pathname}` ? 'page' : null;
+  const {path, parameters} = parseRoute();
+  const hasPathChanged = visit && visit.path !== path;
+  visit = {path, parameters, page: PAGES.get(path) ?? MISSING_PAGE, dataTime: performance.now()};
+  drawScreen();
+  setSearchText(path === 'record' ? parameters.key ?? parameters.query : '');
+  if (hasPathChanged) {
+    document.querySelector('main').focus({preventScroll: true});
+    scrollTo(0, 0);
   }
-  main.replaceChildren();
-  visit = {page: PAGES.get(url.pathname) ?? viewsPage, parameters: url.searchParams, dataTime: performance.now()};
   refreshPage(visit);
 }
 
 async function refreshPage(current) {
   const requestTime = performance.now();
-  const outcome = await current.page.loadData(current.parameters).then((data) => ({data}), (error) => ({error}));
+  const [data, newCluster] = await Promise.allSettled([current.page.loadData(current.parameters, current.data), getJson('cluster')]);
   if (current !== visit) {
     return;
   }
-  const statusCode = outcome.error?.statusCode;
-  tokenForm.hidden = statusCode !== 401;
-  if (!outcome.error) {
-    Object.assign(current, {data: outcome.data, dataTime: requestTime, cause: null});
-    showSections(current.page.renderData(outcome.data));
-  } else if (statusCode < 500) {
-    Object.assign(current, {data: null, dataTime: requestTime, cause: null});
-    showSections([createElement('section', {}, outcome.error.message)]);
+  const error = data.reason;
+  cluster = newCluster.reason?.statusCode === 401 ? undefined : newCluster.value ?? cluster;
+  if (!error) {
+    Object.assign(current, {data: data.value, dataTime: requestTime, refusal: null, outage: null});
+  } else if (error.statusCode < 500 && error.statusCode !== 429) {
+    Object.assign(current, {data: undefined, dataTime: requestTime, refusal: error, outage: null});
   } else {
-    showUnknown(statusCode ? outcome.error.message : 'the monitor does not answer');
+    Object.assign(current, {refusal: null, outage: error.statusCode ? error.message : 'the monitor does not answer'});
   }
-  updateBanner();
+  drawScreen();
   setTimeout(() => current === visit && refreshPage(current), REFRESH_MILLIS);
 }
 
-function showUnknown(cause) {
-  visit.cause = cause;
-  showSections(
-    visit.data && visit.page.renderUnknown
-      ? visit.page.renderUnknown(visit.data)
-      : [createElement('section', {}, createStatusLabel('UNKNOWN'), ' Nothing on this page can be shown to be current.')]);
-}
-
-/** Also catches a request that hangs, and a page whose timers were suspended. */
-function updateBanner() {
+function renderScreen() {
+  const {path, page, parameters, data, refusal} = visit;
+  // The age also catches a request that hangs, and a tab whose timers were suspended.
   const ageMillis = performance.now() - visit.dataTime;
-  if (!visit.cause && ageMillis > MAX_DATA_AGE_MILLIS) {
-    showUnknown('the monitor does not answer');
+  const outage = visit.outage ?? (ageMillis > (page.maxDataAgeMillis ?? DEFAULT_MAX_DATA_AGE_MILLIS) ? 'the monitor does not answer' : null);
+  const context = {parameters, data, cluster, isOutdated: outage !== null};
+  const needsToken = refusal?.statusCode === 401;
+  const title = needsToken ? 'Sign in' : page.getTitle(context);
+  document.title = [outage && 'UNKNOWN', title, cluster?.cluster, 'catchup'].filter(Boolean).join(' \u00b7 ');
+  return html`
+    ${renderHeader(path, cluster, openPage)}
+    ${outage ? html`
+      <div id="connection">
+        <span role="alert">UNKNOWN: ${outage}.</span> No current data for ${formatSeconds(ageMillis / 1000)}.
+        ${data ? 'Everything below is the last known.' : nothing}
+      </div>` : nothing}
+    <main tabindex="-1" class=${outage ? 'outdated' : ''}>
+      <h1>${title}</h1>
+      ${page.filters && !needsToken ? renderFilters(page.filters, context) : nothing}
+      ${needsToken ? renderSignIn(openPage) : renderBody(page, context, refusal)}
+    </main>
+    ${renderActivities()}`;
+}
+
+function renderBody(page, context, refusal) {
+  if (refusal) {
+    return html`<section role="alert">Cannot show this: ${refusal.message}.</section>`;
   }
-  connectionBanner.hidden = !visit.cause;
-  connectionBanner.textContent = `UNKNOWN: ${visit.cause}. No current data for ${formatSeconds(ageMillis / 1000)}.`;
+  if (context.data) {
+    return page.renderData(context.data, context);
+  }
+  return html`<section>${context.isOutdated ? 'Nothing is known.' : 'Loading\u2026'}</section>`;
 }
 
-/** Keeps unchanged sections, so that a refresh takes away neither focus nor selection. */
-function showSections(sections) {
-  sections.forEach((section, index) => {
-    const shown = main.children[index];
-    if (!shown) {
-      main.append(section);
-    } else if (!shown.isEqualNode(section)) {
-      shown.replaceWith(section);
-    }
-  });
-  [...main.children].slice(sections.length).forEach((section) => section.remove());
-}
-
-document.getElementById('search').addEventListener('submit', (event) => {
-  event.preventDefault();
-  location.hash = `#/record?${new URLSearchParams({query: event.target.query.value.trim()})}`;
-});
-tokenForm.addEventListener('submit', (event) => {
-  event.preventDefault();
-  setToken(tokenForm.token.value.trim());
-  openPage();
-});
+startDrawing(renderScreen);
 addEventListener('hashchange', openPage);
-document.addEventListener('visibilitychange', updateBanner);
+document.addEventListener('visibilitychange', drawScreen);
 openPage();
-setInterval(updateBanner, 500);
+setInterval(drawScreen, 1000);

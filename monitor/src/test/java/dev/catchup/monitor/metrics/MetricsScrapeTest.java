@@ -12,6 +12,7 @@ import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.TestVerdicts;
 import dev.catchup.monitor.nodes.ClusterHealth;
+import dev.catchup.monitor.summary.IncidentGrouper;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +80,12 @@ class MetricsScrapeTest {
 
   private static List<String> scrapeLines(List<Verdict> verdicts, boolean hasQuorum) {
     byte[] text =
-        new MetricsScrape(verdicts, new ClusterHealth(List.of(), 0, 0), hasQuorum, false, 0)
+        new MetricsScrape(
+                verdicts,
+                IncidentGrouper.groupVerdicts(verdicts, 0, _ -> 0),
+                new ClusterHealth(List.of(), 0, 0),
+                hasQuorum,
+                false)
             .encodeMetrics();
     return new String(text, UTF_8).lines().toList();
   }

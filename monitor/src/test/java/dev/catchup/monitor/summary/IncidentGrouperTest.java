@@ -30,7 +30,9 @@ class IncidentGrouperTest {
                         shard == 0 ? 0 : 1_000_000 + shard * 100L))
             .toList();
 
-    assertThat(IncidentGrouper.groupVerdicts(verdicts, NOW_MILLIS))
+    assertThat(
+            IncidentGrouper.groupVerdicts(
+                verdicts, NOW_MILLIS, verdict -> NOW_MILLIS - verdict.measurement().lagMillis()))
         .extracting(Incident::countRecords)
         .containsExactly(3999L, 1L);
   }
@@ -43,7 +45,9 @@ class IncidentGrouperTest {
             createMissing("listing", 2, "a", 1000),
             createMissing("replica", 3, "b", 2000));
 
-    assertThat(IncidentGrouper.groupVerdicts(verdicts, NOW_MILLIS))
+    assertThat(
+            IncidentGrouper.groupVerdicts(
+                verdicts, NOW_MILLIS, verdict -> NOW_MILLIS - verdict.measurement().lagMillis()))
         .extracting(Incident::listHosts, Incident::listViews)
         .containsExactly(
             tuple(List.of("b"), List.of("replica")),
@@ -79,7 +83,9 @@ class IncidentGrouperTest {
                 null,
                 null));
 
-    assertThat(IncidentGrouper.groupVerdicts(verdicts, NOW_MILLIS))
+    assertThat(
+            IncidentGrouper.groupVerdicts(
+                verdicts, NOW_MILLIS, verdict -> NOW_MILLIS - verdict.measurement().lagMillis()))
         .extracting(
             Incident::status, incident -> incident.listVerdicts().size(), Incident::getOnsetMillis)
         .containsExactly(tuple(Status.MISSING, 1, 0L), tuple(Status.UNKNOWN, 2, NOW_MILLIS - 5000));

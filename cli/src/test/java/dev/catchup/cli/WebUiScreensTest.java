@@ -1,0 +1,197 @@
+package dev.catchup.cli;
+
+import static dev.catchup.cli.InProcessCluster.DOCUMENT;
+import static dev.catchup.monitor.Browser.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.monitor.Browser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
+
+/** What an operator sees in a browser, with real agents. */
+class WebUiScreensTest extends ClusterTestBase {
+  private static Browser browser;
+
+  @BeforeAll
+  static void startBrowser() {
+    browser = new Browser();
+  }
+
+  @AfterAll
+  static void stopBrowser() {
+    browser.close();
+  }
+
+  @Test
+  void keepsNotesDraftsFocusAndSelectionAndFitsEveryScreen() throws Exception {
+    for (int index = 0; index < 180; index++) {
+      cluster.replicateWrite(0, "key-" + index, DOCUMENT);
+    }
+    cluster.skipWrite(0, "skipped");
+    startAndOpenPage("#//");
+    browser.waitForText("[data-status=MISSING]", "1");
+    browser.clickText("Findings");
+    browser.clickText("f-1");
+    browser.waitForText("#keys", "skipped", "181");
+    browser.findElement("[name=author]").sendKeys("ada");
+    submitNote("first note", "Saved");
+    submitNote("   ", "must not be blank");
+    submitNote("x".repeat(1_001), "at most 1000");
+    assertThat(browser.findElement("[name=note]").getDomProperty("value")).hasSize(1_001);
+    submitNote("resync is running ".repeat(10) + "y".repeat(220), "Saved");
+    assertThat(browser.getText("#notes"))
+        .containsSubsequence("ada, 20", "first note", "ada, 20", "resync");
+
+    for (String page :
+        List.of(
+            "",
+            "hosts",
+            "view-shards",
+            "view-shard?view=replica&shard=0",
+            "incidents",
+            "findings",
+            "finding?id=f-1",
+            "record?key=skipped",
+            "nodes")) {
+      browser.driver.get(cluster.getUrl(0) + "/ui/#/" + page);
+      waitUntilAsserted(
+          () -> assertThat(browser.getText("main section")).isNotEmpty().doesNotContain("Loading"));
+      for (int width : List.of(390, 1024, 1280)) {
+        browser.setWidth(width);
+        browser.saveScreenshot(page.replaceAll("\\?.*", "") + "-" + width);
+        waitUntilAsserted(browser::assertReadable);
+      }
+    }
+
+    browser.driver.get(cluster.getUrl(0) + "/ui/#/view-shard?view=replica&shard=0");
+    WebElement link = browser.findElement("#verdict a");
+    browser.driver.executeScript(
+        "arguments[0].focus(); const text = [...document.querySelectorAll('dd')].at(-3).lastChild; getSelection().setBaseAndExtent(text, 0, text, 2)",
+        link);
+    cluster.replicateWrite(0, "later", DOCUMENT);
+    browser.waitForText("#verdict", "Source head 182");
+    assertThat(browser.driver.executeScript("return getSelection().toString()")).isEqualTo("18");
+    assertThat(browser.driver.switchTo().activeElement()).isEqualTo(link);
+    new Actions(browser.driver)
+        .clickAndHold(link)
+        .pause(Duration.ofMillis(2_500))
+        .release()
+        .perform();
+    browser.waitForText("main", "3 view-shards");
+  }
+
+  @Test
+  void explainsRecordsInPlainWords() throws IOException {
+    long position = cluster.replicateWrite(0, "changed", DOCUMENT);
+    cluster.replica.putRecord(0, "changed", DOCUMENT.replace("confidential", "other"), position);
+    startAndOpenPage("");
+    browser.waitForText("[data-status=MISSING]", "1");
+
+    searchRecord("'changed'");
+    assertThat(browser.waitForText("main", "Record changed", "body differs"))
+        .containsSubsequence("MISSING", "CAUGHT_UP");
+    searchRecord("never-written");
+    assertThat(browser.waitForText("main", "No such record: never-written"))
+        .doesNotContain("CAUGHT_UP");
+    browser.driver.navigate().back();
+    browser.waitForText("h1", "Record changed");
+    assertThat(browser.findElement("[name=query]").getDomProperty("value")).isEqualTo("'changed'");
+
+    cluster.stopNodes("source-0", "source-1");
+    assertThat(browser.waitForText("main", "UNKNOWN", "source agents are down"))
+        .doesNotContain("CAUGHT_UP", "127.0.0.1");
+  }
+
+  @Test
+  void keepsResultsAndShowsNothingOldAsHealthy(@TempDir Path downloads) throws IOException {
+    cluster.skipWrite(0, "skipped");
+    browser.saveDownloadsIn(downloads);
+    startAndOpenPage("#/findings");
+    browser.clickText("Recheck");
+    browser.waitForText("#activities", "Recheck of f-1", "Dismiss");
+    browser.clickText("Export");
+    browser.waitForText("#activities", "Recheck of f-1", "Saved 1 key");
+    waitUntilAsserted(
+        () -> assertThat(downloads.resolve("keys.jsonl")).content().contains("skipped"));
+    Files.delete(downloads.resolve("keys.jsonl"));
+
+    cluster.stopNodes("source-0");
+    browser.clickText("By view");
+    browser.clickText("1 monitor or agent has a problem");
+    browser.waitForText(
+        "main", "3 shards are down to 1 of 2 source agents", "source-0 source agent DOWN");
+    cluster.stopNodes("source-1", "replica");
+    browser.clickText("Findings");
+    browser.clickText("Export");
+    browser.waitForText("#activities", "Recheck of f-1", "Incomplete, so it was not saved");
+    browser.saveScreenshot("activities");
+    assertThat(downloads).isEmptyDirectory();
+
+    browser.clickText("By view");
+    browser.waitForText("[data-status=MISSING]", "1 with open findings 1 now UNKNOWN");
+    browser.saveScreenshot("unknown-with-findings");
+    browser.clickText("Incidents");
+    assertThat(browser.waitForText("main", "The host replica, which stores replica, is down"))
+        .doesNotContain("127.0.0.1");
+    browser.driver.get(cluster.getUrl(0) + "/ui/#/view-shard?view=replica&shard=1");
+    browser.waitForText("main", "UNKNOWN", "Last known figures", "Log positions (last known)");
+    browser.saveScreenshot("host-down");
+    assertThat(browser.countElements("svg .verified")).isZero();
+  }
+
+  @Test
+  void keepsTheOnsetOfALagThatShrinks() throws Exception {
+    startAndOpenPage("#/incidents");
+    browser.waitForText("main", "Every view-shard has caught up");
+    int entryCount = 40;
+    for (int index = 0; index < entryCount; index++) {
+      cluster.listing.putRecord(
+          0, "key-" + index, DOCUMENT, cluster.source.appendEntry(0, "key-" + index, DOCUMENT));
+      cluster.listing.setWatermark(0, index + 1);
+      Thread.sleep(400);
+    }
+    browser.waitForText("main", "1 view-shard behind the source");
+    String onset = browser.getText("time");
+    browser.clickText("replica 0");
+
+    // The applier takes 250 ms for each 400 ms of the backlog, while the source goes on.
+    for (int index = 0; !browser.getText("#verdict").contains("The lag is shrinking"); index++) {
+      assertThat(index).as("entries applied without a shrinking lag").isLessThan(150);
+      String newKey = "key-" + (entryCount + index);
+      cluster.listing.putRecord(
+          0, newKey, DOCUMENT, cluster.source.appendEntry(0, newKey, DOCUMENT));
+      cluster.listing.setWatermark(0, entryCount + index + 1);
+      cluster.replica.putRecord(0, "key-" + index, DOCUMENT, index + 1);
+      cluster.replica.setWatermark(0, index + 1);
+      Thread.sleep(250);
+    }
+    browser.saveScreenshot("shrinking-lag");
+    browser.clickText("Incidents");
+    browser.waitForText("time", onset);
+  }
+
+  private void startAndOpenPage(String fragment) throws IOException {
+    cluster.startNodes();
+    browser.openPage(cluster.getUrl(0) + "/ui/" + fragment);
+  }
+
+  private static void searchRecord(String text) {
+    browser.findElement("[name=query]").sendKeys(Keys.chord(Keys.CONTROL, "a"), text, Keys.ENTER);
+  }
+
+  private static void submitNote(String text, String expectedMessage) {
+    browser.findElement("[name=note]").sendKeys(Keys.chord(Keys.CONTROL, "a"), text);
+    browser.clickText("Acknowledge");
+    browser.waitForText(".note-form", expectedMessage);
+  }
+}

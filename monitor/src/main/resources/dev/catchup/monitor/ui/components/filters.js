@@ -1,0 +1,41 @@
+// Filters, whose values are kept in the URL.
+
+import {html, nothing} from '../lit/lit-html.js';
+import {formatChangedUrl, formatUrl, parseRoute} from '../route.js';
+import {STATUSES} from './elements.js';
+import {REASONS} from './reasons.js';
+
+// A filter has a name and a label. Without listOptions(cluster), its value is typed.
+export const STATUS_FILTER = {name: 'status', label: 'Status', listOptions: () => STATUSES};
+export const REASON_FILTER = {name: 'reason', label: 'Reason', listOptions: () => REASONS};
+export const VIEW_FILTER = {name: 'view', label: 'View', listOptions: (cluster) => cluster?.views ?? []};
+export const HOST_FILTER = {name: 'host', label: 'Host', listOptions: (cluster) => cluster?.hosts ?? []};
+export const SHARD_FILTER = {name: 'shard', label: 'Shard'};
+
+export function renderFilters(filters, {parameters, cluster}) {
+  return html`
+    <form class="filters" aria-label="Filters" @change=${applyFilter} @submit=${(event) => event.preventDefault()}>
+      ${filters.map((filter) => html`<label>${filter.label} ${renderControl(filter, parameters[filter.name] ?? '', cluster)}</label>`)}
+      ${filters.some(({name}) => parameters[name]) ? html`<a href=${formatUrl(parseRoute().path)}>Clear filters</a>` : nothing}
+    </form>`;
+}
+
+/** Returns the values of the filters, to pass on to the API. */
+export function selectFilterValues(filters, parameters) {
+  return Object.fromEntries(filters.map(({name}) => [name, parameters[name]]));
+}
+
+function renderControl({name, listOptions, defaultLabel = 'any'}, value, cluster) {
+  if (!listOptions) {
+    return html`<input name=${name} size="8" autocomplete="off" .value=${value}>`;
+  }
+  const options = [...new Set(['', ...listOptions(cluster), value])];
+  return html`
+    <select name=${name}>
+      ${options.map((option) => html`<option value=${option} .selected=${option === value}>${option || defaultLabel}</option>`)}
+    </select>`;
+}
+
+function applyFilter({target}) {
+  location.hash = formatChangedUrl({[target.name]: target.value.trim(), offset: null});
+}

@@ -1,0 +1,30 @@
+export function formatNumber(value) {
+  return value?.toLocaleString('en-US') ?? 'unknown';
+}
+
+export function formatCount(count, noun, pluralNoun = `${noun}s`) {
+  return `${formatNumber(count)} ${count === 1 ? noun : pluralNoun}`;
+}
+
+export function formatSeconds(seconds) {
+  if (seconds === null || seconds === undefined) {
+    return 'unknown';
+  }
+  if (seconds < 120) {
+    return `${seconds.toFixed(seconds < 10 ? 1 : 0)}\u00a0s`;
+  }
+  return seconds < 7200 ? `${Math.round(seconds / 60)}\u00a0min` : `${(seconds / 3600).toFixed(1)}\u00a0h`;
+}
+
+export function formatTime(isoTime) {
+  return `${isoTime.slice(0, 10)} ${isoTime.slice(11, 19)}\u00a0UTC`;
+}
+
+export function formatRange({from_position: from, to_position: to}) {
+  return from === to ? formatNumber(from) : `${formatNumber(from)} to ${formatNumber(to)}`;
+}
+
+/** Lists a few names, and counts many. */
+export function formatNames(names, noun) {
+  return names.length > 5 || !names.length ? formatCount(names.length, noun) : names.join(', ');
+}

@@ -1,0 +1,82 @@
+import {getJson} from '../api.js';
+import {renderFigures, renderKeyLink, renderTable, renderViewShardLink} from '../components/elements.js';
+import {formatRecordCount, renderFindingButtons} from '../components/findings-table.js';
+import {formatNumber, formatRange, formatTime} from '../components/format.js';
+import {canOperate} from '../components/header.js';
+import {renderNoteForm} from '../components/note-form.js';
+import {html, nothing} from '../lit/lit-html.js';
+import {drawScreen} from '../screen.js';
+
+const KEYS_TIMEOUT_MILLIS = 30_000;
+
+const RESOLUTIONS = {
+  repaired: 'A later read showed its records correct.',
+  merged: 'Other findings cover its unrepaired records.',
+  unresolved: 'Its view-shard was removed from the configuration; its records were not repaired.',
+};
+
+export const findingPage = {
+  getTitle: ({parameters}) => `Finding ${parameters.id ?? ''}`,
+  loadData: async ({id}, previous) => {
+    const path = `findings/${encodeURIComponent(id)}`;
+    const finding = await getJson(path, {skip_keys: true});
+    // The keys come from the agents and the stores, so they are read again only after a change or a failure.
+    const version = `${finding.record_count} ${formatRange(finding)}`;
+    const keyList = previous?.keyList ?? {};
+    if (finding.state === 'open' && !keyList.isLoading && (keyList.version !== version || keyList.keys_problem)) {
+      loadKeys(path, Object.assign(keyList, {version}));
+    }
+    return {finding, keyList};
+  },
+  renderData: (data, {cluster}) => {
+    const {finding} = data;
+    const isOpen = finding.state === 'open';
+    return html`
+      <section>
+        <p>${isOpen
+          ? html`<span class="status MISSING">OPEN</span> ${renderFindingButtons(finding, cluster)}`
+          : `Closed as ${finding.resolution} at ${formatTime(finding.closed_at)}. ${RESOLUTIONS[finding.resolution] ?? ''}`}</p>
+        ${renderFigures({
+          'View-shard': renderViewShardLink(finding),
+          'Kind': finding.kind,
+          'Records': formatRecordCount(finding),
+          'Positions': formatRange(finding),
+          'First key': renderKeyLink(finding.first_key),
+          'First seen': formatTime(finding.first_seen),
+        })}
+      </section>
+      <section id="notes">
+        <h2>Notes</h2>
+        ${finding.notes.length ? finding.notes.map(renderNote) : html`<p class="muted">Nobody has acknowledged this finding.</p>`}
+        ${isOpen && canOperate(cluster) ? renderNoteForm(finding.id, cluster, (updated) => (data.finding = updated)) : nothing}
+      </section>
+      ${isOpen ? renderKeys(data.keyList) : nothing}`;
+  },
+};
+
+async function loadKeys(path, keyList) {
+  keyList.isLoading = true;
+  const result = await getJson(path, {}, KEYS_TIMEOUT_MILLIS).catch((error) => ({keys: [], keys_problem: error.message}));
+  Object.assign(keyList, result, {isLoading: false});
+  drawScreen();
+}
+
+function renderNote({time, author, text}) {
+  return html`<p class="muted">${author ?? 'An unknown author'}, ${formatTime(time)}</p><p class="note">${text}</p>`;
+}
+
+function renderKeys({keys, keys_complete: isComplete, keys_problem: problem}) {
+  return html`
+    <section id="keys">
+      <h2>${keys && !isComplete ? 'First keys' : 'Keys'}</h2>
+      ${keys ? nothing : html`<p>Loading\u2026</p>`}
+      ${problem ? html`<p class="UNKNOWN">Some keys cannot be listed now.</p><details><summary>Technical detail</summary><code>${problem}</code></details>` : nothing}
+      ${keys?.length ? renderTable([
+        ['Key', (row) => (row.key === null && row.key_hex ? `0x${row.key_hex}` : renderKeyLink(row.key)), 'text'],
+        ['Kind', (row) => row.kind],
+        ['Expected position', (row) => formatNumber(row.expected_position)],
+        ['Found position', (row) => (row.found_position === null ? 'none' : formatNumber(row.found_position))],
+        ['Difference', (row) => row.fields?.message, 'text'],
+      ], keys, (row, index) => row.key_hex ?? index) : nothing}
+    </section>`;
+}

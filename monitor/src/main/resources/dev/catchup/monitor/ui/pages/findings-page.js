@@ -1,0 +1,32 @@
+import {getJson} from '../api.js';
+import {exportKeys} from '../components/activities.js';
+import {PAGE_SIZE, renderPager} from '../components/elements.js';
+import {HOST_FILTER, SHARD_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
+import {renderFindingsTable} from '../components/findings-table.js';
+import {formatCount} from '../components/format.js';
+import {html, nothing} from '../lit/lit-html.js';
+
+const FILTERS = [{name: 'state', label: 'State', defaultLabel: 'open', listOptions: () => ['closed', 'all']}, VIEW_FILTER, HOST_FILTER, SHARD_FILTER];
+
+export const findingsPage = {
+  getTitle: () => 'Findings',
+  filters: FILTERS,
+  loadData: (parameters) =>
+    getJson('findings', {...selectFilterValues(FILTERS, parameters), order: 'size', offset: parameters.offset, limit: PAGE_SIZE, partial: true}),
+  renderData: ({findings, problem, total_count: totalCount}, {parameters, cluster, isOutdated}) => {
+    const {state = 'open', view, shard, host} = parameters;
+    const noun = [(problem || isOutdated) && 'known', state !== 'all' && state, 'finding'].filter(Boolean).join(' ');
+    // The export has no filter by host.
+    const isExportable = state === 'open' && !host && totalCount > 0;
+    return html`
+      ${problem ? html`<section class="warning">The list is incomplete: ${problem}.</section>` : nothing}
+      <section>
+        <p>
+          ${formatCount(totalCount, noun)}
+          ${isExportable ? html`<button @click=${() => exportKeys({view, shard})}>Export all keys</button>` : nothing}
+        </p>
+        ${renderPager(parameters, totalCount)}
+        ${findings.length ? renderFindingsTable(findings, cluster) : nothing}
+      </section>`;
+  },
+};

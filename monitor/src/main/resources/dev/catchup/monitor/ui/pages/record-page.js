@@ -1,0 +1,73 @@
+import {getJson} from '../api.js';
+import {STATUSES, renderFindingLink, renderHostLink, renderStatus, renderTable, renderViewShardLink} from '../components/elements.js';
+import {formatNumber, formatSeconds} from '../components/format.js';
+import {describeReason, renderReasonDetail} from '../components/reasons.js';
+import {html, nothing} from '../lit/lit-html.js';
+
+/** The monitor waits for agents that do not answer. */
+const TIMEOUT_MILLIS = 15_000;
+const QUOTED_TEXT = /^["'`\u2018\u201c](.+)["'`\u2019\u201d]$/s;
+
+export const recordPage = {
+  maxDataAgeMillis: TIMEOUT_MILLIS + 3000,
+  getTitle: ({parameters, data, isOutdated}) =>
+    `${data && !isOutdated && isAbsent(data) ? 'No such record:' : 'Record'} ${data?.name ?? parameters.key ?? parameters.query ?? ''}`,
+  loadData: async ({key, query = ''}) => {
+    const [, shard, position] = query.match(/^(\d+)\s*@\s*(\d[\d,]*|[\da-f]+\/[\da-f]+)$/i) ?? [];
+    if (key === undefined && shard) {
+      return explainRecord(query, {shard, position: position.replaceAll(',', '')});
+    }
+    // Quotes are part of the key only if the source has such a key.
+    const [, unquotedKey] = query.match(QUOTED_TEXT) ?? [];
+    const literal = explainRecord(key ?? query, {key: key ?? query});
+    const isFound = !unquotedKey || await literal.then(({records}) => records.some((record) => record.position !== null), () => false);
+    return isFound ? literal : explainRecord(unquotedKey, {key: unquotedKey});
+  },
+  renderData: ({records}, {isOutdated}) => html`${records.map((record) => renderRecord(record, isOutdated))}`,
+};
+
+async function explainRecord(name, selection) {
+  return {name, ...(await getJson('explain', selection, TIMEOUT_MILLIS))};
+}
+
+function isAbsent({records}) {
+  return records.every((record) => record.source_state === 'never_committed');
+}
+
+function renderRecord(record, isOutdated) {
+  if (record.source_state === 'unknown') {
+    const [{reason}] = record.views;
+    return html`
+      <section>
+        <p>${renderStatus('UNKNOWN')} The source could not be searched for this record. ${describeReason(reason, record.views.map(({view}) => view), [])}</p>
+        ${renderReasonDetail(reason, record.message)}
+      </section>`;
+  }
+  // A view that correctly lacks a record that never existed has not "caught up" with it.
+  const views = record.views.filter((view) => view.state !== 'never_committed')
+    .sort((a, b) => STATUSES.indexOf(a.status) - STATUSES.indexOf(b.status));
+  return html`
+    <section>
+      ${record.position === null ? nothing : html`<h2>Shard ${record.shard}, position ${formatNumber(record.position)}</h2>`}
+      <p>${record.message}</p>
+      ${views.length ? renderTable([
+        ['View', ({view}) => (record.shard === null ? view : renderViewShardLink({view, shard: record.shard}))],
+        ['Status', (view) => renderStatus(view.status, isOutdated)],
+        ['Answer', (view) => renderAnswer(view, isOutdated), 'text'],
+        ['Host', (view) => (view.host ? renderHostLink(view.host) : nothing)],
+        ['Evidence age', (view) => formatSeconds(isOutdated ? null : view.age_seconds)],
+      ], views, ({view}) => view) : nothing}
+    </section>`;
+}
+
+function renderAnswer(view, isOutdated) {
+  const isUnknown = view.state === 'unknown';
+  return html`
+    ${isOutdated ? 'Last known: ' : ''}${isUnknown ? describeReason(view.reason, [view.view], [view.host]) : view.message}
+    ${view.finding_id ? html`Open ${renderFindingLink(view.finding_id)}` : nothing}
+    ${isUnknown ? renderReasonDetail(view.reason, view.message) : nothing}
+    ${view.fields?.differing.length ? html`
+      <ul class="fields">${view.fields.differing.map(({name, difference}) => html`
+        <li><code>${name}</code> ${{value: 'differs', absent: 'is absent from the copy', unexpected: 'is only in the copy'}[difference]}</li>`)}
+      </ul>` : nothing}`;
+}

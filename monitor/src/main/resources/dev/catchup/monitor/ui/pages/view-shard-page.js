@@ -1,0 +1,111 @@
+import {getJson} from '../api.js';
+import {exportKeys} from '../components/activities.js';
+import {renderLagChart, renderPositionBar} from '../components/charts.js';
+import {PAGE_SIZE, renderFigures, renderFindingLink, renderHostLink, renderPager, renderStatus, renderTable} from '../components/elements.js';
+import {renderFindingsTable} from '../components/findings-table.js';
+import {formatCount, formatNumber, formatRange, formatSeconds} from '../components/format.js';
+import {describeReason, renderReasonDetail} from '../components/reasons.js';
+import {html, nothing} from '../lit/lit-html.js';
+
+const STEADY_LAG_TREND = 0.05;
+
+export const viewShardPage = {
+  getTitle: ({parameters: {view, shard}}) => `${view ?? ''} ${shard ?? ''}`,
+  loadData: async ({view, shard, offset}) => {
+    const path = `status/${encodeURIComponent(view)}/${encodeURIComponent(shard)}`;
+    const [verdict, history] = await Promise.all([getJson(path), getJson(`${path}/lag`)]);
+    // Without a quorum this list is refused. The verdict then says so, and has the known findings.
+    const findings = verdict.findings.length && verdict.reason !== 'no_quorum'
+      ? await getJson('findings', {view, shard, offset, order: 'size', limit: PAGE_SIZE, partial: true})
+      : null;
+    return {verdict, history, findings};
+  },
+  renderData: ({verdict, history, findings}, context) => {
+    const isCurrent = verdict.evidence_current && !context.isOutdated;
+    const qualifier = isCurrent ? '' : ' (last known)';
+    return html`
+      <section id="verdict">
+        <p>${renderStatus(verdict.status, context.isOutdated)} ${context.isOutdated ? `It was ${verdict.status}.` : describeVerdict(verdict)}</p>
+        ${verdict.throttle ? html`<p>An operator has ${verdict.throttle.mode} the audit. ${verdict.throttle.note}</p>` : nothing}
+        ${renderReasonDetail(verdict.reason, verdict.reason_detail)}
+        ${!isCurrent && verdict.source ? html`<h2>Last known figures${context.isOutdated ? '' : `, ${formatSeconds(verdict.age_seconds)} old`}</h2>` : nothing}
+        <div class=${isCurrent ? '' : 'last-known'}>${renderFigures(listFigures(verdict))}</div>
+      </section>
+      ${verdict.findings.length ? renderFindings(verdict, findings, context) : nothing}
+      ${verdict.unconfirmed_gaps.length ? renderGaps(verdict, qualifier) : nothing}
+      <section>
+        <h2>Log positions${qualifier}</h2>
+        ${verdict.source ? renderPositionBar(verdict, isCurrent) : 'No result has arrived yet.'}
+      </section>
+      <section>
+        <h2>Applier lag${context.isOutdated ? qualifier : ''}</h2>
+        ${renderLagChart(history.applier_lag_seconds ?? history.lag_seconds, history.interval_seconds)}
+      </section>`;
+  },
+};
+
+function describeVerdict(verdict) {
+  const recordCount = verdict.findings.reduce((sum, finding) => sum + finding.record_count, 0);
+  switch (verdict.status) {
+    case 'CAUGHT_UP':
+      return `Every record is correct through position ${formatNumber(verdict.verified_position)}.`;
+    case 'LAGGING':
+      return `Behind by ${formatSeconds(verdict.lag_seconds)}; nothing is lost. ${describeTrend(verdict)}`;
+    case 'MISSING':
+      return `Skipped or damaged: ${formatCount(recordCount, 'record is', 'records are')} wrong or absent. Waiting will not help.`;
+    default:
+      return `${describeReason(verdict.reason, [verdict.view], [verdict.host])} This has lasted ${formatSeconds(verdict.reason_age_seconds)}.`;
+  }
+}
+
+function describeTrend({lag_trend: trend, catch_up_seconds: catchUpSeconds}) {
+  if (trend === undefined) {
+    return '';
+  }
+  if (catchUpSeconds !== null) {
+    return `The lag is shrinking; it should catch up in about ${formatSeconds(catchUpSeconds)}.`;
+  }
+  return trend > STEADY_LAG_TREND ? 'The lag is growing.' : 'The lag is steady.';
+}
+
+/** With a gap, lag_seconds is the age of the oldest write that the copy lacks, however far the applier is. */
+function listFigures(verdict) {
+  const hasGaps = verdict.findings.length + verdict.unconfirmed_gaps.length > 0;
+  return {
+    'Host': renderHostLink(verdict.host),
+    'Applier lag': formatSeconds(verdict.applier_lag_seconds),
+    ...(hasGaps
+      ? {'Oldest gap': verdict.lag_seconds === null ? 'unknown' : `${formatSeconds(verdict.lag_seconds)} old`}
+      : {'Entries behind': formatNumber(verdict.lag_entries)}),
+    'Verified to': formatNumber(verdict.verified_position),
+    'Watermark': formatNumber(verdict.watermark),
+    'Source head': formatNumber(verdict.source?.position),
+    'Evidence age': formatSeconds(verdict.age_seconds),
+    'Storage check age': formatSeconds(verdict.storage_checked_age_seconds),
+  };
+}
+
+function renderFindings({view, shard, findings: knownFindings}, list, {parameters, cluster}) {
+  return html`
+    <section>
+      <h2>${formatCount(knownFindings.length, 'open finding')}</h2>
+      ${list ? html`
+        <p><button @click=${() => exportKeys({view, shard})}>Export all keys</button></p>
+        ${renderPager(parameters, list.total_count)}
+        ${renderFindingsTable(list.findings, cluster)}`
+      : html`<p class="links">${knownFindings.slice(0, PAGE_SIZE).map(({id}) => renderFindingLink(id))}</p>`}
+    </section>`;
+}
+
+function renderGaps(verdict, qualifier) {
+  return html`
+    <section>
+      <h2>Unconfirmed gaps${qualifier}</h2>
+      ${renderTable([
+        ['Kind', (gap) => gap.kind],
+        ['Records', (gap) => formatNumber(gap.record_count)],
+        ['Positions', formatRange],
+        ['Age', (gap) => formatSeconds(gap.age_seconds)],
+      ], verdict.unconfirmed_gaps, (_, index) => index)}
+    </section>`;
+}

@@ -1,0 +1,41 @@
+import {getJson} from '../api.js';
+import {PAGE_SIZE, renderHostLink, renderPager, renderStatus, renderTable, renderViewShardLink} from '../components/elements.js';
+import {HOST_FILTER, REASON_FILTER, SHARD_FILTER, STATUS_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
+import {formatCount, formatNumber, formatSeconds} from '../components/format.js';
+import {describeReason} from '../components/reasons.js';
+import {html, nothing} from '../lit/lit-html.js';
+import {formatUrl} from '../route.js';
+
+const FILTERS = [STATUS_FILTER, VIEW_FILTER, HOST_FILTER, SHARD_FILTER, REASON_FILTER,
+  {name: 'has_findings', label: 'Has findings', listOptions: () => ['true']}];
+
+export const viewShardsPage = {
+  getTitle: () => 'View-shards',
+  filters: FILTERS,
+  // An order by lag would shuffle the rows at every refresh.
+  loadData: (parameters) =>
+    getJson('status', {...selectFilterValues(FILTERS, parameters), order: 'status', offset: parameters.offset, limit: PAGE_SIZE}),
+  renderData: ({summary, verdicts}, {parameters, isOutdated}) => {
+    const totalCount = Object.values(summary).reduce((sum, count) => sum + count);
+    const renderFigure = (verdict, text) => (verdict.evidence_current && !isOutdated ? text : html`<span class="muted">unknown</span>`);
+    return html`
+      <section>
+        <p>${formatCount(totalCount, 'view-shard')}${isOutdated ? ' matched earlier' : ''}</p>
+        ${renderPager(parameters, totalCount)}
+        ${verdicts.length ? renderTable([
+          ['View-shard', renderViewShardLink],
+          ['Status', (verdict) => renderStatus(verdict.status, isOutdated)],
+          ['Host', (verdict) => renderHostLink(verdict.host)],
+          ['Applier lag', (verdict) => renderFigure(verdict, formatSeconds(verdict.applier_lag_seconds))],
+          ['Verified to', (verdict) => renderFigure(verdict, formatNumber(verdict.verified_position))],
+          ['Problem', renderProblem, 'text'],
+        ], verdicts, (verdict) => `${verdict.view}/${verdict.shard}`) : nothing}
+      </section>`;
+  },
+};
+
+function renderProblem({view, shard, host, reason, findings}) {
+  return html`
+    ${findings.length ? html`<a href=${formatUrl('findings', {view, shard})}>${formatCount(findings.length, 'open finding')}</a>` : nothing}
+    ${reason ? describeReason(reason, [view], [host]) : nothing}`;
+}
