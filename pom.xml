@@ -29,6 +29,7 @@
     <module>connectors/lucene</module>
     <module>connectors/postgresql</module>
     <module>connectors/opensearch</module>
+    <module>connectors/http</module>
     <module>agent</module>
     <module>monitor</module>
     <module>cli</module>
@@ -110,6 +111,11 @@
       <dependency>
         <groupId>dev.catchup</groupId>
         <artifactId>catchup-connector-opensearch</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.catchup</groupId>
+        <artifactId>catchup-connector-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -43,6 +43,11 @@
     </dependency>
     <dependency>
       <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-http</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
       <artifactId>catchup-connector-opensearch</artifactId>
       <scope>runtime</scope>
     </dependency>

@@ -8,7 +8,9 @@ views:
 copies:
   - view: subscriber
     connector: postgresql
-    options: {url: "${env:SUBSCRIBER_URL}", table: orders, watermark_source: subscription}
+    options: {url: "${env:SUBSCRIBER_URL}", table: orders}
+    watermark_source: subscription
   - view: standby
     connector: postgresql
-    options: {url: "${env:STANDBY_URL}", table: orders, watermark_source: replay}
+    options: {url: "${env:STANDBY_URL}", table: orders}
+    watermark_source: replay

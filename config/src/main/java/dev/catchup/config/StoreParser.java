@@ -34,6 +34,7 @@ final class StoreParser {
       YamlMapping mapping, int shardCount, boolean requiresSecrets) {
     return parseStore(
         mapping,
+        mapping.getMappingOrEmpty("options"),
         sourceConnectors,
         (connector, options) -> connector.configure(options, shardCount),
         requiresSecrets,
@@ -56,24 +57,30 @@ final class StoreParser {
 
   ConfiguredStore<Copy> parseCopy(
       YamlMapping mapping, ViewDefinition view, boolean requiresSecrets) {
+    WatermarkSourceOption option =
+        WatermarkSourceOption.parseOption(
+            mapping,
+            getConnector(mapping, copyConnectors).listWatermarkSources(),
+            watermarkConnectors.keySet());
     ConfiguredStore<Copy> copy =
         parseStore(
             mapping,
+            option.copyOptions(),
             copyConnectors,
             (connector, options) -> connector.configure(options, view),
             requiresSecrets,
             UnavailableStore::new);
-    return mapping
-        .findValue("watermark_source")
-        .map(node -> addWatermarkSource(copy, node, requiresSecrets))
-        .orElse(copy);
+    return option.externalSource() == null
+        ? copy
+        : addWatermarkSource(copy, option.externalSource(), requiresSecrets);
   }
 
   private ConfiguredStore<Copy> addWatermarkSource(
-      ConfiguredStore<Copy> copy, YamlNode node, boolean requiresSecrets) {
+      ConfiguredStore<Copy> copy, YamlMapping mapping, boolean requiresSecrets) {
     ConfiguredStore<WatermarkSource> watermarks =
         parseStore(
-            node.asMapping("connector", "options"),
+            mapping,
+            mapping.getMappingOrEmpty("options"),
             watermarkConnectors,
             WatermarkConnector::configure,
             requiresSecrets,
@@ -86,17 +93,14 @@ final class StoreParser {
 
   private static <C, T> ConfiguredStore<T> parseStore(
       YamlMapping mapping,
+      YamlMapping optionMapping,
       Map<String, C> connectors,
       BiFunction<C, Options, T> storeFactory,
       boolean requiresSecrets,
       Function<String, T> unavailableStoreFactory) {
-    String name = mapping.getValue("connector").parseScalar(Scalars::normalizeText);
-    C connector = connectors.get(name);
-    if (connector == null) {
-      throw mapping.createError(
-          "connector", Suggestions.describeUnknownName("connector", name, connectors.keySet()));
-    }
-    YamlOptions options = new YamlOptions(mapping.getMappingOrEmpty("options"));
+    String name = parseConnectorName(mapping);
+    C connector = getConnector(mapping, connectors);
+    YamlOptions options = new YamlOptions(optionMapping);
     try {
       T store = options.configureConnector(values -> storeFactory.apply(connector, values));
       return new ConfiguredStore<>(name, store, options.computeSignature(name));
@@ -107,6 +111,20 @@ final class StoreParser {
       T store = unavailableStoreFactory.apply(String.valueOf(e.getMessage()));
       return new ConfiguredStore<>(name, store, UnavailableStore.SIGNATURE);
     }
+  }
+
+  private static String parseConnectorName(YamlMapping mapping) {
+    return mapping.getValue("connector").parseScalar(Scalars::normalizeText);
+  }
+
+  private static <C> C getConnector(YamlMapping mapping, Map<String, C> connectors) {
+    String name = parseConnectorName(mapping);
+    C connector = connectors.get(name);
+    if (connector == null) {
+      throw mapping.createError(
+          "connector", Suggestions.describeUnknownName("connector", name, connectors.keySet()));
+    }
+    return connector;
   }
 
   private static <C> Map<String, C> loadConnectors(Class<C> type, Function<C, String> nameGetter) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -66,7 +67,8 @@ class ConfigLoaderTest {
                 directory.resolve("stores/listing"),
                 List.of(
                     new Field("title", FieldType.STRING),
-                    new Field("updated_at", FieldType.TIMESTAMP))));
+                    new Field("updated_at", FieldType.TIMESTAMP)),
+                Optional.empty()));
     assertThat(config.computeOwners("listing")).hasSize(501).containsEntry(700, agent);
   }
 

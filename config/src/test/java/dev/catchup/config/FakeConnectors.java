@@ -36,7 +36,8 @@ public final class FakeConnectors {
     }
   }
 
-  record FilesCopy(Path path, List<Field> fields) implements Copy {
+  record FilesCopy(Path path, List<Field> fields, Optional<String> watermarkSource)
+      implements Copy {
     @Override
     public boolean needsLivenessSignal() {
       return true;
@@ -78,7 +79,12 @@ public final class FakeConnectors {
 
     @Override
     public Copy configure(Options options, List<Field> fields) {
-      return new FilesCopy(options.getPath("path"), fields);
+      return new FilesCopy(options.getPath("path"), fields, options.findString("watermark_source"));
+    }
+
+    @Override
+    public List<String> listWatermarkSources() {
+      return List.of("manifest");
     }
   }
 }

@@ -20,6 +20,14 @@ public interface CopyConnector {
     return configure(options, view.fields());
   }
 
+  /**
+   * Returns the values of a copy's {@code watermark_source} that this connector implements itself.
+   * {@link #configure} receives the chosen one as its option {@code watermark_source}.
+   */
+  default List<String> listWatermarkSources() {
+    return List.of();
+  }
+
   /** Returns whether the connector writes {@link JsonNull#MARKER}. */
   default boolean distinguishesJsonNull() {
     return false;

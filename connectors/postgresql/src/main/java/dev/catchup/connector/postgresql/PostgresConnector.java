@@ -46,6 +46,11 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
   }
 
   @Override
+  public List<String> listWatermarkSources() {
+    return List.of("subscription", "replay", "inferred");
+  }
+
+  @Override
   public Copy configure(Options options, List<Field> fields) {
     return new PostgresCopy(
         TableLocation.parseOptions(options, "any"),

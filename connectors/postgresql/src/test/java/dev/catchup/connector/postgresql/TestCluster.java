@@ -56,7 +56,7 @@ final class TestCluster implements AutoCloseable {
                   view.settings().contains("gap_timeout") ? "" : "gap_timeout: 2s, ",
                   view.settings()));
       copyLines.append(
-          "  - {view: %s, connector: postgresql, options: {url: '%s', table: t, watermark_source: %s}}\n"
+          "  - {view: %s, connector: postgresql, options: {url: '%s', table: t}, watermark_source: %s}\n"
               .formatted(view.name(), view.server().getUrl(), view.watermarkSource()));
     }
     String text =

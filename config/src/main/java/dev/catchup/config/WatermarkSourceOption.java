@@ -1,0 +1,55 @@
+package dev.catchup.config;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code watermark_source} of a copy: a mapping of {@code connector} and {@code options}, or
+ * the connector's name alone.
+ *
+ * @param copyOptions the copy's options, with the source's name if its own connector implements it
+ * @param externalSource the mapping, if it names a watermark connector
+ */
+record WatermarkSourceOption(YamlMapping copyOptions, @Nullable YamlMapping externalSource) {
+  private static final String KEY = "watermark_source";
+
+  static WatermarkSourceOption parseOption(
+      YamlMapping copy, Collection<String> ownNames, Collection<String> externalNames) {
+    YamlMapping copyOptions = copy.getMappingOrEmpty("options");
+    if (copyOptions.findValue(KEY).filter(YamlNode::isMapping).isPresent()) {
+      throw copyOptions.createError(KEY, "put 'watermark_source' beside 'options', not inside it");
+    }
+    YamlNode node = copy.findValue(KEY).orElse(null);
+    if (node == null) {
+      return new WatermarkSourceOption(copyOptions, null);
+    }
+    YamlMapping source =
+        node.isMapping()
+            ? node.asMapping("connector", "options")
+            : new YamlMapping(node, Map.of("connector", node));
+    YamlNode nameNode = source.getValue("connector");
+    String name = nameNode.parseScalar(Scalars::normalizeText);
+    if (externalNames.contains(name)) {
+      return new WatermarkSourceOption(copyOptions, source);
+    }
+    if (!ownNames.contains(name)) {
+      List<String> knownNames = new ArrayList<>(ownNames);
+      knownNames.addAll(externalNames);
+      throw nameNode.createError(
+          Suggestions.describeUnknownName("watermark source", name, knownNames));
+    }
+    if (!source.getMappingOrEmpty("options").entries().isEmpty()) {
+      throw source.createError("options", "watermark source '" + name + "' has no options");
+    }
+    if (copyOptions.findValue(KEY).isPresent()) {
+      throw copyOptions.createError(KEY, "the copy already sets 'watermark_source'");
+    }
+    Map<String, YamlNode> entries = new LinkedHashMap<>(copyOptions.entries());
+    entries.put(KEY, nameNode);
+    return new WatermarkSourceOption(new YamlMapping(copyOptions.node(), entries), null);
+  }
+}

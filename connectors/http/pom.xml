@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.catchup</groupId>
+    <artifactId>catchup-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>catchup-connector-http</artifactId>
+  <description>Watermarks that an applier serves over HTTP</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-spi</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-contract</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

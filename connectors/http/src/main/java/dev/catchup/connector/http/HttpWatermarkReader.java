@@ -1,0 +1,100 @@
+package dev.catchup.connector.http;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.WatermarkSource;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Sends the requests of a copy's shards at once, each distinct one once per read. */
+final class HttpWatermarkReader implements WatermarkSource.Reader {
+  /** Covers all requests of a read and their bodies, which a request's own timeout would not. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final BodyHandler<byte[]> BODY_HANDLER =
+      BodyHandlers.limiting(BodyHandlers.ofByteArray(), 1 << 20);
+
+  private final RequestTemplate requests;
+  private final BodyFormat format;
+  private final Map<URI, List<Integer>> shardsByUri;
+  private final HttpClient client;
+
+  HttpWatermarkReader(RequestTemplate requests, BodyFormat format, Set<Integer> shards)
+      throws IOException {
+    if (shards.size() > 1 && !requests.dependsOnShard() && !format.dependsOnShard()) {
+      throw new ConfigurationMismatchException(
+          "url or json_pointer must contain {shard} for %d shards".formatted(shards.size()));
+    }
+    this.requests = requests;
+    this.format = format;
+    shardsByUri = shards.stream().collect(groupingBy(requests::createUri));
+    client = requests.createClient();
+  }
+
+  @Override
+  public Map<Integer, Long> readWatermarks() throws IOException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    Map<List<Integer>, Future<HttpResponse<byte[]>>> responses = new HashMap<>();
+    shardsByUri.forEach(
+        (uri, shards) ->
+            responses.put(shards, client.sendAsync(requests.createRequest(uri), BODY_HANDLER)));
+    try {
+      Map<Integer, Long> watermarks = new HashMap<>();
+      for (var entry : responses.entrySet()) {
+        HttpResponse<byte[]> response = waitForResponse(entry.getValue(), deadlineNanos);
+        if (response.statusCode() == HTTP_OK) {
+          watermarks.putAll(format.parseBody(response.body(), entry.getKey()));
+        } else if (response.statusCode() != HTTP_NOT_FOUND || responses.size() == 1) {
+          throw createError("HTTP " + response.statusCode());
+        }
+      }
+      return watermarks;
+    } finally {
+      responses.values().forEach(response -> response.cancel(true));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private HttpResponse<byte[]> waitForResponse(
+      Future<HttpResponse<byte[]>> response, long deadlineNanos) throws IOException {
+    try {
+      return response.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw createError("interrupted");
+    } catch (ExecutionException e) {
+      // The message of a protocol error quotes the response.
+      throw createError(
+          e.getCause() instanceof ProtocolException
+              ? "the response is not valid HTTP"
+              : String.valueOf(e.getCause()));
+    } catch (TimeoutException _) {
+      throw createError("no complete response within " + TIMEOUT.toSeconds() + " s");
+    }
+  }
+
+  private IOException createError(String cause) {
+    return new IOException("GET from " + requests + ": " + cause);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.catchup.connector.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.WatermarkSource;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpWatermarkConnectorTest {
+  private static final String SECRET = "hunter2";
+
+  private final Map<String, Object> options = new HashMap<>();
+  private final List<String> authorizations = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    setPath("/progress?key=" + SECRET);
+    options.put("headers", Map.of("Authorization", "Bearer " + SECRET));
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'41\r\n', last_applied, 41",
+    "\uFEFF41, last_applied, 41",
+    "42, next_to_read, 41",
+    "0, next_to_read, -1",
+    "-1, next_to_read, -1",
+    "1/A, last_applied, 4294967306"
+  })
+  void readsPlainValue(String body, String meaning, long expectedWatermark) throws IOException {
+    serveBody("/progress", 200, body);
+    options.put("watermark_value", meaning);
+
+    assertThat(readWatermarks(7)).isEqualTo(Map.of(7, expectedWatermark));
+    assertThat(authorizations).containsExactly("Bearer " + SECRET);
+  }
+
+  @Test
+  void readsAllShardsFromOneJsonResponse() throws IOException {
+    serveBody("/progress", 200, "{\"offsets\": [9007199254740993, \"6\", null]}");
+    options.put("json_pointer", "/offsets/{shard}");
+
+    assertThat(readWatermarks(0, 1, 2, 3)).isEqualTo(Map.of(0, 9007199254740993L, 1, 6L));
+    assertThat(authorizations).hasSize(1);
+  }
+
+  @Test
+  void requestsEachShardAndOmitsOneThatIsNotFound() throws IOException {
+    serveBody("/shards/0", 200, "5");
+    serveBody("/shards/1", 200, "6");
+    setPath("/shards/{shard}");
+
+    assertThat(readWatermarks(0, 1, 2)).isEqualTo(Map.of(0, 5L, 1, 6L));
+  }
+
+  @Test
+  void refusesOneValueForSeveralShards() {
+    assertThatThrownBy(() -> readWatermarks(0, 1))
+        .isInstanceOf(ConfigurationMismatchException.class)
+        .hasMessageContaining("must contain {shard}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''  | hunter2
+          ''  | ''
+          ''  | -5
+          ''  | 9999999999999999999
+          ''  | FFFFFFFF/FFFFFFFF
+          /at | hunter2
+          /at | {"at": 1.5}
+          /at | {"at": ["hunter2"]}
+          """)
+  void refusesOtherBodiesWithoutQuotingThem(String jsonPointer, String body) {
+    serveBody("/progress", 200, body);
+    options.put("json_pointer", jsonPointer);
+
+    assertThatThrownBy(() -> readWatermarks(0))
+        .isInstanceOf(ConfigurationMismatchException.class)
+        .hasMessageNotContaining(SECRET)
+        .hasNoCause();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {302, 401, 404, 503})
+  void failsOnOtherStatusAndFollowsNoRedirect(int status) {
+    serveBody("/progress", status, "5");
+    serveBody("/other", 200, "5");
+
+    assertThatThrownBy(() -> readWatermarks(0))
+        .hasMessageEndingWith("HTTP " + status)
+        .hasMessageNotContaining(SECRET);
+    assertThat(authorizations).hasSize(1);
+  }
+
+  @Test
+  void boundsTheSizeOfABody() {
+    serveBody("/progress", 200, "5" + " ".repeat(2 << 20));
+
+    assertThatThrownBy(() -> readWatermarks(0)).hasMessageContaining("exceeds capacity");
+  }
+
+  @Test
+  void timesOutOnAnUnfinishedBodyAndStaysUsable() throws IOException {
+    server.createContext("/progress", exchange -> exchange.sendResponseHeaders(200, 100));
+    try (WatermarkSource.Reader reader = configureSource().openReader(Set.of(0))) {
+      assertThatThrownBy(reader::readWatermarks).hasMessageContaining("no complete response");
+
+      server.removeContext("/progress");
+      serveBody("/progress", 200, "5");
+
+      assertThat(reader.readWatermarks()).isEqualTo(Map.of(0, 5L));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "url, ftp://localhost/hunter2",
+    "url, http://user:hunter2@localhost/",
+    "url, http://localhost/a b?hunter2",
+    "url, http://localhost:99999/hunter2",
+    "json_pointer, offsets",
+    "watermark_value, next"
+  })
+  void refusesInvalidOptionWithoutQuotingSecrets(String name, String value) {
+    options.put(name, value);
+
+    assertThatThrownBy(this::configureSource)
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageStartingWith(name)
+        .hasMessageNotContaining(SECRET);
+  }
+
+  @Test
+  void refusesLineBreakInHeader() {
+    options.put("headers", Map.of("Authorization", SECRET + "\r\nOther: 1"));
+
+    assertThatThrownBy(this::configureSource)
+        .hasMessageContaining("header 'Authorization'")
+        .hasMessageNotContaining(SECRET);
+  }
+
+  private void setPath(String path) {
+    options.put("url", "http://127.0.0.1:" + server.getAddress().getPort() + path);
+  }
+
+  private void serveBody(String path, int status, String body) {
+    server.createContext(path, exchange -> sendResponse(exchange, status, body));
+  }
+
+  private void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+      exchange.getResponseHeaders().add("Location", "/other");
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+
+  private WatermarkSource configureSource() {
+    return new HttpWatermarkConnector().configure(new MapOptions(options));
+  }
+
+  private Map<Integer, Long> readWatermarks(Integer... shards) throws IOException {
+    try (WatermarkSource.Reader reader = configureSource().openReader(Set.of(shards))) {
+      return reader.readWatermarks();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.catchup.connector.postgresql.watermark;
+
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import dev.catchup.spi.WatermarkConnector;
+import dev.catchup.spi.WatermarkSource;
+import dev.catchup.spi.WatermarkValue;
+import java.util.Optional;
+
+/** Takes a copy's watermarks from a replication slot or from a query. */
+public final class PostgresWatermarkConnector implements WatermarkConnector {
+  @Override
+  public String getName() {
+    return "postgresql";
+  }
+
+  @Override
+  public WatermarkSource configure(Options options) {
+    Optional<String> slotName = options.findString("slot");
+    Optional<String> sql = options.findString("query");
+    if (slotName.isPresent() == sql.isPresent()) {
+      throw new InvalidOptionException(
+          sql.isPresent() ? "query" : "slot", "exactly one of 'slot' and 'query' is required");
+    }
+    WatermarkQuery query =
+        sql.isPresent()
+            ? new CustomQuery(sql.get(), WatermarkValue.parseOption(options))
+            : new SlotQuery(slotName.orElseThrow());
+    // With several hosts in the URL, a slot is followed to the new primary.
+    Database database = new Database(options, sql.isPresent() ? "any" : "preferPrimary");
+    return shards -> new PostgresWatermarkReader(database, query, shards);
+  }
+}
