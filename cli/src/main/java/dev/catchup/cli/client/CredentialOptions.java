@@ -1,15 +1,21 @@
 package dev.catchup.cli.client;
 
 import dev.catchup.cli.terminal.CommandException;
-import dev.catchup.spi.TrustedCertificates;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -69,10 +75,20 @@ final class CredentialOptions {
   }
 
   private static SSLSocketFactory createSocketFactory(Path file) {
-    try {
-      return TrustedCertificates.createSslContext(file).getSocketFactory();
-    } catch (IOException e) {
-      throw new CommandException(String.valueOf(e.getMessage()), e);
+    try (InputStream input = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate authority :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        store.setCertificateEntry("authority-" + store.size(), authority);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new CommandException("cannot read a PEM certificate from " + file + ": " + e, e);
     }
   }
 }
