@@ -1,5 +1,8 @@
 package dev.catchup.connector.lucene;
 
+import dev.catchup.connector.lucene.file.IndexDirectory;
+import dev.catchup.connector.lucene.options.LuceneOptions;
+import dev.catchup.connector.lucene.segment.Segment;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package dev.catchup.connector.lucene;
 
+import dev.catchup.connector.lucene.options.LuceneOptions;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.CopyReader;

@@ -2,6 +2,15 @@ package dev.catchup.connector.lucene;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.lucene.file.Decoding;
+import dev.catchup.connector.lucene.file.IndexDirectory;
+import dev.catchup.connector.lucene.file.PinnedFile;
+import dev.catchup.connector.lucene.file.Scrubber;
+import dev.catchup.connector.lucene.options.LuceneOptions;
+import dev.catchup.connector.lucene.row.RowDeriver;
+import dev.catchup.connector.lucene.segment.RowChanges;
+import dev.catchup.connector.lucene.segment.Segment;
+import dev.catchup.connector.lucene.segment.SegmentRows;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;

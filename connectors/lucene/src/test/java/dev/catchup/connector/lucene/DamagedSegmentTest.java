@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.connector.lucene.file.Decoding;
+import dev.catchup.connector.lucene.file.FileChecksumsTest;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;

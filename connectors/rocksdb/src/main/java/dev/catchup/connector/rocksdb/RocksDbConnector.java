@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.connector.rocksdb.key.KeyLayout;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;

@@ -1,5 +1,8 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.connector.rocksdb.follow.ReaderCheckpoint;
+import dev.catchup.connector.rocksdb.key.KeyLayout;
+import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowHasher;

@@ -1,5 +1,12 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.connector.rocksdb.follow.EntryListener;
+import dev.catchup.connector.rocksdb.follow.ReaderCheckpoint;
+import dev.catchup.connector.rocksdb.follow.StoreFollower;
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.key.KeySpace;
+import dev.catchup.connector.rocksdb.scrub.DamageLog;
+import dev.catchup.connector.rocksdb.scrub.Scrubber;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;

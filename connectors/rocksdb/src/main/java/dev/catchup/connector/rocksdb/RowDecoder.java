@@ -1,5 +1,9 @@
 package dev.catchup.connector.rocksdb;
 
+import dev.catchup.connector.rocksdb.follow.EntryListener;
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.key.KeyLayout;
+import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.KeyId;

@@ -1,6 +1,11 @@
 package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.contract.Fuzzer;
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.log.LogFile;
+import dev.catchup.connector.rocksdb.log.LogReader;
+import dev.catchup.connector.rocksdb.log.VersionEdit;
+import dev.catchup.connector.rocksdb.log.WalBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

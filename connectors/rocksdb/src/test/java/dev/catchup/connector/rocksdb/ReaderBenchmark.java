@@ -1,6 +1,10 @@
 package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.rocksdb.follow.EntryListener;
+import dev.catchup.connector.rocksdb.follow.StoreFollower;
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.scrub.DamageLog;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.Copy;

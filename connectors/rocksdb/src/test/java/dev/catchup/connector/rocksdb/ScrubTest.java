@@ -3,6 +3,7 @@ package dev.catchup.connector.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.catchup.connector.rocksdb.log.StoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

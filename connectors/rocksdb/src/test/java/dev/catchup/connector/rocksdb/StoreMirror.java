@@ -2,6 +2,14 @@ package dev.catchup.connector.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.rocksdb.follow.EntryListener;
+import dev.catchup.connector.rocksdb.follow.ReaderCheckpoint;
+import dev.catchup.connector.rocksdb.follow.StoreFollower;
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.key.KeyLayout;
+import dev.catchup.connector.rocksdb.key.KeySpace;
+import dev.catchup.connector.rocksdb.scrub.DamageLog;
+import dev.catchup.connector.rocksdb.scrub.Scrubber;
 import dev.catchup.spi.CopyReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

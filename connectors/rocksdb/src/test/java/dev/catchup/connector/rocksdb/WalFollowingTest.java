@@ -3,6 +3,8 @@ package dev.catchup.connector.rocksdb;
 import static dev.catchup.connector.rocksdb.TestStore.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.rocksdb.log.StoreFiles;
+import dev.catchup.connector.rocksdb.log.WalFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

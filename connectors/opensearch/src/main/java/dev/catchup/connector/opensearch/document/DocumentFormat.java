@@ -51,7 +51,8 @@ public record DocumentFormat(
   /** Returns the members of {@code _source} that the options name. */
   List<String> listOptionFields() {
     return Stream.of(positionField, routingField, shardField)
-        .filter(name -> name != null && !METADATA_FIELDS.contains(name))
+        .flatMap(name -> Optional.ofNullable(name).stream())
+        .filter(name -> !METADATA_FIELDS.contains(name))
         .toList();
   }
 

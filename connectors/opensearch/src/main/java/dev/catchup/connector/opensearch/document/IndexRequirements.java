@@ -132,9 +132,15 @@ public final class IndexRequirements {
   }
 
   private static boolean reachesBelowPath(JsonNode globs, String path) {
-    return compileGlobs(globs)
-        .map(glob -> glob.matcher(path + "."))
-        .anyMatch(matcher -> matcher.matches() || matcher.hitEnd());
+    String prefix = path + ".";
+    return globs
+        .valueStream()
+        .map(JsonNode::asString)
+        .anyMatch(
+            glob ->
+                glob.startsWith(prefix)
+                    || (glob.contains("*")
+                        && prefix.startsWith(glob.substring(0, glob.indexOf('*')))));
   }
 
   private static Stream<Pattern> compileGlobs(JsonNode globs) {

@@ -1,0 +1,78 @@
+package dev.catchup.connector.lucene.file;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.StandardDirectoryReader;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+
+/** A read-only index directory that opens single segments from pinned files. */
+public final class IndexDirectory extends FilterDirectory {
+  /** Takes precedence over the files on disk while a segment is being opened. */
+  private final Map<String, IndexInput> pinnedInputs = new HashMap<>();
+
+  private final Path path;
+
+  private IndexDirectory(Path path) throws IOException {
+    super(new MMapDirectory(path, NoLockFactory.INSTANCE));
+    this.path = path;
+  }
+
+  public static IndexDirectory openDirectory(Path path) throws IOException {
+    // MMapDirectory would create a missing directory.
+    if (!Files.isDirectory(path)) {
+      throw new IOException("path " + path + " is not a directory");
+    }
+    return new IndexDirectory(path);
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  @Override
+  public IndexInput openInput(String name, IOContext context) throws IOException {
+    IndexInput pinned = pinnedInputs.get(name);
+    return pinned == null ? in.openInput(name, context) : pinned.slice(name, 0, pinned.length());
+  }
+
+  /**
+   * Opens a reader whose only leaf is {@code segment}, which was read from this directory.
+   *
+   * @param invertedBits the bits that the reader sees inverted
+   */
+  public DirectoryReader openSegment(
+      SegmentCommitInfo segment, Collection<PinnedFile> files, Set<FlippedBit> invertedBits)
+      throws IOException {
+    try {
+      for (PinnedFile file : files) {
+        long[] bitIndexes =
+            invertedBits.stream()
+                .filter(bit -> bit.fileName().equals(file.getName()))
+                .mapToLong(FlippedBit::bitIndex)
+                .toArray();
+        IndexInput input = file.createInput();
+        pinnedInputs.put(
+            file.getName(),
+            bitIndexes.length == 0 ? input : new BitFlippingInput(input, bitIndexes));
+      }
+      SegmentInfos commit = new SegmentInfos(segment.info.getMinVersion().major);
+      commit.add(segment);
+      return StandardDirectoryReader.open(this, commit, List.of(), null, null);
+    } finally {
+      pinnedInputs.clear();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.catchup.connector.lucene.options;
+
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of one Lucene copy.
+ *
+ * @param shardField null if the index holds one shard
+ * @param positionField null if documents do not store their position
+ * @param watermarkKey the template of a key of the commit user data; null if there is no watermark
+ */
+public record LuceneOptions(
+    Path path,
+    String keyField,
+    @Nullable String shardField,
+    @Nullable String positionField,
+    @Nullable String watermarkKey,
+    boolean isWatermarkNextToRead,
+    boolean usesDirectIo) {
+  private static final String SHARD_PLACEHOLDER = "{shard}";
+
+  public static LuceneOptions parseOptions(Options options, List<Field> fields) {
+    String watermarkValue = options.findString("watermark_value").orElse("last_applied");
+    if (!List.of("last_applied", "next_to_read").contains(watermarkValue)) {
+      throw new InvalidOptionException(
+          "watermark_value",
+          "watermark_value must be last_applied or next_to_read, but is '" + watermarkValue + "'");
+    }
+    if (fields.isEmpty()) {
+      throw new InvalidOptionException(
+          "connector", "connector lucene requires a view whose projection declares fields");
+    }
+    return new LuceneOptions(
+        options.getPath("path"),
+        options.findString("key_field").orElse("id"),
+        options.findString("shard_field").orElse(null),
+        options.findString("position_field").orElse(null),
+        options.findString("watermark_key").orElse(null),
+        watermarkValue.equals("next_to_read"),
+        options.findBoolean("scrub_direct_io").orElse(true));
+  }
+
+  /** Rejects options that cannot distinguish {@code shards}. */
+  public void checkShards(Set<Integer> shards) throws IOException {
+    if (shards.size() > 1 && shardField == null) {
+      throw new ConfigurationMismatchException(
+          "shard_field is required for %d shards".formatted(shards.size()));
+    }
+    if (shards.size() > 1 && watermarkKey != null && !watermarkKey.contains(SHARD_PLACEHOLDER)) {
+      throw new ConfigurationMismatchException(
+          "watermark_key '%s' must contain %s for %d shards"
+              .formatted(watermarkKey, SHARD_PLACEHOLDER, shards.size()));
+    }
+  }
+
+  /** Returns the last applied position by shard; empty if the index stores no watermarks. */
+  public Map<Integer, Long> parseWatermarks(Map<String, String> userData, Set<Integer> shards)
+      throws IOException {
+    Map<Integer, Long> watermarks = new HashMap<>();
+    if (watermarkKey != null) {
+      for (int shard : shards) {
+        String key = watermarkKey.replace(SHARD_PLACEHOLDER, Integer.toString(shard));
+        String text = userData.get(key);
+        watermarks.put(shard, text == null ? Positions.BEFORE_FIRST : parseWatermark(key, text));
+      }
+    }
+    return watermarks;
+  }
+
+  private long parseWatermark(String key, String text) throws IOException {
+    try {
+      long value = Math.clamp(Long.parseLong(text.strip()), Positions.BEFORE_FIRST, Positions.MAX);
+      return Math.max(Positions.BEFORE_FIRST, isWatermarkNextToRead ? value - 1 : value);
+    } catch (NumberFormatException e) {
+      throw new IOException(
+          "commit user data '%s' must be a decimal position, but is '%s'".formatted(key, text), e);
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package dev.catchup.connector.lucene.row;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.catchup.connector.lucene.options.LuceneOptions;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.FieldType;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowFields;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntPredicate;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.TaskExecutor;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+
+/** Derives the row of each document of a segment from the structures that a search reads. */
+public final class RowDeriver {
+  /** Larger segments are split into document ranges whose text is hashed in parallel. */
+  private static final int MIN_RANGE_SIZE = 250_000;
+
+  /** In a larger segment, the keys are read while the fields are hashed. */
+  private static final int MIN_CONCURRENT_SIZE = 20_000;
+
+  public interface KeyConsumer {
+    void acceptKey(int document, BytesRef key);
+  }
+
+  private final LuceneOptions options;
+  private final Set<Integer> shards;
+  private final RowHasher hasher;
+  private final RowHasher keyHasher;
+
+  public RowDeriver(LuceneOptions options, Set<Integer> shards, RowHasher hasher) {
+    this.options = options;
+    this.shards = shards;
+    this.hasher = hasher;
+    keyHasher = hasher.createCopy();
+  }
+
+  /** Returns whether a doc-values update of the field can change a row. */
+  public boolean readsField(String name) {
+    return name.equals(options.shardField())
+        || name.equals(options.positionField())
+        || hasher.getFields().stream().anyMatch(field -> field.name().equals(name));
+  }
+
+  public RowTable.Columns deriveRows(SegmentReader reader) throws IOException {
+    RowTable.Columns columns = new RowTable.Columns(reader.maxDoc());
+    BitSet documentsWithSeveralKeys = new BitSet();
+    Callable<Void> keyTask =
+        () -> {
+          readShards(reader, readKeys(reader, columns, documentsWithSeveralKeys), columns.shards);
+          readPositions(reader, columns);
+          return null;
+        };
+    Callable<Void> fieldTask =
+        () -> {
+          for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+            hashField(reader, fieldIndex, columns.rowHashes);
+          }
+          return null;
+        };
+    new TaskExecutor(
+            reader.maxDoc() < MIN_CONCURRENT_SIZE ? Runnable::run : ForkJoinPool.commonPool())
+        .invokeAll(List.of(keyTask, fieldTask));
+    // Such a document also answers a lookup of another key.
+    documentsWithSeveralKeys.stream().forEach(columns::markDamaged);
+    return columns;
+  }
+
+  /** Adds the hash of one declared field of each document to {@code rowHashes}. */
+  void hashField(SegmentReader reader, int fieldIndex, long[] rowHashes) throws IOException {
+    hashRange(reader, fieldIndex, new DocumentRange(0, rowHashes.length), rowHashes);
+  }
+
+  /** Returns the fields of each document that has {@code key} and passes {@code filter}. */
+  public List<RowFields> readFields(SegmentReader reader, BytesRef key, IntPredicate filter)
+      throws IOException {
+    List<RowFields> rows = new ArrayList<>();
+    PostingsEnum postings = reader.postings(new Term(options.keyField(), key), PostingsEnum.NONE);
+    while (postings != null && postings.nextDoc() != NO_MORE_DOCS) {
+      int document = postings.docID();
+      if (filter.test(document)) {
+        RowFields row = new RowFields(Map.of(), listUncomparedNames(reader));
+        long[] hashes = new long[reader.maxDoc()];
+        for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+          hashes[document] = 0;
+          hashRange(reader, fieldIndex, new DocumentRange(document, document + 1), hashes);
+          row = row.withField(hasher.getFields().get(fieldIndex).name(), hashes[document]);
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  private Set<String> listUncomparedNames(SegmentReader reader) {
+    Set<String> names = new HashSet<>();
+    for (FieldInfo info : reader.getFieldInfos()) {
+      if (!readsField(info.name)
+          && !info.name.equals(options.keyField())
+          && !info.isSoftDeletesField()) {
+        names.add(info.name);
+      }
+    }
+    return names;
+  }
+
+  private void hashRange(
+      SegmentReader reader, int fieldIndex, DocumentRange range, long[] rowHashes)
+      throws IOException {
+    Field field = hasher.getFields().get(fieldIndex);
+    FieldInfo info = reader.getFieldInfos().fieldInfo(field.name());
+    if (info != null && field.type() == FieldType.TEXT) {
+      hashText(reader, info, fieldIndex, range, rowHashes);
+    } else if (info != null) {
+      new ValueFieldHasher(hasher, fieldIndex, rowHashes).hashField(reader, info, range);
+    }
+  }
+
+  public StoredValueCheck createStoredValueCheck() {
+    return new StoredValueCheck(this, hasher, options.keyField());
+  }
+
+  /** Passes the key term of each document, deleted or not, to {@code consumer}. */
+  public void forEachKey(SegmentReader reader, KeyConsumer consumer) throws IOException {
+    TermsEnum terms = Terms.getTerms(reader, options.keyField()).iterator();
+    PostingsEnum postings = null;
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      postings = terms.postings(postings, PostingsEnum.NONE);
+      while (postings.nextDoc() != NO_MORE_DOCS) {
+        consumer.acceptKey(postings.docID(), term);
+      }
+    }
+  }
+
+  private FixedBitSet readKeys(
+      SegmentReader reader, RowTable.Columns columns, BitSet documentsWithSeveralKeys)
+      throws IOException {
+    FixedBitSet documentsWithKeys = new FixedBitSet(reader.maxDoc());
+    forEachKey(
+        reader,
+        (document, term) -> {
+          KeyId key = keyHasher.hashKey(term.bytes, term.offset, term.length);
+          columns.keyHighs[document] = key.high();
+          columns.keyLows[document] = key.low();
+          if (documentsWithKeys.getAndSet(document)) {
+            documentsWithSeveralKeys.set(document);
+          }
+        });
+    return documentsWithKeys;
+  }
+
+  private void readShards(SegmentReader reader, FixedBitSet documentsWithKeys, int[] documentShards)
+      throws IOException {
+    String field = options.shardField();
+    SortedNumericDocValues values =
+        field == null ? null : DocValues.getSortedNumeric(reader, field);
+    long onlyShard = shards.stream().findAny().orElse(RowTable.NO_SHARD);
+    for (int document = 0; document < documentShards.length; document++) {
+      if (documentsWithKeys.get(document) && (values == null || values.advanceExact(document))) {
+        long shard = values == null ? onlyShard : values.nextValue();
+        if (shard == (int) shard && shards.contains((int) shard)) {
+          documentShards[document] = (int) shard;
+        }
+      }
+    }
+  }
+
+  private void readPositions(SegmentReader reader, RowTable.Columns columns) throws IOException {
+    if (options.positionField() == null) {
+      return;
+    }
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, options.positionField());
+    while (values.nextDoc() != NO_MORE_DOCS) {
+      long position = values.nextValue();
+      if (position >= 0 && position <= Positions.MAX) {
+        columns.positions[values.docID()] = position;
+      }
+    }
+  }
+
+  private void hashText(
+      SegmentReader reader,
+      FieldInfo info,
+      int fieldIndex,
+      DocumentRange documents,
+      long[] rowHashes)
+      throws IOException {
+    Terms terms = reader.terms(info.name);
+    if (terms == null) {
+      return;
+    }
+    if (!terms.hasPositions()) {
+      throw new ConfigurationMismatchException(
+          "text field '%s' must be indexed with positions, but has %s; declare it as string if it is not analyzed"
+              .formatted(info.name, info.getIndexOptions()));
+    }
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int rangeCount = Math.clamp(documents.size() / MIN_RANGE_SIZE, 1, processorCount);
+    int rangeSize = Math.ceilDiv(documents.size(), rangeCount);
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (int range = 0; range < rangeCount; range++) {
+      int startDocument = documents.start() + range * rangeSize;
+      tasks.add(
+          () -> {
+            hashPostings(terms.iterator(), fieldIndex, startDocument, rangeSize, rowHashes);
+            return null;
+          });
+    }
+    new TaskExecutor(ForkJoinPool.commonPool()).invokeAll(tasks);
+  }
+
+  private void hashPostings(
+      TermsEnum terms, int fieldIndex, int startDocument, int rangeSize, long[] rowHashes)
+      throws IOException {
+    int endDocument = startDocument + rangeSize;
+    PostingsEnum postings = null;
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      postings = terms.postings(postings, PostingsEnum.POSITIONS);
+      int document = postings.advance(startDocument);
+      long termHash = document < endDocument ? hashTerm(fieldIndex, term) : 0;
+      for (; document < endDocument; document = postings.nextDoc()) {
+        long sum = 0;
+        for (int i = postings.freq(); i > 0; i--) {
+          sum += hasher.hashPosting(termHash, postings.nextPosition());
+        }
+        rowHashes[document] += sum;
+      }
+    }
+  }
+
+  /** Of the hasher's methods, only {@code hashPosting} may be called concurrently. */
+  private synchronized long hashTerm(int fieldIndex, BytesRef term) {
+    return hasher.hashTerm(fieldIndex, term.bytes, term.offset, term.length);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.catchup.connector.lucene.row;
+
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
+
+/** The row of each document of one segment, by document number, including deleted documents. */
+public final class RowTable {
+  /** The shard of a document that has no key term, or belongs to no assigned shard. */
+  static final int NO_SHARD = -1;
+
+  /** Added to the row hash of a damaged document, so that it matches no source version. */
+  private static final long DAMAGE_MARKER = 0x9E3779B97F4A7C15L;
+
+  private final PackedLongValues shards;
+  private final PackedLongValues positions;
+  private final long[] keyHighs;
+  private final long[] keyLows;
+  private final long[] rowHashes;
+  private final FixedBitSet documentsWithRows;
+
+  /** The mutable form of a table; {@link RowTable} takes ownership of its arrays. */
+  public static final class Columns {
+    final int[] shards;
+    final long[] positions;
+    final long[] keyHighs;
+    final long[] keyLows;
+    final long[] rowHashes;
+
+    Columns(int documentCount) {
+      shards = new int[documentCount];
+      positions = new long[documentCount];
+      keyHighs = new long[documentCount];
+      keyLows = new long[documentCount];
+      rowHashes = new long[documentCount];
+      Arrays.fill(shards, NO_SHARD);
+      Arrays.fill(positions, Positions.NONE);
+    }
+
+    public void markDamaged(int document) {
+      rowHashes[document] += DAMAGE_MARKER;
+    }
+
+    public boolean hasEqualRow(int document, Columns other) {
+      return shards[document] == other.shards[document]
+          && positions[document] == other.positions[document]
+          && keyHighs[document] == other.keyHighs[document]
+          && keyLows[document] == other.keyLows[document]
+          && rowHashes[document] == other.rowHashes[document];
+    }
+  }
+
+  public RowTable(Columns columns) {
+    PackedLongValues.Builder shardBuilder = PackedLongValues.deltaPackedBuilder(PackedInts.COMPACT);
+    PackedLongValues.Builder positionBuilder =
+        PackedLongValues.deltaPackedBuilder(PackedInts.COMPACT);
+    documentsWithRows = new FixedBitSet(columns.shards.length);
+    for (int document = 0; document < columns.shards.length; document++) {
+      shardBuilder.add(columns.shards[document]);
+      positionBuilder.add(columns.positions[document]);
+      if (columns.shards[document] != NO_SHARD) {
+        documentsWithRows.set(document);
+      }
+    }
+    shards = shardBuilder.build();
+    positions = positionBuilder.build();
+    keyHighs = columns.keyHighs;
+    keyLows = columns.keyLows;
+    rowHashes = columns.rowHashes;
+  }
+
+  public static RowTable readFrom(DataInput input) throws IOException {
+    Columns columns = new Columns(input.readInt());
+    for (int document = 0; document < columns.shards.length; document++) {
+      columns.shards[document] = input.readInt();
+      columns.positions[document] = input.readLong();
+      columns.keyHighs[document] = input.readLong();
+      columns.keyLows[document] = input.readLong();
+      columns.rowHashes[document] = input.readLong();
+    }
+    return new RowTable(columns);
+  }
+
+  public void writeTo(DataOutput output) throws IOException {
+    output.writeInt(rowHashes.length);
+    for (int document = 0; document < rowHashes.length; document++) {
+      output.writeInt(getShard(document));
+      output.writeLong(positions.get(document));
+      output.writeLong(keyHighs[document]);
+      output.writeLong(keyLows[document]);
+      output.writeLong(rowHashes[document]);
+    }
+  }
+
+  /** Returns a new set of the documents whose shard is not {@link #NO_SHARD}. */
+  public FixedBitSet copyDocumentsWithRows() {
+    return documentsWithRows.clone();
+  }
+
+  public int getShard(int document) {
+    return (int) shards.get(document);
+  }
+
+  public int hashRow(int document) {
+    return Long.hashCode(keyLows[document] + rowHashes[document]);
+  }
+
+  public boolean hasEqualRow(int document, RowTable other, int otherDocument) {
+    return keyLows[document] == other.keyLows[otherDocument]
+        && keyHighs[document] == other.keyHighs[otherDocument]
+        && rowHashes[document] == other.rowHashes[otherDocument]
+        && positions.get(document) == other.positions.get(otherDocument)
+        && getShard(document) == other.getShard(otherDocument);
+  }
+
+  public void addRow(int document, CopySink sink) {
+    sink.addRow(getShard(document), getKey(document), positions.get(document), rowHashes[document]);
+  }
+
+  public void removeRow(int document, CopySink sink) {
+    sink.removeRow(getShard(document), getKey(document), rowHashes[document]);
+  }
+
+  private KeyId getKey(int document) {
+    return new KeyId(keyHighs[document], keyLows[document]);
+  }
+}

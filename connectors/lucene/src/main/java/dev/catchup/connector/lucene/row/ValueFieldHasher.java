@@ -1,0 +1,159 @@
+package dev.catchup.connector.lucene.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.RowHasher;
+import java.io.IOException;
+import java.util.Set;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.StoredFields;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+
+/** Adds the values of one field that is not analyzed text to the row hashes of a segment. */
+final class ValueFieldHasher {
+  private final RowHasher hasher;
+  private final int fieldIndex;
+  private final long[] rowHashes;
+  private final NumberDecoder numbers;
+
+  ValueFieldHasher(RowHasher hasher, int fieldIndex, long[] rowHashes) {
+    this.hasher = hasher;
+    this.fieldIndex = fieldIndex;
+    this.rowHashes = rowHashes;
+    numbers = new NumberDecoder(hasher, fieldIndex);
+  }
+
+  /**
+   * Reads the first structure that the field has, in the order in which a query prefers them.
+   * Documents outside {@code range} may be omitted.
+   */
+  void hashField(SegmentReader reader, FieldInfo info, DocumentRange range) throws IOException {
+    if (info.getIndexOptions() != IndexOptions.NONE) {
+      hashTerms(Terms.getTerms(reader, info.name).iterator());
+    } else if (info.getPointDimensionCount() > 0) {
+      hashPoints(reader, info);
+    } else {
+      switch (info.getDocValuesType()) {
+        case NUMERIC, SORTED_NUMERIC -> hashNumericValues(reader, info);
+        case SORTED, SORTED_SET -> hashSortedValues(DocValues.getSortedSet(reader, info.name));
+        case BINARY -> hashBinaryValues(DocValues.getBinary(reader, info.name));
+        case NONE -> hashStoredValues(reader, info, range);
+      }
+    }
+    if (range.size() == rowHashes.length) {
+      numbers.checkDeclaredType();
+    }
+  }
+
+  private void hashTerms(TermsEnum terms) throws IOException {
+    PostingsEnum postings = null;
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      long hash = hashBytes(term);
+      postings = terms.postings(postings, PostingsEnum.NONE);
+      while (postings.nextDoc() != NO_MORE_DOCS) {
+        rowHashes[postings.docID()] += hash;
+      }
+    }
+  }
+
+  private void hashPoints(SegmentReader reader, FieldInfo info) throws IOException {
+    int size = info.getPointNumBytes();
+    if (info.getPointDimensionCount() != 1 || (size != Integer.BYTES && size != Long.BYTES)) {
+      throw new ConfigurationMismatchException(
+          "point field '%s' must have 1 dimension of 4 or 8 bytes, but has %d of %d bytes; remove it from the view's fields"
+              .formatted(info.name, info.getPointDimensionCount(), size));
+    }
+    PointValues points = reader.getPointValues(info.name);
+    if (points == null) {
+      return;
+    }
+    points.intersect(
+        new PointValues.IntersectVisitor() {
+          @Override
+          public PointValues.Relation compare(byte[] minValue, byte[] maxValue) {
+            return PointValues.Relation.CELL_CROSSES_QUERY;
+          }
+
+          @Override
+          public void visit(int document) {
+            throw new IllegalStateException("point without a value: document=" + document);
+          }
+
+          @Override
+          public void visit(int document, byte[] value) {
+            rowHashes[document] +=
+                numbers.hashSortableBits(
+                    size == Long.BYTES
+                        ? NumericUtils.sortableBytesToLong(value, 0)
+                        : NumericUtils.sortableBytesToInt(value, 0));
+          }
+        });
+  }
+
+  private void hashNumericValues(SegmentReader reader, FieldInfo info) throws IOException {
+    boolean hasRawBits = info.getDocValuesType() == DocValuesType.NUMERIC;
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, info.name);
+    while (values.nextDoc() != NO_MORE_DOCS) {
+      for (int i = values.docValueCount(); i > 0; i--) {
+        long value = values.nextValue();
+        rowHashes[values.docID()] +=
+            hasRawBits ? numbers.hashRawBits(value) : numbers.hashSortableBits(value);
+      }
+    }
+  }
+
+  private void hashSortedValues(SortedSetDocValues values) throws IOException {
+    while (values.nextDoc() != NO_MORE_DOCS) {
+      for (int i = values.docValueCount(); i > 0; i--) {
+        rowHashes[values.docID()] += hashBytes(values.lookupOrd(values.nextOrd()));
+      }
+    }
+  }
+
+  private void hashBinaryValues(BinaryDocValues values) throws IOException {
+    while (values.nextDoc() != NO_MORE_DOCS) {
+      rowHashes[values.docID()] += hashBytes(values.binaryValue());
+    }
+  }
+
+  private void hashStoredValues(SegmentReader reader, FieldInfo info, DocumentRange range)
+      throws IOException {
+    StoredFields storedFields = reader.getFieldsReader().getMergeInstance();
+    Set<String> fieldNames = Set.of(info.name);
+    for (int document = range.start(); document < range.end(); document++) {
+      for (IndexableField field : storedFields.document(document, fieldNames)) {
+        rowHashes[document] += hashStoredValue(field);
+      }
+    }
+  }
+
+  long hashStoredValue(IndexableField field) {
+    Number number = field.numericValue();
+
+    if (number != null) {
+      return numbers.hashStoredNumber(number);
+    }
+    String text = field.stringValue();
+    return text == null ? hashBytes(field.binaryValue()) : hasher.hashString(fieldIndex, text);
+  }
+
+  private long hashBytes(BytesRef value) {
+    return hasher.hashString(
+        fieldIndex, new String(value.bytes, value.offset, value.length, UTF_8));
+  }
+}

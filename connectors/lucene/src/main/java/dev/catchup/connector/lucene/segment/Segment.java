@@ -1,0 +1,191 @@
+package dev.catchup.connector.lucene.segment;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.catchup.connector.lucene.file.FileChecksums;
+import dev.catchup.connector.lucene.file.FlippedBit;
+import dev.catchup.connector.lucene.file.IndexDirectory;
+import dev.catchup.connector.lucene.file.PinnedFile;
+import dev.catchup.connector.lucene.row.RowDeriver;
+import dev.catchup.connector.lucene.row.RowTable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The pinned files of one segment at one commit, and the derivation of its rows from them. */
+public final class Segment {
+  private final IndexDirectory directory;
+  private final SegmentCommitInfo info;
+  private final Map<String, PinnedFile> files = new TreeMap<>();
+
+  public Segment(IndexDirectory directory, SegmentCommitInfo info) {
+    this.directory = directory;
+    this.info = info;
+  }
+
+  /** Segment names are reused after a restore; IDs are random. */
+  public static String getId(SegmentCommitInfo info) {
+    return HexFormat.of().formatHex(info.info.getId());
+  }
+
+  /**
+   * Opens the files, sharing the immutable ones with {@code previous}.
+   *
+   * @param openedFiles receives each new file, which the caller closes
+   */
+  public void pinFiles(@Nullable Segment previous, Collection<PinnedFile> openedFiles)
+      throws IOException {
+    for (String name : info.files()) {
+      // A deletion or update file can have other contents under the same name after a restore.
+      boolean isSameFile =
+          previous != null && (info.info.files().contains(name) || previous.hasCommitId(info));
+      PinnedFile file = previous != null && isSameFile ? previous.files.get(name) : null;
+      if (file == null || file.needsReopen()) {
+        file = new PinnedFile(directory, name, file);
+        openedFiles.add(file);
+      }
+      files.put(name, file);
+    }
+  }
+
+  public Collection<PinnedFile> getFiles() {
+    return files.values();
+  }
+
+  /** Returns whether neither {@code latestInfo} nor the scrub shows a change. */
+  public boolean isCurrent(SegmentCommitInfo latestInfo) {
+    return hasCommitId(latestInfo) && getFiles().stream().noneMatch(PinnedFile::needsReopen);
+  }
+
+  /** Verifies the newly pinned files, then derives the rows unless {@code previous} has them. */
+  public SegmentRows readRows(RowDeriver deriver, @Nullable SegmentRows previous)
+      throws IOException {
+    Map<String, FileChecksums> baselines =
+        collectBaselines(previous == null ? Map.of() : previous.baselines());
+    SegmentDamage damage =
+        findDamage(deriver, baselines, previous == null ? SegmentDamage.NONE : previous.damage());
+    return readSegment(
+        damage.corrections(),
+        reader -> {
+          String signature = damage.signature() + computeUpdateSignature(deriver, reader);
+          RowTable table =
+              previous != null && previous.contentSignature().equals(signature)
+                  ? previous.table()
+                  : deriveTable(deriver, reader, damage);
+          return new SegmentRows(
+              signature, table, damage, findLiveDocuments(reader, table), baselines);
+        });
+  }
+
+  /** Applies {@code operation} to a reader that sees {@code invertedBits} inverted. */
+  public <T> T readSegment(Set<FlippedBit> invertedBits, IOFunction<SegmentReader, T> operation)
+      throws IOException {
+    try (DirectoryReader reader = directory.openSegment(info, getFiles(), invertedBits)) {
+      return operation.apply((SegmentReader) reader.leaves().getFirst().reader());
+    }
+  }
+
+  int getDocumentCount() {
+    return info.info.maxDoc();
+  }
+
+  @Override
+  public String toString() {
+    return "segment " + info.info.name + " of " + directory.getPath();
+  }
+
+  private boolean hasCommitId(SegmentCommitInfo other) {
+    return info.getId() != null && Arrays.equals(info.getId(), other.getId());
+  }
+
+  private Map<String, FileChecksums> collectBaselines(Map<String, FileChecksums> previousBaselines)
+      throws IOException {
+    Map<String, FileChecksums> baselines = new HashMap<>();
+    for (PinnedFile file : getFiles()) {
+      FileChecksums mapped = file.getMappedChecksums();
+      FileChecksums baseline = mapped.isIntact() ? mapped : previousBaselines.get(file.getName());
+      if (baseline != null) {
+        baselines.put(file.getName(), baseline);
+      }
+    }
+    return baselines;
+  }
+
+  private SegmentDamage findDamage(
+      RowDeriver deriver, Map<String, FileChecksums> baselines, SegmentDamage previous)
+      throws IOException {
+    StringBuilder signature = new StringBuilder();
+    for (PinnedFile file : getFiles()) {
+      signature.append(file.getDamageSignature());
+    }
+    if (signature.isEmpty()) {
+      return SegmentDamage.NONE;
+    }
+    if (previous.signature().contentEquals(signature)) {
+      return previous;
+    }
+    SegmentDamage damage =
+        new DamageAttribution(this, deriver, baselines).attributeDamage(signature.toString());
+    // A mapping shows each change at once, so the attribution may have mixed two states of a file.
+    for (PinnedFile file : getFiles()) {
+      file.detectChange();
+    }
+    return damage;
+  }
+
+  private static RowTable deriveTable(
+      RowDeriver deriver, SegmentReader reader, SegmentDamage damage) throws IOException {
+    RowTable.Columns columns = deriver.deriveRows(reader);
+    damage.documents().forEach(columns::markDamaged);
+    return new RowTable(columns);
+  }
+
+  /** Identifies the doc-values updates that affect rows; soft deletes are not among them. */
+  private String computeUpdateSignature(RowDeriver deriver, SegmentReader reader)
+      throws IOException {
+    StringBuilder signature = new StringBuilder();
+    for (FieldInfo field : reader.getFieldInfos()) {
+      if (field.getDocValuesGen() != -1 && deriver.readsField(field.name)) {
+        signature.append('/').append(field.number).append('@').append(field.getDocValuesGen());
+        Set<String> names = info.getDocValuesUpdatesFiles().getOrDefault(field.number, Set.of());
+        for (PinnedFile file : getFiles()) {
+          if (names.contains(file.getName())) {
+            signature.append(',').append(file.getMappedChecksums().getSignature());
+          }
+        }
+      }
+    }
+    return signature.toString();
+  }
+
+  private static FixedBitSet findLiveDocuments(SegmentReader reader, RowTable table)
+      throws IOException {
+    FixedBitSet documents = table.copyDocumentsWithRows();
+    if (reader.getLiveDocs() != null) {
+      reader.getLiveDocs().applyMask(documents, 0);
+    }
+    String softDeletesField = reader.getFieldInfos().getSoftDeletesField();
+    DocIdSetIterator softDeletes =
+        softDeletesField == null
+            ? null
+            : FieldExistsQuery.getDocValuesDocIdSetIterator(softDeletesField, reader);
+    while (softDeletes != null && softDeletes.nextDoc() != NO_MORE_DOCS) {
+      documents.clear(softDeletes.docID());
+    }
+    return documents;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.catchup.connector.rocksdb.follow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+
+/**
+ * Infers which writes have reached a file although they may have bypassed the WAL. A writer has a
+ * limited number of memtables and flushes them in order, so as many flushes cover any earlier
+ * write.
+ */
+final class FlushTracker {
+  /** For each of the latest flushes, the oldest first, a time at which it had not ended. */
+  private final Deque<Long> pendingNanos = new ArrayDeque<>();
+
+  private OptionalLong flushedNanos = OptionalLong.empty();
+  private OptionalLong lastReadNanos = OptionalLong.empty();
+  private long lastFlushCount;
+
+  /** Adds the result of a read that began at {@code startNanos}. */
+  void recordRead(long startNanos, long flushCount, int maxMemtableCount) {
+    for (; lastReadNanos.isPresent() && lastFlushCount < flushCount; lastFlushCount++) {
+      pendingNanos.addLast(lastReadNanos.getAsLong());
+      while (pendingNanos.size() >= Math.max(1, maxMemtableCount)) {
+        flushedNanos = OptionalLong.of(pendingNanos.removeFirst());
+      }
+    }
+    lastFlushCount = flushCount;
+    lastReadNanos = OptionalLong.of(startNanos);
+  }
+
+  boolean areWritesFlushedBefore(long nanos) {
+    return flushedNanos.isPresent() && flushedNanos.getAsLong() - nanos >= 0;
+  }
+}

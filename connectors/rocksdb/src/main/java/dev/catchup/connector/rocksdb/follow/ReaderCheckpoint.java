@@ -1,0 +1,57 @@
+package dev.catchup.connector.rocksdb.follow;
+
+import dev.catchup.connector.rocksdb.log.LogPosition;
+import dev.catchup.connector.rocksdb.log.WalTailer;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state from which a reader continues after a restart.
+ *
+ * @param identity the content of the IDENTITY file
+ * @param currentShards the shards whose delivered state was exact at these positions
+ */
+public record ReaderCheckpoint(
+    String identity, LogPosition manifestPosition, WalTailer.State wal, BitSet currentShards) {
+  private static final int EMPTY = 0;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Returns null for an empty checkpoint or one in another format. */
+  public static @Nullable ReaderCheckpoint read(DataInput input) throws IOException {
+    if (input.readInt() != FORMAT_VERSION) {
+      return null;
+    }
+    String identity = input.readUTF();
+    LogPosition manifestPosition = LogPosition.read(input);
+    var wal =
+        new WalTailer.State(
+            LogPosition.read(input), input.readLong(), input.readLong(), input.readBoolean());
+    BitSet shards = new BitSet();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      shards.set(input.readInt());
+    }
+    return new ReaderCheckpoint(identity, manifestPosition, wal, shards);
+  }
+
+  public static void write(@Nullable ReaderCheckpoint checkpoint, DataOutput output)
+      throws IOException {
+    if (checkpoint == null) {
+      output.writeInt(EMPTY);
+      return;
+    }
+    output.writeInt(FORMAT_VERSION);
+    output.writeUTF(checkpoint.identity);
+    checkpoint.manifestPosition.write(output);
+    checkpoint.wal.position().write(output);
+    output.writeLong(checkpoint.wal.nextSequence());
+    output.writeLong(checkpoint.wal.lastSkippedSequence());
+    output.writeBoolean(checkpoint.wal.hasLoggedWrites());
+    output.writeInt(checkpoint.currentShards.cardinality());
+    for (int shard : checkpoint.currentShards.stream().toArray()) {
+      output.writeInt(shard);
+    }
+  }
+}

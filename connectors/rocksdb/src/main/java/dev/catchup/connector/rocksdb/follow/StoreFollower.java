@@ -1,0 +1,230 @@
+package dev.catchup.connector.rocksdb.follow;
+
+import dev.catchup.connector.rocksdb.key.Bytes;
+import dev.catchup.connector.rocksdb.key.KeySpace;
+import dev.catchup.connector.rocksdb.log.StoreChangedException;
+import dev.catchup.connector.rocksdb.log.TableFile;
+import dev.catchup.connector.rocksdb.log.WalBatch;
+import dev.catchup.connector.rocksdb.scrub.DamageLog;
+import dev.catchup.connector.rocksdb.table.StoreSnapshot;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a listener's state equal to the database: by its WAL where possible, else by scans. */
+public final class StoreFollower implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFollower.class);
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration PACED_SCAN_DURATION = Duration.ofMillis(250);
+
+  private final Path directory;
+  private final KeySpace keySpace;
+  private final DamageLog damageLog;
+  private final RescanSchedule schedule;
+  private final Set<byte[]> unresolvedKeys = new TreeSet<>(Arrays::compareUnsigned);
+  private @Nullable ChangeFeed feed;
+  private FlushTracker flushTracker = new FlushTracker();
+
+  public StoreFollower(
+      Path directory, KeySpace keySpace, DamageLog damageLog, @Nullable ReaderCheckpoint checkpoint)
+      throws IOException {
+    this.directory = directory;
+    this.keySpace = keySpace;
+    this.damageLog = damageLog;
+    schedule = new RescanSchedule(keySpace);
+    if (checkpoint != null) {
+      try {
+        feed = ChangeFeed.resume(directory, schedule, checkpoint);
+        schedule.markCurrent(checkpoint.currentShards());
+      } catch (StoreChangedException e) {
+        discardFeed(e);
+      }
+    }
+  }
+
+  public void readChanges(EntryListener listener) throws IOException {
+    long startNanos = System.nanoTime();
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        if (feed == null) {
+          feed = ChangeFeed.open(directory, schedule);
+        }
+        if (tryReadChanges(feed, listener)) {
+          flushTracker.recordRead(
+              startNanos, feed.getFlushCount(), feed.getOptions().maxMemtableCount());
+          return;
+        }
+      } catch (StoreChangedException e) {
+        discardFeed(e);
+      }
+    }
+    throw new IOException(
+        "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Returns whether the files suggest that each write reaches the WAL file at once. */
+  public boolean isWalInUse() {
+    return feed != null && feed.isLastWriteLogged() && !feed.getOptions().buffersWal();
+  }
+
+  public boolean areWritesFlushedBefore(long nanos) {
+    return flushTracker.areWritesFlushedBefore(nanos);
+  }
+
+  /** Returns a stored value as the writer's own reads return it. */
+  public Bytes extractValue(Bytes stored) {
+    boolean hasSuffix = feed != null && feed.getOptions().hasTimestampSuffix();
+    return hasSuffix ? stored.slice(0, Math.max(0, stored.length() - Integer.BYTES)) : stored;
+  }
+
+  public List<Integer> listOverdueShards() {
+    return schedule.listOverdueShards(System.nanoTime());
+  }
+
+  /** Returns null before the first read. */
+  public @Nullable ReaderCheckpoint createCheckpoint() {
+    return feed == null ? null : feed.createCheckpoint();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (feed != null) {
+      feed.close();
+      feed = null;
+    }
+  }
+
+  private void discardFeed(StoreChangedException cause) throws IOException {
+    LOG.info("Scanning all shards of {}: {}", directory, cause.getMessage());
+    schedule.invalidateAll();
+    unresolvedKeys.clear();
+    flushTracker = new FlushTracker();
+    close();
+  }
+
+  /** Returns false if a concurrent change requires another attempt. */
+  private boolean tryReadChanges(ChangeFeed feed, EntryListener listener) throws IOException {
+    WalBatch.Handler router =
+        new OperationRouter(
+            keySpace,
+            listener,
+            unresolvedKeys,
+            (shard, sequence, key) -> !schedule.isStale(shard),
+            schedule::markStale);
+    feed.readLogs(router);
+    feed.detectLostFiles(router);
+    applyScrubResults(feed);
+    if (feed.releaseFlushedWal()
+        || !scanShards(feed, router, listener)
+        || !resolveKeys(feed, listener)) {
+      return false;
+    }
+    damageLog.setWalExtents(feed.getUnflushedWalExtents());
+    return true;
+  }
+
+  private void applyScrubResults(ChangeFeed feed) throws StoreChangedException {
+    damageLog.takeChangedRanges().forEach(schedule::invalidateRange);
+    damageLog
+        .takePassResult()
+        .map(
+            ranges ->
+                Stream.concat(
+                    ranges.stream(), feed.getLostFiles().stream().map(TableFile::keyRange)))
+        .ifPresent(ranges -> schedule.addRecoveredShards(ranges.toList()));
+    for (DamageLog.WalExtent extent : damageLog.takeChangedWalExtents()) {
+      if (extent.end().fileNumber() >= feed.getLogNumber()) {
+        throw new StoreChangedException(extent.path() + " failed checksum verification");
+      }
+    }
+  }
+
+  private boolean scanShards(ChangeFeed feed, WalBatch.Handler router, EntryListener listener)
+      throws IOException {
+    List<Integer> pacedShards = schedule.getDuePacedShards();
+    if (schedule.getStaleShards().length == 0 && pacedShards.isEmpty()) {
+      return true;
+    }
+    long startNanos = System.nanoTime();
+    long firstWalFileNumber = feed.getLogNumber();
+    long invalidationCount = schedule.getInvalidationCount();
+    try (StoreSnapshot snapshot = StoreSnapshot.openFlushedState(directory, feed.getOptions())) {
+      // From here on, a compaction queues its shards again, since the snapshot may precede it.
+      pacedShards.forEach(schedule::removePacedShard);
+      feed.readLogs(router);
+      if (schedule.getInvalidationCount() != invalidationCount) {
+        schedule.restorePacedShards(pacedShards);
+        return false;
+      }
+      Set<Integer> pacedSet = Set.copyOf(pacedShards);
+      WalBuffer wal =
+          new WalBuffer(keySpace, shard -> schedule.isStale(shard) || pacedSet.contains(shard));
+      feed.replayWal(firstWalFileNumber, wal);
+      var scanner = new ShardScanner(keySpace, snapshot, wal, listener);
+      for (int shard : schedule.getStaleShards()) {
+        schedule.markScanned(shard, !scanner.scanFlushedState(shard));
+      }
+      scanPacedShards(scanner, pacedShards, startNanos);
+      scanner.replayWal(unresolvedKeys);
+      return !hasMissedCompactedFile(feed, snapshot);
+    }
+  }
+
+  private void scanPacedShards(ShardScanner scanner, List<Integer> shards, long startNanos)
+      throws IOException {
+    int index = 0;
+    while (index < shards.size()
+        && (index == 0 || System.nanoTime() - startNanos < PACED_SCAN_DURATION.toNanos())) {
+      int shard = shards.get(index++);
+      if (!scanner.hasScanned(shard)) {
+        schedule.markScanned(shard, !scanner.scanFlushedState(shard));
+      }
+    }
+    if (index > 0) {
+      schedule.restorePacedShards(shards.subList(index, shards.size()));
+      schedule.pauseAfterScan(System.nanoTime() - startNanos);
+    }
+  }
+
+  /** A file that a compaction deleted before the snapshot could read it is not damage. */
+  private boolean hasMissedCompactedFile(ChangeFeed feed, StoreSnapshot snapshot) {
+    Set<String> lostNames =
+        feed.getLostFiles().stream().map(TableFile::getName).collect(Collectors.toSet());
+    if (lostNames.containsAll(snapshot.getMissingFileNames())) {
+      return false;
+    }
+    schedule.invalidateDamagedShards();
+    return true;
+  }
+
+  /** Reads back the results of merges and similar operations. */
+  private boolean resolveKeys(ChangeFeed feed, EntryListener listener) throws IOException {
+    if (unresolvedKeys.isEmpty()) {
+      return true;
+    }
+    long lastSequence = feed.getLastSequence();
+    try (StoreSnapshot snapshot = StoreSnapshot.openLatestState(directory, feed.getOptions())) {
+      if (snapshot.getLastSequence() < lastSequence || feed.hasManifestChanged()) {
+        return false;
+      }
+      for (byte[] keyBytes : unresolvedKeys) {
+        Bytes key = Bytes.wrap(keyBytes);
+        int shard = keySpace.findShard(key);
+        listener.deleteEntry(shard, key);
+        snapshot.readKey(keyBytes, (_, value) -> listener.putEntry(shard, key, Bytes.wrap(value)));
+      }
+    }
+    unresolvedKeys.clear();
+    return true;
+  }
+}

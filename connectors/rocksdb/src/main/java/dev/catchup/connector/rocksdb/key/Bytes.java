@@ -1,0 +1,41 @@
+package dev.catchup.connector.rocksdb.key;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** A range of an array that the producer may reuse; {@link #toArray} makes a lasting copy. */
+// The record is a transient view and is never compared, so array identity is irrelevant.
+@SuppressWarnings("ArrayRecordComponent")
+public record Bytes(byte[] array, int offset, int length) {
+  public static Bytes wrap(byte[] array) {
+    return new Bytes(array, 0, array.length);
+  }
+
+  public byte getByte(int index) {
+    return array[offset + index];
+  }
+
+  public Bytes slice(int fromIndex, int toIndex) {
+    return new Bytes(array, offset + fromIndex, toIndex - fromIndex);
+  }
+
+  boolean matchesAt(int index, byte[] literal) {
+    int start = offset + index;
+    return index + literal.length <= length
+        && Arrays.equals(array, start, start + literal.length, literal, 0, literal.length);
+  }
+
+  /** Compares as RocksDB's bytewise comparator does. */
+  public int compareToKey(byte[] key) {
+    return Arrays.compareUnsigned(array, offset, offset + length, key, 0, key.length);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public String decodeText() {
+    return new String(array, offset, length, UTF_8);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.catchup.connector.rocksdb.log;
+
+import dev.catchup.connector.rocksdb.key.Bytes;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Follows the MANIFEST, and with it the live SST files of the default column family. */
+public final class ManifestTailer implements Closeable {
+  /**
+   * One change of the set of live files. A file that only moves to another level is in neither
+   * list.
+   *
+   * @param isFlush whether the change made WAL files obsolete
+   */
+  public record FileChange(
+      List<TableFile> addedFiles, List<TableFile> deletedFiles, boolean isFlush) {}
+
+  private final Path directory;
+  private final Map<Long, TableFile> liveFiles = new HashMap<>();
+  private final List<VersionEdit> atomicGroup = new ArrayList<>();
+  private LogFile file;
+  private LogReader reader;
+  private long logNumber;
+
+  /** Advances without {@link #logNumber} while only other column families are written. */
+  private long minLogNumberToKeep;
+
+  private long lastSequence;
+  private long flushCount;
+
+  /** True until the edit that lists all files, which starts each MANIFEST, has been read. */
+  private boolean isSnapshotExpected;
+
+  public ManifestTailer(Path directory) throws IOException {
+    this.directory = directory;
+    file = openManifest(StoreFiles.readManifestName(directory));
+    reader = new LogReader(file);
+  }
+
+  /** Applies edits silently, and returns whether the file is unchanged through {@code position}. */
+  public boolean resumeAt(LogPosition position) throws IOException {
+    readEdits(position.offset(), change -> {});
+    return reader.getPosition().equals(position);
+  }
+
+  /**
+   * Applies the new edits, and passes them to {@code consumer}.
+   *
+   * @throws StoreChangedException if the current MANIFEST does not continue the edits so far
+   */
+  public void readChanges(Consumer<FileChange> consumer) throws IOException {
+    String currentName = StoreFiles.readManifestName(directory);
+    long currentNumber = StoreFiles.parseFileNumber(currentName);
+    if (currentNumber < file.number() || file.isReplaced() || reader.isTruncated()) {
+      throw new StoreChangedException(file.path() + " was replaced");
+    }
+    readEdits(Long.MAX_VALUE, consumer);
+    if (currentNumber > file.number()) {
+      LogFile previousFile = file;
+      file = openManifest(currentName);
+      previousFile.close();
+      reader = new LogReader(file);
+      atomicGroup.clear();
+      isSnapshotExpected = true;
+      readEdits(Long.MAX_VALUE, consumer);
+    }
+  }
+
+  public boolean hasUnreadEdits() throws IOException {
+    return file.channel().size() != reader.getPosition().offset()
+        || StoreFiles.parseFileNumber(StoreFiles.readManifestName(directory)) != file.number();
+  }
+
+  public List<TableFile> getLiveFiles() {
+    return List.copyOf(liveFiles.values());
+  }
+
+  public boolean isLive(TableFile tableFile) {
+    return liveFiles.containsKey(tableFile.number());
+  }
+
+  /** Returns the number of the first WAL file that may hold unflushed writes. */
+  public long getLogNumber() {
+    return Math.max(logNumber, minLogNumberToKeep);
+  }
+
+  /** Returns the highest sequence number that any SST file has held. */
+  public long getLastSequence() {
+    return lastSequence;
+  }
+
+  public long getFlushCount() {
+    return flushCount;
+  }
+
+  public LogPosition getPosition() {
+    return reader.getPosition();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private LogFile openManifest(String name) throws IOException {
+    try {
+      return LogFile.open(directory.resolve(name), StoreFiles.parseFileNumber(name));
+    } catch (NoSuchFileException e) {
+      throw new StoreChangedException(e.getFile() + " does not exist");
+    }
+  }
+
+  private void readEdits(long endOffset, Consumer<FileChange> consumer) throws IOException {
+    while (reader.getPosition().offset() < endOffset) {
+      Bytes record = reader.readRecord();
+      if (reader.getDamagedFragmentCount() > 0) {
+        throw new IOException(file.path() + " has a checksum mismatch");
+      }
+      if (record == null) {
+        return;
+      }
+      atomicGroup.add(new VersionEdit(record));
+      if (atomicGroup.getLast().remainingGroupSize == 0) {
+        for (VersionEdit edit : atomicGroup) {
+          applyEdit(edit, consumer);
+        }
+        atomicGroup.clear();
+      }
+    }
+  }
+
+  private void applyEdit(VersionEdit edit, Consumer<FileChange> consumer) throws IOException {
+    lastSequence = Math.max(lastSequence, edit.lastSequence);
+    minLogNumberToKeep = Math.max(minLogNumberToKeep, edit.minLogNumberToKeep);
+    if (edit.columnFamily != 0) {
+      return;
+    }
+    if (isSnapshotExpected && edit.logNumber != VersionEdit.ABSENT) {
+      verifySnapshot(edit);
+      isSnapshotExpected = false;
+    }
+    List<TableFile> addedFiles = edit.addedFiles.stream().filter(added -> !isLive(added)).toList();
+    Set<Long> deletedNumbers = new HashSet<>(edit.deletedFileNumbers);
+    for (TableFile added : edit.addedFiles) {
+      deletedNumbers.remove(added.number());
+      liveFiles.put(added.number(), added);
+    }
+    List<TableFile> deletedFiles =
+        deletedNumbers.stream().map(liveFiles::remove).filter(Objects::nonNull).toList();
+    // Without logged writes a flush keeps its WAL file. Other edits have no log number.
+    if (edit.logNumber != VersionEdit.ABSENT && !addedFiles.isEmpty()) {
+      flushCount++;
+    }
+    boolean isFlush = edit.logNumber > logNumber;
+    logNumber = Math.max(logNumber, edit.logNumber);
+    consumer.accept(new FileChange(addedFiles, deletedFiles, isFlush));
+  }
+
+  private void verifySnapshot(VersionEdit snapshot) throws StoreChangedException {
+    if (snapshot.logNumber < logNumber
+        || snapshot.addedFiles.size() != liveFiles.size()
+        || !snapshot.addedFiles.stream().allMatch(this::isLive)) {
+      throw new StoreChangedException(file.path() + " does not continue the previous MANIFEST");
+    }
+  }
+}

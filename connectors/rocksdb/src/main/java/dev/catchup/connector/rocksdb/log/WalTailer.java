@@ -1,0 +1,209 @@
+package dev.catchup.connector.rocksdb.log;
+
+import dev.catchup.connector.rocksdb.key.Bytes;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the write batches of consecutive WAL files, and checks their sequence numbers. */
+public final class WalTailer implements Closeable {
+  /**
+   * A closed range of sequence numbers that no readable batch has.
+   *
+   * @param isDamaged whether a damaged record precedes the end of the range
+   */
+  public record SequenceGap(long firstSequence, long lastSequence, boolean isDamaged) {}
+
+  /**
+   * What a tailer needs to continue.
+   *
+   * @param lastSkippedSequence the end of the newest gap that may hide a write, or 0
+   */
+  public record State(
+      LogPosition position, long nextSequence, long lastSkippedSequence, boolean hasLoggedWrites) {}
+
+  private final WalFiles files;
+  private final NavigableMap<Long, LogPosition> readPositions = new TreeMap<>();
+  private final List<SequenceGap> gaps = new ArrayList<>();
+  private @Nullable LogReader reader;
+  private long fileNumber;
+  private long nextSequence;
+  private long seenDamageCount;
+  private boolean hasPendingDamage;
+  private boolean hasReadOperation;
+
+  /** False until the first read: unflushed batches can precede an ingested file. */
+  private boolean isSequenceKnown;
+
+  public WalTailer(Path directory, long fileNumber, long nextSequence) {
+    files = WalFiles.startWatching(directory, fileNumber);
+    this.fileNumber = fileNumber;
+    this.nextSequence = nextSequence;
+  }
+
+  /** Continues at {@code position}, and returns whether its file is unchanged through there. */
+  public boolean resumeAt(LogPosition position) throws IOException {
+    files.openNewFiles();
+    isSequenceKnown = true;
+    for (LogFile file : files.getFilesFrom(0)) {
+      if (file.number() <= position.fileNumber()) {
+        LogReader fileReader = selectFile(file);
+        long endOffset = file.number() < position.fileNumber() ? Long.MAX_VALUE : position.offset();
+        fileReader.skipTo(new LogPosition(file.number(), endOffset, 0));
+        readPositions.put(file.number(), fileReader.getPosition());
+        if (fileReader.getDamagedFragmentCount() > 0) {
+          return false;
+        }
+      }
+    }
+    fileNumber = position.fileNumber();
+    return position.offset() == 0 || position.equals(readPositions.get(fileNumber));
+  }
+
+  /**
+   * Passes each new operation to {@code handler}.
+   *
+   * @return false if batches that were read earlier are no longer part of the log
+   */
+  public boolean readBatches(WalBatch.Handler handler) throws IOException {
+    files.openNewFiles();
+    List<LogFile> unreadFiles = files.getFilesFrom(fileNumber);
+    for (int i = 0; i < unreadFiles.size(); i++) {
+      // A file is complete only if a later one had a record before this read of it.
+      boolean isComplete = hasRecord(unreadFiles.subList(i + 1, unreadFiles.size()));
+      if (!readFile(unreadFiles.get(i), handler)) {
+        return false;
+      }
+      if (!isComplete) {
+        break;
+      }
+    }
+    isSequenceKnown = true;
+    return true;
+  }
+
+  /** Passes again the operations that were read from {@code firstFileNumber} and later files. */
+  public void replayBatches(long firstFileNumber, WalBatch.Handler handler) throws IOException {
+    for (LogFile file : files.getFilesFrom(firstFileNumber)) {
+      LogPosition end = readPositions.get(file.number());
+      if (end != null) {
+        replayFile(file, end, handler);
+      }
+    }
+  }
+
+  /** Records a gap if the database has sequence numbers that the log lacks. */
+  public void skipThrough(long lastSequence) {
+    if (lastSequence >= nextSequence) {
+      gaps.add(new SequenceGap(nextSequence, lastSequence, hasPendingDamage));
+      nextSequence = lastSequence + 1;
+    }
+  }
+
+  public List<SequenceGap> takeGaps() {
+    List<SequenceGap> taken = List.copyOf(gaps);
+    gaps.clear();
+    return taken;
+  }
+
+  public boolean hasReadOperation() {
+    return hasReadOperation;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public LogPosition getPosition() {
+    return readPositions.getOrDefault(fileNumber, new LogPosition(fileNumber, 0, 0));
+  }
+
+  /** Returns how far each file from {@code firstFileNumber} on has been read. */
+  public List<LogPosition> getPositionsFrom(long firstFileNumber) {
+    return List.copyOf(readPositions.tailMap(firstFileNumber).values());
+  }
+
+  /** Returns whether the limit on open files may have kept the last read from the newest batch. */
+  public boolean isBacklogged() {
+    return files.isFull();
+  }
+
+  /** Closes the files before {@code firstUnflushedFileNumber}, which must have been read. */
+  public void releaseFiles(long firstUnflushedFileNumber) throws IOException {
+    if (fileNumber < firstUnflushedFileNumber) {
+      fileNumber = firstUnflushedFileNumber;
+      reader = null;
+    }
+    files.closeFilesBefore(firstUnflushedFileNumber);
+    readPositions.headMap(firstUnflushedFileNumber).clear();
+  }
+
+  @Override
+  public void close() throws IOException {
+    files.close();
+  }
+
+  private LogReader selectFile(LogFile file) {
+    if (reader == null || fileNumber != file.number()) {
+      reader = new LogReader(file);
+      fileNumber = file.number();
+      seenDamageCount = 0;
+    }
+    return reader;
+  }
+
+  private boolean readFile(LogFile file, WalBatch.Handler handler) throws IOException {
+    LogReader fileReader = selectFile(file);
+    if (file.isReplaced() || fileReader.isTruncated()) {
+      return false;
+    }
+    while (true) {
+      Bytes record = fileReader.readRecord();
+      hasPendingDamage |= fileReader.getDamagedFragmentCount() > seenDamageCount;
+      seenDamageCount = fileReader.getDamagedFragmentCount();
+      if (record == null) {
+        readPositions.put(file.number(), fileReader.getPosition());
+        return true;
+      }
+      WalBatch batch = WalBatch.parse(record);
+      if (batch.sequence() < nextSequence && isSequenceKnown) {
+        return false;
+      }
+      skipThrough(batch.sequence() - 1);
+      batch.decodeOperations(handler);
+      hasReadOperation |= batch.operationCount() > 0;
+      nextSequence = batch.sequence() + batch.operationCount();
+      isSequenceKnown = true;
+      hasPendingDamage = false;
+    }
+  }
+
+  private static void replayFile(LogFile file, LogPosition end, WalBatch.Handler handler)
+      throws IOException {
+    LogReader fileReader = new LogReader(file);
+    while (fileReader.getPosition().offset() < end.offset()) {
+      Bytes record = fileReader.readRecord();
+      if (record == null) {
+        break;
+      }
+      WalBatch.parse(record).decodeOperations(handler);
+    }
+    if (!fileReader.getPosition().equals(end)) {
+      throw new StoreChangedException(file.path() + " changed after it was read");
+    }
+  }
+
+  private static boolean hasRecord(List<LogFile> laterFiles) throws IOException {
+    for (LogFile file : laterFiles) {
+      if (file.channel().size() > 0 && new LogReader(file).readRecord() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

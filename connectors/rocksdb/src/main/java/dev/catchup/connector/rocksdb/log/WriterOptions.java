@@ -1,0 +1,75 @@
+package dev.catchup.connector.rocksdb.log;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of the writer that affect reading, from its newest OPTIONS file.
+ *
+ * @param mergeOperator the serialized merge operator of the default column family
+ * @param hasTimestampSuffix whether the writer is a TtlDB, which appends its write time to each
+ *     value
+ * @param buffersWal whether a logged write reaches the file only when the writer asks for it
+ */
+public record WriterOptions(
+    String fileName,
+    Path walDirectory,
+    boolean hasCompactionFilter,
+    String mergeOperator,
+    boolean hasTimestampSuffix,
+    boolean buffersWal,
+    int maxMemtableCount) {
+  private static final String UNSET = "nullptr";
+  private static final Pattern FILE_NAME = Pattern.compile("OPTIONS-\\d{1,18}");
+  private static final Set<String> SECTIONS = Set.of("[DBOptions]", "[CFOptions \"default\"]");
+
+  /** Returns {@code cached} unless the writer has stored newer options. */
+  public static WriterOptions readLatest(Path directory, @Nullable WriterOptions cached)
+      throws IOException {
+    String fileName =
+        StoreFiles.listNames(directory).stream()
+            .filter(FILE_NAME.asMatchPredicate())
+            .max(Comparator.comparingLong(StoreFiles::parseFileNumber))
+            .orElseThrow(() -> new IOException(directory + " has no OPTIONS file"));
+    if (cached != null && cached.fileName.equals(fileName)) {
+      return cached;
+    }
+    Map<String, String> values = readValues(directory.resolve(fileName));
+    List<String> filters =
+        Stream.of("compaction_filter", "compaction_filter_factory")
+            .map(name -> values.getOrDefault(name, UNSET))
+            .filter(filter -> !filter.equals(UNSET))
+            .toList();
+    return new WriterOptions(
+        fileName,
+        directory.resolve(values.getOrDefault("wal_dir", "")),
+        !filters.isEmpty(),
+        values.getOrDefault("merge_operator", UNSET),
+        filters.stream().anyMatch(filter -> filter.contains("TtlCompactionFilter")),
+        Boolean.parseBoolean(values.get("manual_wal_flush")),
+        Integer.parseInt(values.getOrDefault("max_write_buffer_number", "2")));
+  }
+
+  private static Map<String, String> readValues(Path file) throws IOException {
+    Map<String, String> values = new HashMap<>();
+    boolean isRelevantSection = false;
+    for (String line : Files.readAllLines(file)) {
+      String[] parts = line.strip().split("=", 2);
+      if (parts[0].startsWith("[")) {
+        isRelevantSection = SECTIONS.contains(parts[0]);
+      } else if (isRelevantSection && parts.length == 2) {
+        values.put(parts[0], parts[1]);
+      }
+    }
+    return values;
+  }
+}

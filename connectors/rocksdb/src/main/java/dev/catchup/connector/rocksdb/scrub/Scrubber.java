@@ -1,0 +1,182 @@
+package dev.catchup.connector.rocksdb.scrub;
+
+import dev.catchup.connector.rocksdb.key.KeyRange;
+import dev.catchup.connector.rocksdb.log.LogFile;
+import dev.catchup.connector.rocksdb.log.LogReader;
+import dev.catchup.connector.rocksdb.log.ManifestTailer;
+import dev.catchup.connector.rocksdb.log.TableFile;
+import dev.catchup.connector.rocksdb.scrub.DamageLog.WalExtent;
+import dev.catchup.connector.rocksdb.table.TableReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies live SST files and unflushed WAL files against the engine's checksums, file by file. */
+public final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  /**
+   * A file that failed verification.
+   *
+   * @param contentChecksum tells further damage from the damage that is already reported
+   */
+  private record Damage(TableFile file, long contentChecksum, List<KeyRange> unreadableRanges) {}
+
+  private final Path directory;
+  private final DamageLog damageLog;
+  private final Deque<TableFile> pendingTables = new ArrayDeque<>();
+  private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
+  private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
+
+  private long passByteCount;
+
+  public Scrubber(Path directory, DamageLog damageLog) {
+    this.directory = directory;
+    this.damageLog = damageLog;
+  }
+
+  /** Verifies whole files until {@code maxByteCount} is reached or the pass is complete. */
+  public ScrubStep scrubFiles(long maxByteCount) throws IOException {
+    if (isPassComplete()) {
+      beginPass();
+    }
+    long readByteCount = 0;
+    while (!isPassComplete() && readByteCount < maxByteCount) {
+      // A file leaves its queue only once it is verified, so an error never skips it.
+      if (pendingWalExtents.isEmpty()) {
+        readByteCount += scrubTable(pendingTables.getFirst());
+        pendingTables.removeFirst();
+      } else {
+        readByteCount += scrubWal(pendingWalExtents.getFirst());
+        pendingWalExtents.removeFirst();
+      }
+    }
+    if (isPassComplete()) {
+      damageLog.completePass(
+          damageByFileNumber.values().stream().map(damage -> damage.file.keyRange()).toList());
+    }
+    return new ScrubStep(readByteCount, passByteCount, isPassComplete());
+  }
+
+  private boolean isPassComplete() {
+    return pendingTables.isEmpty() && pendingWalExtents.isEmpty();
+  }
+
+  private void beginPass() throws IOException {
+    List<TableFile> liveFiles = readLiveFiles();
+    damageByFileNumber
+        .values()
+        .removeIf(
+            damage -> liveFiles.stream().noneMatch(file -> file.number() == damage.file.number()));
+    // A fixed order keeps the interval between two checks of a file close to the pass duration.
+    liveFiles.stream()
+        .sorted(Comparator.comparingLong(TableFile::number))
+        .forEach(pendingTables::add);
+    pendingWalExtents.addAll(damageLog.getWalExtents());
+    passByteCount =
+        pendingTables.stream().mapToLong(TableFile::size).sum()
+            + pendingWalExtents.stream().mapToLong(extent -> extent.end().offset()).sum();
+  }
+
+  /** Reads the whole MANIFEST, which also verifies it. */
+  private List<TableFile> readLiveFiles() throws IOException {
+    try (ManifestTailer manifest = new ManifestTailer(directory)) {
+      manifest.readChanges(change -> {});
+      return manifest.getLiveFiles();
+    }
+  }
+
+  private long scrubWal(WalExtent extent) throws IOException {
+    try (LogFile file = LogFile.open(extent.path(), extent.end().fileNumber())) {
+      if (!new LogReader(file).skipTo(extent.end())) {
+        damageLog.addChangedWalExtent(extent);
+      }
+      return extent.end().offset();
+    } catch (NoSuchFileException e) {
+      return 0; // The file was flushed.
+    }
+  }
+
+  private long scrubTable(TableFile file) throws IOException {
+    Path path = directory.resolve(file.getName());
+    try {
+      if (isIntact(path)) {
+        updateDamage(file, null);
+      } else {
+        locateDamage(file, path);
+      }
+      return file.size();
+    } catch (NoSuchFileException e) {
+      return 0; // A compaction verified and replaced the file, or the reader reports its loss.
+    }
+  }
+
+  private void locateDamage(TableFile file, Path path) throws IOException {
+    long contentChecksum = computeChecksum(path);
+    Damage known = damageByFileNumber.get(file.number());
+    if (known == null || known.contentChecksum != contentChecksum) {
+      LOG.warn("SST file failed checksum verification: {}", path);
+      List<KeyRange> ranges = TableReader.readKeys(path, file.keyRange(), key -> {});
+      // Damage outside the data blocks can affect any key of the file.
+      List<KeyRange> affectedRanges = ranges.isEmpty() ? List.of(file.keyRange()) : ranges;
+      updateDamage(file, new Damage(file, contentChecksum, affectedRanges));
+    }
+  }
+
+  private void updateDamage(TableFile file, @Nullable Damage damage) {
+    Damage previous =
+        damage == null
+            ? damageByFileNumber.remove(file.number())
+            : damageByFileNumber.put(file.number(), damage);
+    Set<KeyRange> oldRanges = previous == null ? Set.of() : Set.copyOf(previous.unreadableRanges);
+    Set<KeyRange> newRanges = damage == null ? Set.of() : Set.copyOf(damage.unreadableRanges);
+    // Scanning known damage again with each new flip would take quadratic time.
+    List<KeyRange> changedRanges =
+        Stream.concat(oldRanges.stream(), newRanges.stream())
+            .filter(range -> oldRanges.contains(range) != newRanges.contains(range))
+            .toList();
+    damageLog.addChangedRanges(changedRanges.isEmpty() ? List.copyOf(newRanges) : changedRanges);
+  }
+
+  /** The store serves cached pages from memory. Direct I/O keeps the rest out of the cache. */
+  private static boolean isIntact(Path path) throws IOException {
+    try {
+      return TableReader.isIntact(path, !isInPageCache(path));
+    } catch (IOException _) {
+      // The file system may lack direct I/O. Any other failure occurs again without it.
+      return TableReader.isIntact(path, false);
+    }
+  }
+
+  private static boolean isInPageCache(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
+    }
+  }
+
+  private static long computeChecksum(Path path) throws IOException {
+    try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue();
+    }
+  }
+}

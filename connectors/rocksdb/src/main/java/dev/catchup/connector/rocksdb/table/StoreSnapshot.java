@@ -1,0 +1,179 @@
+package dev.catchup.connector.rocksdb.table;
+
+import dev.catchup.connector.rocksdb.key.KeyRange;
+import dev.catchup.connector.rocksdb.log.WriterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** A read-only handle of the engine. It keeps its files open, so compactions do not affect it. */
+public final class StoreSnapshot implements AutoCloseable {
+  /** The engine refuses a database that has more levels than its options allow. */
+  private static final int MAX_LEVEL_COUNT = 64;
+
+  private final Path directory;
+  private final Options options;
+  private final RocksDB database;
+  private final Set<String> missingFileNames = new HashSet<>();
+
+  private StoreSnapshot(Path directory, Path walDirectory, WriterOptions writerOptions)
+      throws IOException {
+    this.directory = directory;
+    options = createOptions(writerOptions).setWalDir(walDirectory.toString());
+    try {
+      database = RocksDB.openReadOnly(options, directory.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      throw EngineErrors.wrapError(e);
+    }
+  }
+
+  /**
+   * Opens the flushed state only. The engine replays a WAL too slowly to keep up with a busy
+   * writer, and silently omits a WAL file that is deleted while it opens.
+   */
+  public static StoreSnapshot openFlushedState(Path directory, WriterOptions writerOptions)
+      throws IOException {
+    Path emptyDirectory = Files.createTempDirectory("catchup-rocksdb-");
+    try {
+      return new StoreSnapshot(directory, emptyDirectory, writerOptions);
+    } finally {
+      Files.delete(emptyDirectory);
+    }
+  }
+
+  /** Opens the state that includes the WAL; it is complete only if no flush ended meanwhile. */
+  public static StoreSnapshot openLatestState(Path directory, WriterOptions writerOptions)
+      throws IOException {
+    return new StoreSnapshot(directory, writerOptions.walDirectory(), writerOptions);
+  }
+
+  /**
+   * Passes each entry in {@code range} that a point lookup can return to {@code consumer}.
+   *
+   * @return false if the range has damage
+   */
+  public boolean readRange(KeyRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    List<KeyRange> skippedRanges;
+    try (Slice upperBound = new Slice(range.getEnd());
+        ReadOptions readOptions = new ReadOptions()) {
+      readOptions.setFillCache(false).setTotalOrderSeek(true).setIterateUpperBound(upperBound);
+      skippedRanges =
+          new RangeReader<>(() -> database.newIterator(readOptions), RocksIterator::key)
+              .readRange(range, (key, iterator) -> consumer.accept(key, iterator.value()));
+    }
+    for (KeyRange skippedRange : skippedRanges) {
+      readAroundDamage(skippedRange, consumer);
+    }
+    return skippedRanges.isEmpty();
+  }
+
+  /**
+   * Passes the entry of {@code key}, if there is one, to {@code consumer}.
+   *
+   * @return false if damage prevents the lookup
+   */
+  public boolean readKey(byte[] key, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    boolean isIntact = readKeyIfIntact(key, consumer);
+    if (!isIntact) {
+      recordMissingFiles(KeyRange.createClosed(key, key));
+    }
+    return isIntact;
+  }
+
+  /** Returns the files that a read needed and did not find, whether lost or compacted. */
+  public Set<String> getMissingFileNames() {
+    return missingFileNames;
+  }
+
+  public long getLastSequence() {
+    return database.getLatestSequenceNumber();
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    options.close();
+  }
+
+  /** One damaged file stops the merging iterator, though other files hold keys of that range. */
+  private void readAroundDamage(KeyRange range, BiConsumer<byte[], byte[]> consumer)
+      throws IOException {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (Path path : findFiles(range)) {
+      TableReader.readKeys(path, range, keys::add);
+    }
+    recordMissingFiles(range);
+    for (byte[] key : keys) {
+      readKeyIfIntact(key, consumer);
+    }
+  }
+
+  private boolean readKeyIfIntact(byte[] key, BiConsumer<byte[], byte[]> consumer)
+      throws IOException {
+    try {
+      byte[] value = database.get(key);
+      if (value != null) {
+        consumer.accept(key, value);
+      }
+      return true;
+    } catch (RocksDBException e) {
+      EngineErrors.requireDamage(e);
+      return false;
+    }
+  }
+
+  private void recordMissingFiles(KeyRange range) {
+    findFiles(range).stream()
+        .filter(Files::notExists)
+        .forEach(path -> missingFileNames.add(path.getFileName().toString()));
+  }
+
+  private List<Path> findFiles(KeyRange range) {
+    return database.getLiveFilesMetaData().stream()
+        .filter(file -> Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY))
+        .filter(
+            file ->
+                range.overlapsRange(KeyRange.createClosed(file.smallestKey(), file.largestKey())))
+        .map(file -> directory.resolve(Path.of(file.fileName()).getFileName()))
+        .toList();
+  }
+
+  private static Options createOptions(WriterOptions writerOptions) {
+    Properties properties = new Properties();
+    properties.setProperty("merge_operator", writerOptions.mergeOperator());
+    // An application's own merge operator cannot be loaded; reading its operands then fails.
+    try (DBOptions databaseOptions = new DBOptions();
+        BloomFilter filterPolicy = new BloomFilter();
+        ColumnFamilyOptions familyOptions =
+            Objects.requireNonNullElseGet(
+                ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
+                ColumnFamilyOptions::new)) {
+      // Any built-in policy enables the stored filters, which let a lookup bypass a damaged block.
+      familyOptions.setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filterPolicy));
+      // Without paranoid checks, a damaged or missing file fails only the reads that need it.
+      return new Options(databaseOptions, familyOptions)
+          .setParanoidChecks(false)
+          .setMaxOpenFiles(-1)
+          .setNumLevels(MAX_LEVEL_COUNT);
+    }
+  }
+}
