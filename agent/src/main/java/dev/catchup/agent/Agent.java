@@ -10,6 +10,7 @@ import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRecordEndpoint;
 import dev.catchup.agent.source.SourceRole;
 import dev.catchup.agent.source.SourceStatusReporter;
+import dev.catchup.agent.source.peer.PeerExchange;
 import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.ThrottleEndpoint;
@@ -138,9 +139,10 @@ public final class Agent implements AutoCloseable {
     nodeEndpoint.setConfigStatus(status.digest(), status.loadedAtMillis(), status.rejection());
   }
 
-  /** Stops the agent, and writes its final checkpoints. */
+  /** Lets its peers finish their start, stops the agent, and writes its final checkpoints. */
   @Override
   public synchronized void close() {
+    sourceRole.findExchange().ifPresent(PeerExchange::waitForPeers);
     server.shutdownNow();
     copyRole.stopAuditing();
     sourceRole.stopFollowing();

@@ -54,6 +54,7 @@ public class AgentGroup implements AutoCloseable {
       new AuditConfig(
           Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
   long hashSeed = 1;
+  String sourceSignature = "memory";
   URI healthUrl;
   Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
 
@@ -210,7 +211,7 @@ public class AgentGroup implements AutoCloseable {
         hashSeed,
         audit,
         List.of(),
-        new SourceConfig("memory", SHARD_COUNT, 2, source, "memory"),
+        new SourceConfig("memory", SHARD_COUNT, 2, source, sourceSignature, "memory", false),
         viewConfigs,
         List.of(
             createAgent(SOURCE_AGENTS.get(0), List.of()),

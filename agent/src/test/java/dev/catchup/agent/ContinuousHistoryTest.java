@@ -59,6 +59,32 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
   }
 
   @Test
+  void delaysStopUntilStartingPeerHasHistory() throws IOException {
+    source.retention = Retention.TEMPORARY_SLOT;
+    startWithLaggingCopy();
+    agents.stopAgent(FIRST_AGENT);
+    writeEntries(KEY_COUNT);
+
+    agents.startAgent(FIRST_AGENT);
+    agents.stopAgent(SECOND_AGENT);
+
+    assertCopyIsDecidable();
+    assertThat(source.rebuildCount).hasValue(0);
+  }
+
+  @Test
+  void keepsHistoryWhenPasswordOfSourceChanges() throws IOException {
+    startWithLaggingCopy();
+    source.logStart = 2 * KEY_COUNT;
+
+    agents.sourceSignature = "memory with another password";
+    reloadAgents();
+
+    assertCopyIsDecidable();
+    assertThat(source.rebuildCount).hasValue(0);
+  }
+
+  @Test
   void keepsTrimmedLogThroughLossOfEachDiskInTurn() throws IOException {
     startWithLaggingCopy();
     source.logStart = 2 * KEY_COUNT;
@@ -135,20 +161,9 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
   @ParameterizedTest
   @EnumSource(names = {"TRIMMED_LOG", "DURABLE_SLOT"})
   void extendsHistoryThatBeganWhilePeerWasDown(Retention retention) throws IOException {
-    source.retention = retention;
-    startWithLaggingCopy();
-    agents.stopAgents();
-    agents.deleteCheckpoints(FIRST_AGENT);
-    source.slotPositionsByReader.remove("test." + FIRST_AGENT);
-    source.logStart = 2 * KEY_COUNT;
-    agents.startAgent(FIRST_AGENT);
-    waitForHead(FIRST_AGENT);
-    assertThat(source.rebuildCount).hasValue(1);
-    agents.startAgent(COPY_AGENT);
-    agents.waitForReport(0, report -> report.result() != null && report.result().problem() != null);
+    restartFirstAgentWithoutHistory(retention);
 
     agents.startAgent(SECOND_AGENT);
-    agents.waitForReport(0, isIntactAt(WATERMARK));
 
     // The first agent can judge the copy alone once it has its peer's history.
     await()
@@ -162,6 +177,34 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
     agents.stopAgent(SECOND_AGENT);
     assertCopyIsDecidable();
     assertThat(source.rebuildCount).hasValue(1);
+  }
+
+  @Test
+  void sendsCopyToPeerWhoseHistoryCannotBeTransferred() throws IOException {
+    restartFirstAgentWithoutHistory(Retention.DURABLE_SLOT);
+    Path transferDirectory = agents.getCheckpointDirectory(FIRST_AGENT).resolveSibling("transfers");
+    Files.deleteIfExists(transferDirectory);
+    Files.createFile(transferDirectory);
+
+    agents.startAgent(SECOND_AGENT);
+
+    assertCopyIsDecidable();
+    assertThat(agents.describeShard(FIRST_AGENT, 0).getHistoryFloor()).isGreaterThan(WATERMARK);
+  }
+
+  /** Leaves the copy undecidable on the first agent, while the second one is down. */
+  private void restartFirstAgentWithoutHistory(Retention retention) throws IOException {
+    source.retention = retention;
+    startWithLaggingCopy();
+    agents.stopAgents();
+    agents.deleteCheckpoints(FIRST_AGENT);
+    source.slotPositionsByReader.remove("test." + FIRST_AGENT);
+    source.logStart = 2 * KEY_COUNT;
+    agents.startAgent(FIRST_AGENT);
+    waitForHead(FIRST_AGENT);
+    assertThat(source.rebuildCount).hasValue(1);
+    agents.startAgent(COPY_AGENT);
+    agents.waitForReport(0, report -> report.result() != null && report.result().problem() != null);
   }
 
   private void waitForAcknowledgements() {

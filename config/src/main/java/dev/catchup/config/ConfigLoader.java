@@ -147,6 +147,7 @@ public final class ConfigLoader {
         Math.min(agentsPerShard, sourceAgentNames.size()),
         configured.store(),
         configured.signature() + "/" + shardCount,
+        configured.contentSignature() + "/" + shardCount,
         storeParser.hasCrossShardEntries(source, configured));
   }
 

@@ -8,6 +8,7 @@ import dev.catchup.spi.Source;
  * @param agentsPerShard at most the number of source agents
  * @param signature equal in two configurations if and only if the connector, its options and the
  *     shard count are; reveals no option value
+ * @param contentSignature like {@code signature}, without the options that only give access
  */
 public record SourceConfig(
     String connector,
@@ -15,10 +16,11 @@ public record SourceConfig(
     int agentsPerShard,
     Source source,
     String signature,
+    String contentSignature,
     boolean hasCrossShardEntries) {
   /** Describes a source whose shards are independent. */
   public SourceConfig(
       String connector, int shardCount, int agentsPerShard, Source source, String signature) {
-    this(connector, shardCount, agentsPerShard, source, signature, false);
+    this(connector, shardCount, agentsPerShard, source, signature, signature, false);
   }
 }

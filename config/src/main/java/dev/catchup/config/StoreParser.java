@@ -12,6 +12,7 @@ import dev.catchup.spi.WatermarkSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -21,7 +22,7 @@ import java.util.function.Function;
  * {@code requiresSecrets} is false, an unavailable secret yields an {@link UnavailableStore}.
  */
 final class StoreParser {
-  record ConfiguredStore<T>(String connector, T store, String signature) {}
+  record ConfiguredStore<T>(String connector, T store, String signature, String contentSignature) {}
 
   private final Map<String, SourceConnector> sourceConnectors =
       loadConnectors(SourceConnector.class, SourceConnector::getName);
@@ -88,7 +89,8 @@ final class StoreParser {
     return new ConfiguredStore<>(
         copy.connector(),
         new ExternalWatermarkCopy(copy.store(), watermarks.store()),
-        copy.signature() + "+" + watermarks.signature());
+        copy.signature() + "+" + watermarks.signature(),
+        copy.contentSignature());
   }
 
   private static <C, T> ConfiguredStore<T> parseStore(
@@ -103,13 +105,22 @@ final class StoreParser {
     YamlOptions options = new YamlOptions(optionMapping);
     try {
       T store = options.configureConnector(values -> storeFactory.apply(connector, values));
-      return new ConfiguredStore<>(name, store, options.computeSignature(name));
+      return new ConfiguredStore<>(
+          name,
+          store,
+          options.computeSignature(name, Set.of()),
+          options.computeSignature(
+              name,
+              connector instanceof SourceConnector source
+                  ? source.listAccessOptionNames()
+                  : Set.of()));
     } catch (UnavailableSecretException e) {
       if (requiresSecrets) {
         throw e;
       }
       T store = unavailableStoreFactory.apply(String.valueOf(e.getMessage()));
-      return new ConfiguredStore<>(name, store, UnavailableStore.SIGNATURE);
+      return new ConfiguredStore<>(
+          name, store, UnavailableStore.SIGNATURE, UnavailableStore.SIGNATURE);
     }
   }
 

@@ -37,8 +37,10 @@ final class YamlOptions implements Options {
   }
 
   /** Depends on the values that the connector has read, and not on their order or spelling. */
-  String computeSignature(String connectorName) {
-    return connectorName + ":" + TextDigests.digestTexts(flattenEntries(digestsByName));
+  String computeSignature(String connectorName, Set<String> ignoredNames) {
+    SortedMap<String, String> digests = new TreeMap<>(digestsByName);
+    digests.keySet().removeAll(ignoredNames);
+    return connectorName + ":" + TextDigests.digestTexts(flattenEntries(digests));
   }
 
   @Override

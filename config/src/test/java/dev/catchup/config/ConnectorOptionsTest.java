@@ -93,6 +93,16 @@ class ConnectorOptionsTest {
     assertThat(loadSource(options).signature()).isNotEqualTo(signature);
   }
 
+  @Test
+  void omitsAccessOptionsFromContentSignature() throws IOException {
+    String signature = loadSource("{topic: a, properties: {password: first}}").contentSignature();
+
+    assertThat(loadSource("{topic: a, properties: {password: second}}").contentSignature())
+        .isEqualTo(signature);
+    assertThat(loadSource("{topic: b, properties: {password: first}}").contentSignature())
+        .isNotEqualTo(signature);
+  }
+
   private SourceConfig loadSource(String options) throws IOException {
     return ConfigLoader.load(writeSourceOptions(options)).source();
   }

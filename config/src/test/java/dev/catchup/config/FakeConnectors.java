@@ -56,6 +56,11 @@ public final class FakeConnectors {
     }
 
     @Override
+    public Set<String> listAccessOptionNames() {
+      return Set.of("properties");
+    }
+
+    @Override
     public Source configure(Options options) {
       String topic = options.getString("topic");
       if (topic.contains(" ")) {

@@ -1,5 +1,7 @@
 package dev.catchup.spi;
 
+import java.util.Set;
+
 /** Supports one kind of source store; discovered with {@link java.util.ServiceLoader}. */
 public interface SourceConnector {
   /** Returns the value of {@code connector} that selects this connector. */
@@ -15,6 +17,14 @@ public interface SourceConnector {
   /** Configures a source that can compare {@code source.shards} with the shards of its store. */
   default Source configure(Options options, int shardCount) {
     return configure(options);
+  }
+
+  /**
+   * Names the options that cannot change what a reader delivers within one history, such as a
+   * password. Agents keep their state when only these change.
+   */
+  default Set<String> listAccessOptionNames() {
+    return Set.of();
   }
 
   /**

@@ -87,7 +87,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void requestCheckpoint(int shard) {
-    getShard(shard).requestCheckpoint();
+    recovery.requestCheckpoint(shard);
   }
 
   @Override

@@ -37,6 +37,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,19 +150,26 @@ public final class FollowedShard {
     pathUsage.addUsage(saved.pathUsage());
   }
 
-  /** See {@link SourceShard#changeProjections}. The sessions of unchanged indexes continue. */
+  /**
+   * Prepares for entries whose fingerprints are those of {@code projectionIds}, which are at least
+   * as many as the shard's. Until {@link #changeProjections}, it ignores those that it lacks.
+   */
+  synchronized void retireProjections(List<Long> projectionIds) {
+    List<Long> oldIds = state == null ? List.of() : state.getProjectionIds();
+    invalidateProjections(
+        projection -> !oldIds.get(projection).equals(projectionIds.get(projection)));
+  }
+
+  /** Requires {@link #retireProjections}, unless the shard has no sessions. Sessions continue. */
   synchronized void changeProjections(List<Long> projectionIds, ChunkPool pool) {
     if (state != null) {
-      List<Long> oldIds = state.getProjectionIds();
       state.changeProjections(projectionIds, pool);
-      discardSessions(projection -> !oldIds.get(projection).equals(projectionIds.get(projection)));
     }
   }
 
   synchronized void updateSchema(Set<String> newMemberNames, List<Integer> staleProjections) {
     memberNames = newMemberNames;
-    staleProjections.forEach(getState()::invalidateProjection);
-    discardSessions(staleProjections::contains);
+    invalidateProjections(staleProjections::contains);
   }
 
   /** Returns whether the shard has a state that cannot yet judge the projection at an index. */
@@ -484,11 +492,16 @@ public final class FollowedShard {
     }
   }
 
-  private void discardSessions(IntPredicate isProjectionChanged) {
+  private void invalidateProjections(IntPredicate isInvalid) {
+    if (state != null) {
+      IntStream.range(0, state.getProjectionIds().size())
+          .filter(isInvalid)
+          .forEach(state::invalidateProjection);
+    }
     Map.copyOf(sessions)
         .forEach(
             (key, session) -> {
-              if (isProjectionChanged.test(session.audit.getPolicy().projection())) {
+              if (isInvalid.test(session.audit.getPolicy().projection())) {
                 discardSession(key);
               }
             });

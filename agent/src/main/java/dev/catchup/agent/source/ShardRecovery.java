@@ -20,6 +20,9 @@ interface ShardRecovery {
   /** States that the reader has reached a head of the shard, and so awaits no transfer. */
   default void cancelTransfer(int shard) {}
 
+  /** See {@link dev.catchup.spi.SourceSink#requestCheckpoint}. */
+  default void requestCheckpoint(int shard) {}
+
   /** Returns, by shard, the checkpoints that have been synced since the last call. */
   default Map<Integer, ResumePoint> drainSyncedPoints() {
     return Map.of();

@@ -37,11 +37,11 @@ public record SharedShard(FollowedShard shard, Supplier<Storage> storage, Boolea
     synchronized (shard) {
       Optional<ResumePoint> point = shard.findResumePoint();
       if (point.isEmpty()) {
-        return ShardStatus.createStateless(isLoading.getAsBoolean() ? Phase.RESUMING : Phase.EMPTY);
+        return ShardStatus.createStateless(getPhase());
       }
       SourceShard state = shard.getState();
       return new ShardStatus(
-          shard.findCheckpointPoint().isPresent() ? Phase.FOLLOWING : Phase.RESUMING,
+          getPhase(),
           state.getHistoryId(),
           state.getFirstPosition(),
           state.getHistoryFloor(),
@@ -81,6 +81,19 @@ public record SharedShard(FollowedShard shard, Supplier<Storage> storage, Boolea
             present.pool(),
             shard.readClocks().nanos(),
             _ -> savedNanos));
+  }
+
+  private Phase getPhase() {
+    if (shard.findCheckpointPoint().isPresent()) {
+      return Phase.FOLLOWING;
+    }
+    if (shard.findFailure().isPresent()) {
+      return Phase.EMPTY;
+    }
+    if (shard.findResumePoint().isPresent() || isLoading.getAsBoolean()) {
+      return Phase.RESUMING;
+    }
+    return shard.findState().isEmpty() ? Phase.REQUESTING : Phase.EMPTY;
   }
 
   private record ReceivedShard(SharedShard target, SavedShard saved) implements ReceivedState {

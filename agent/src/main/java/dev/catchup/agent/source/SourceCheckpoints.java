@@ -9,7 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 
@@ -23,6 +26,7 @@ final class SourceCheckpoints implements AutoCloseable {
   private final CheckpointDirectory directory;
   private final List<ShardFile> files = new ArrayList<>();
   private final SyncedPoints syncedPoints = new SyncedPoints();
+  private final Set<Integer> urgentShards = ConcurrentHashMap.newKeySet();
   private final PeriodicThread thread = new PeriodicThread("source-checkpoint", this::writeShards);
   private volatile boolean isLoading = true;
 
@@ -62,6 +66,13 @@ final class SourceCheckpoints implements AutoCloseable {
     return isLoading;
   }
 
+  /**
+   * Writes a checkpoint regardless of the write budget, since the source's log must be released.
+   */
+  void requestCheckpoint(int shard) {
+    urgentShards.add(shard);
+  }
+
   /** See {@link ShardRecovery#drainSyncedPoints}. */
   Map<Integer, ResumePoint> drainSyncedPoints() {
     return syncedPoints.drainPoints();
@@ -83,10 +94,31 @@ final class SourceCheckpoints implements AutoCloseable {
     Duration interval = directory.computeInterval();
     for (ShardFile saved : files) {
       if (writeIfDue(saved, interval)) {
-        Thread.sleep(CheckpointDirectory.computeWriteDuration(saved.file().getByteCount()));
+        delayNextWrite(CheckpointDirectory.computeWriteDuration(saved.file().getByteCount()));
       }
     }
+    writeUrgentShards();
     return directory.getShortInterval();
+  }
+
+  private void delayNextWrite(Duration delay) throws InterruptedException {
+    long endNanos = System.nanoTime() + delay.toNanos();
+    for (long remaining = delay.toNanos();
+        remaining > 0;
+        remaining = endNanos - System.nanoTime()) {
+      TimeUnit.NANOSECONDS.sleep(Math.min(remaining, directory.getShortInterval().toNanos()));
+      writeUrgentShards();
+    }
+  }
+
+  private void writeUrgentShards() {
+    for (ShardFile saved : urgentShards.isEmpty() ? List.<ShardFile>of() : files) {
+      if (urgentShards.contains(saved.number())) {
+        writeIfDue(saved, Duration.ZERO);
+        // The requests during the write were made before its acknowledgement.
+        urgentShards.remove(saved.number());
+      }
+    }
   }
 
   private boolean writeIfDue(ShardFile saved, Duration interval) {

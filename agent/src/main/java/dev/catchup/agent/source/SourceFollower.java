@@ -9,7 +9,9 @@ import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -39,6 +41,7 @@ final class SourceFollower implements AutoCloseable {
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
   private EntryIngester sink;
+  private Iterator<FollowedShard> unconvertedShards = Collections.emptyIterator();
   private @Nullable SourceReader reader;
   private @Nullable Problem lastFailure;
 
@@ -104,15 +107,21 @@ final class SourceFollower implements AutoCloseable {
     return readInterval;
   }
 
-  /** Changes the projections between two reads, so that the reader and the histories continue. */
+  /**
+   * Changes the projections between two reads, so that the reader and the histories continue.
+   * Converting a large shard takes a second, so reads go on between the shards.
+   */
   private void adoptLayout() {
     ProjectionLayout present = layout.get();
     if (!present.equals(sink.getLayout())) {
-      shards
-          .values()
-          .forEach(each -> each.changeProjections(present.projectionIds(), present.pool()));
+      shards.values().forEach(shard -> shard.retireProjections(present.projectionIds()));
       sink.close();
       sink = new EntryIngester(shards, present, recovery);
+      unconvertedShards = shards.values().iterator();
+    }
+    long deadlineNanos = System.nanoTime() + readInterval.toNanos() / 2;
+    while (unconvertedShards.hasNext() && System.nanoTime() - deadlineNanos < 0) {
+      unconvertedShards.next().changeProjections(present.projectionIds(), present.pool());
     }
   }
 

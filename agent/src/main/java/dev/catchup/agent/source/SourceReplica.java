@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** The fingerprints and the change history of a fixed set of shards. */
 final class SourceReplica implements AutoCloseable {
   /** Everything whose change needs a new replica. */
-  record Definition(SourceBinding binding, Set<Integer> shards) {}
+  record Definition(String sourceSignature, SourceBinding binding, Set<Integer> shards) {}
 
   private final class Recovery implements ShardRecovery {
     @Override
@@ -54,6 +54,11 @@ final class SourceReplica implements AutoCloseable {
     @Override
     public void cancelTransfer(int shard) {
       exchange.cancelTransfer(shard);
+    }
+
+    @Override
+    public void requestCheckpoint(int shard) {
+      checkpoints.requestCheckpoint(shard);
     }
 
     @Override

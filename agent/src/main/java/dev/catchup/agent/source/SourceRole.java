@@ -42,15 +42,17 @@ public final class SourceRole {
   }
 
   /**
-   * A new source causes a rebuild. If the shards change, those that stay resume from their
-   * checkpoints. A new projection is built beside the running ones.
+   * A new source causes a rebuild. If only the access to it or the shards change, those that stay
+   * resume from their checkpoints. A new projection is built beside the running ones.
    */
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     Set<Integer> shards =
         agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
     SourceReplica.Definition definition =
         new SourceReplica.Definition(
-            new SourceBinding(cluster.source().signature(), cluster.hashSeed()), shards);
+            cluster.source().signature(),
+            new SourceBinding(cluster.source().contentSignature(), cluster.hashSeed()),
+            shards);
     if (replica != null && replica.getDefinition().equals(definition)) {
       replica.applyConfig(cluster, agent);
     } else {

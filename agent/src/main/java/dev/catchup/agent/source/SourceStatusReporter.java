@@ -54,5 +54,10 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
         "source_max_head_age_seconds",
         "The age of the oldest head that the agent has reached.",
         maxHeadAgeMillis / 1e3);
+    NodeEndpoint.addGauge(
+        status,
+        "source_history_bytes",
+        "The size of the change history, which history_max_size limits.",
+        (double) replica.getLayout().pool().getUsedByteCount());
   }
 }

@@ -30,7 +30,7 @@ class SourceAssignmentTest {
             .toList();
     SourceConfig source =
         new SourceConfig(
-            "test", SHARD_COUNT, 2, new InMemorySource(), "test", hasCrossShardEntries);
+            "test", SHARD_COUNT, 2, new InMemorySource(), "test", "test", hasCrossShardEntries);
     SourceAssignment assignment =
         new SourceAssignment(
             new ClusterConfig(

@@ -89,7 +89,7 @@ public final class SourceShard {
     if (newIds.equals(projectionIds)) {
       return;
     }
-    int[] oldProjections = newIds.stream().mapToInt(projectionIds::indexOf).toArray();
+    int[] oldProjections = findProjections(newIds);
     projectionIds = List.copyOf(newIds);
     layoutVersion++;
     index.changeProjections(oldProjections);
@@ -146,8 +146,10 @@ public final class SourceShard {
         previousIndex = previous.previousIndex;
         previous.index.releaseMemory();
       }
-      if (!previous.historyId.equals(historyId) || !previous.projectionIds.equals(projectionIds)) {
+      if (!previous.historyId.equals(historyId)) {
         releasePreviousIndex();
+      } else if (!previous.projectionIds.equals(projectionIds)) {
+        previousIndex.changeProjections(previous.findProjections(projectionIds));
       }
     }
   }
@@ -177,7 +179,7 @@ public final class SourceShard {
   /**
    * Adds a committed entry. An entry below the last one is a repeated delivery, and is ignored.
    *
-   * @param fingerprints one per projection, or null for a delete
+   * @param fingerprints one per projection, or null for a delete; further ones are ignored
    */
   public void appendEntry(
       long position, KeyId key, byte[] keyBytes, long @Nullable [] fingerprints, long commitNanos) {
@@ -190,7 +192,9 @@ public final class SourceShard {
 
   /** Records why the latest version of {@code key} is undecodable in a projection. */
   public void addUndecodableReason(KeyId key, int projection, String reason) {
-    reasons.addReason(key, projectionIds.get(projection), reason);
+    if (projection < projectionIds.size()) {
+      reasons.addReason(key, projectionIds.get(projection), reason);
+    }
   }
 
   /**
@@ -428,6 +432,11 @@ public final class SourceShard {
     // Undoing an insert leaves a key that was never written.
     purgeDeletedKeys(Positions.BEFORE_FIRST);
     retainedDeleteNanos = floorCommitNanos;
+  }
+
+  /** Returns the index of each of {@code ids}, or -1. */
+  private int[] findProjections(List<Long> ids) {
+    return ids.stream().mapToInt(projectionIds::indexOf).toArray();
   }
 
   private void releasePreviousIndex() {

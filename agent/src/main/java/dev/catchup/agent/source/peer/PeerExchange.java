@@ -24,6 +24,11 @@ public final class PeerExchange implements AutoCloseable {
   private static final int POLL_ROUND_COUNT = 2;
   private static final int REQUEST_POLLS_PER_ROUND = 4;
 
+  /** Leaves time for the final checkpoints within the usual grace period of 30 s. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final Map<Integer, LocalShard> shards;
   private final CheckpointDirectory directory;
   private final SourceBinding binding;
@@ -80,6 +85,21 @@ public final class PeerExchange implements AutoCloseable {
     return getComparison(shard).findRedirect(view, System.nanoTime());
   }
 
+  /**
+   * Waits while a peer that is starting may need this agent's state. A rolling restart can then
+   * stop this agent as soon as the previous one is listening.
+   */
+  public void waitForPeers() {
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    try {
+      while (isNeededByPeer() && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(HANDOVER_POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   @Override
   public void close() {
     thread.close();
@@ -91,10 +111,10 @@ public final class PeerExchange implements AutoCloseable {
     return binding.computeCompatibilityHash();
   }
 
-  /** A shard that awaits a transfer is empty, so that two agents never wait for each other. */
+  /** A shard that awaits a transfer offers none, so that two agents never wait for each other. */
   Optional<ShardStatus> findStatus(int shard) {
     return transfers.isRequested(shard)
-        ? Optional.of(ShardStatus.createStateless(Phase.EMPTY))
+        ? Optional.of(ShardStatus.createStateless(Phase.REQUESTING))
         : findShard(shard).map(LocalShard::getStatus);
   }
 
@@ -124,6 +144,13 @@ public final class PeerExchange implements AutoCloseable {
     return transfers.hasPendingRequests()
         ? roundInterval.dividedBy(REQUEST_POLLS_PER_ROUND)
         : roundInterval.multipliedBy(POLL_ROUND_COUNT);
+  }
+
+  private boolean isNeededByPeer() throws InterruptedException {
+    return PeerStatuses.pollPeers(client, shardsByPeer).statusesByShard().entrySet().stream()
+        .filter(entry -> entry.getValue().stream().anyMatch(peer -> peer.status().isStarting()))
+        .flatMap(entry -> findStatus(entry.getKey()).stream())
+        .anyMatch(own -> own.phase() == Phase.FOLLOWING);
   }
 
   private HistoryComparison getComparison(int shard) {

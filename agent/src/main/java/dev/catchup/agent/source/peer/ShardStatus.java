@@ -25,8 +25,10 @@ public record ShardStatus(
     Map<String, Report> reportsByView) {
   /** How far an agent is from a state that it can transfer. */
   public enum Phase {
-    /** It has none, or has one that it cannot continue. */
+    /** It rebuilds the shard, or cannot read the source. */
     EMPTY,
+    /** It has no state that it can continue, and asks its peers for one or is about to. */
+    REQUESTING,
     /** It loads its checkpoint, or reads the entries after it. */
     RESUMING,
     FOLLOWING
@@ -34,6 +36,10 @@ public record ShardStatus(
 
   public static ShardStatus createStateless(Phase phase) {
     return new ShardStatus(phase, "", 0, Positions.NONE, Positions.NONE, Map.of());
+  }
+
+  boolean isStarting() {
+    return phase == Phase.REQUESTING || phase == Phase.RESUMING;
   }
 
   /** Returns whether this state decides more than {@code other} for a copy at {@code position}. */
@@ -82,6 +88,7 @@ public record ShardStatus(
     Phase phase =
         switch (proto.getPhase()) {
           case FOLLOWING -> Phase.FOLLOWING;
+          case REQUESTING -> Phase.REQUESTING;
           case RESUMING -> Phase.RESUMING;
           case EMPTY, UNRECOGNIZED -> Phase.EMPTY;
         };

@@ -35,7 +35,7 @@ public record TransferRequest(String historyId, long minPosition, long startNano
   }
 
   private boolean mayBeSatisfiedBy(ShardStatus status) {
-    return status.phase() != Phase.EMPTY
+    return (status.phase() == Phase.RESUMING || status.phase() == Phase.FOLLOWING)
         && (status.historyId().isEmpty() || status.historyId().equals(historyId));
   }
 }

@@ -6,6 +6,7 @@ import dev.catchup.connector.kafka.source.KafkaSource;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
+import java.util.Set;
 
 /** Reads a Kafka topic whose partition N is shard N. */
 public final class KafkaSourceConnector implements SourceConnector {
@@ -23,6 +24,13 @@ public final class KafkaSourceConnector implements SourceConnector {
   public Source configure(Options options, int shardCount) {
     return new KafkaSource(
         new KafkaSettings(options), RecordFormat.parseOptions(options), shardCount);
+  }
+
+  /** The history ID names the topic, whichever brokers serve it. */
+  @Override
+  public Set<String> listAccessOptionNames() {
+    return Set.of(
+        "bootstrap_servers", "properties", "schema_registry_username", "schema_registry_password");
   }
 
   @Override

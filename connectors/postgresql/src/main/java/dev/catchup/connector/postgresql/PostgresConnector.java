@@ -26,6 +26,12 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
     return "postgresql";
   }
 
+  /** Omits the URL, which also selects the database. */
+  @Override
+  public Set<String> listAccessOptionNames() {
+    return Set.of("user", "password", "scrub_period", "max_retained_wal_mib");
+  }
+
   @Override
   public boolean distinguishesJsonNull() {
     return true;
