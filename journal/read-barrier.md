@@ -81,11 +81,53 @@ This needs no clock, and nothing of a restarted monitor's disk beyond the design
 While a finding waits for its commit, its view-shard is `gap_unconfirmed`. Monitors that can never commit would thus look
 ready, so a leader withdraws its bound once an entry has waited for 15 s.
 
+## A slower disk on one monitor
+
+`no_quorum` periods remained at peak load. Three facts from the source of Ratis 3.3.1 explain how they can arise:
+
+- A follower chains its appends (`NavigableIndices.append`), so it syncs once for each request, and the leader sends several
+  requests at once. A follower whose sync takes longer than the interval between entries falls behind without bound.
+- A monitor applies nothing above its own flush index, so its reads wait for its disk although a majority has the entry.
+- The same cap holds for the leader's commit index. Heartbeats go on, so nobody replaces a leader whose disk is stalled.
+
+| Option | Assessment |
+|---|---|
+| One outstanding append for each follower | The next request then holds all new entries, which bounds the follower's log to two syncs behind. Kept, because a failover needs that log. Not sufficient |
+| Forward the HTTP request to the leader | Needs the client's token on another node, does nothing for the monitor's own use of its state, and fails without a leader. Not built |
+| Ratis's unsafe flush | Acknowledges before the sync, which breaks P4. Not built |
+| Fetch the committed entries from a peer, and apply them in memory | Chosen |
+| The leader resigns when its sync has been pending for 3 s, and a majority has synced more | Chosen. Without that majority, a successor could not commit its first entry, for which every read waits |
+
+Three monitors and a fake agent ran in one JVM, on a shared machine. `LogSyncStall` delayed the syncs, the agent reported about
+two changes a second, and one client for each monitor read ten times a second for 40 s. The harness was temporary. Each cell
+is one run: the replies with `no_quorum`, of all replies, and the slowest reply.
+
+| Syncs | Before | One outstanding append | Fetching and resigning | All three |
+|---|---|---|---|---|
+| 400 ms on one follower, 300 ms on the others | 0 of 508, 0.9 s | 0 of 474, 0.9 s | 0 of 991, 0.13 s | 0 of 939, 0.12 s |
+| 800 ms and 600 ms | 93 of 516, 2 s | 12 of 438, 2 s | 0 of 972, 0.11 s | 0 of 877, 0.15 s |
+| Random, up to 1.5 s | 15 of 530, 2 s | 1 of 496, 2 s | 0 of 1,036, 0.10 s | 0 of 986, 0.12 s |
+| One follower stalled | 109 of 533, 2 s | 106 of 497, 2 s | 0 of 1,000, 0.12 s | 0 of 944, 0.13 s |
+| The leader stalled | 194 of 596, no finding committed | 195 of 573, none | 0 of 1,005, 158 findings | 0 of 999, 158 findings |
+
+The first row was expected to fail, as it had in an earlier harness with more entries a second. At two a second, a sync of 400 ms
+keeps up. A first version of the random test also passed on the old code, because it waited for each finding before it added the
+next gap. None of this was run at full size, and what slows the disks there is still a guess.
+
+The state can now be ahead of the log (`AppliedState`), which needs four rules:
+
+| Rule | Otherwise |
+|---|---|
+| A monitor reports its log's position, never its state's | It would count as holding an entry that a power loss removes |
+| A snapshot is captured at once, but written only when the log has reached it | Ratis refuses a snapshot above its applied index. Skipping it instead would never purge the log of a follower that is always ahead |
+| A leader's snapshot that the state already reflects is not restored | A finding that a client has read would vanish for a moment |
+| Fetching stops before a change of members | The read would use a majority of the wrong members |
+
 ## What can still cause `no_quorum`
 
 | Cause | Affects |
 |---|---|
-| A follower's sync ends over 2 s after the commit. Ratis applies nothing before it, and queues later entries outside the log. A second path for entries would be needed | That follower |
+| A follower's disk is stalled across a change of members, or its peers have just purged the entry after its state | That follower |
 | A commit takes over 15 s | All |
 | The leader fails with an entry in flight, and the election takes over 2 s | All |
 | Ratis syncs `raft-meta.conf` on the applying thread, after each election and change of members | That monitor |
@@ -93,7 +135,7 @@ ready, so a leader withdraws its bound once an entry has waited for 15 s.
 | [Recovery](monitor-recovery.md) after a start, a failed or diverged log, or an unrecorded loss | That monitor |
 | A rebuild of the findings | Its view-shards |
 
-The first cause should be rare on a shared disk. Three files on one busy ext4 disk were synced at the same moment, 11,695
+One slow follower should be rare on a shared disk. Three files on one busy ext4 disk were synced at the same moment, 11,695
 times. Of the 21 rounds that took over 100 ms, the last two syncs ended within 50 ms of each other in 20. None took over
 0.5 s, so this says little about longer stalls.
 

@@ -10,6 +10,8 @@ select_jdk || exit $ERROR_EXIT_CODE
 
 # The JVM options that precede CATCHUP_JAVA_OPTIONS, which may override them.
 java_options=()
+# The JVM ignores TMPDIR.
+[[ -z ${TMPDIR:-} ]] || java_options+=("-Djava.io.tmpdir=$TMPDIR")
 
 # Usage: exec_java OPTIONS_FILE CLASS_PATH MAIN_CLASS ARGUMENT...
 exec_java() {
@@ -39,7 +41,7 @@ exec_client() {
 exec_product() {
   local cache_file=$2/client.aot
   case "${3:-}" in
-    status | incidents | explain | wait | findings | throttle | backup)
+    status | incidents | nodes | explain | wait | findings | throttle | backup)
       # Without the file, this option would disable the JDK's own class archive too.
       [[ ! -r $cache_file ]] || java_options+=("-XX:AOTCache=$cache_file")
       exec_client "$1" "$2" dev.catchup.cli.Main "${@:3}"

@@ -84,7 +84,7 @@ class LauncherTest {
   @Test
   void runsDemoFromTestbed() throws Exception {
     assertThat(awaitResult(startLauncher("demo")).output().lines())
-        .contains("-Dcatchup.home=" + project)
+        .contains("-Dcatchup.home=" + project, "-Djava.io.tmpdir=" + directory)
         .endsWith(
             project + "/testbed/runner/target/lib/*", "dev.catchup.testbed.runner.Main", "demo");
     assertThat(readBuilds()).singleElement().asString().contains("cli,testbed/runner");
@@ -136,6 +136,7 @@ class LauncherTest {
     builder.environment().put("JAVA_HOME", directory.resolve("jdk17").toString());
     builder.environment().put("PATH", directory.resolve("jdk25/bin") + ":" + System.getenv("PATH"));
     builder.environment().put("CATCHUP_JAVA_OPTIONS", "-Xmx1g -Dpattern=*");
+    builder.environment().put("TMPDIR", directory.toString());
     return builder.start();
   }
 

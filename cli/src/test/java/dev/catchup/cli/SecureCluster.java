@@ -56,7 +56,8 @@ final class SecureCluster implements AutoCloseable {
       String key = "raft_address: \"";
       text = text.replace(key + monitor.raftAddress(), key + createAddresses(1));
     }
-    Files.writeString(configFile, text.replace("\n  replica:\n", "\n  replica:\n    watermark: contiguous\n"));
+    Files.writeString(
+        configFile, text.replace("\n  replica:\n", "\n  replica:\n    watermark: contiguous\n"));
   }
 
   void startNodes() throws IOException {

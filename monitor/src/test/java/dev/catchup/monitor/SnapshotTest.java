@@ -14,10 +14,12 @@ import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -76,17 +78,58 @@ class SnapshotTest extends ClusterFixture {
     assertThat(listFileNames("sm")).isEmpty();
   }
 
+  @Test
+  void appliesEachEntryOnceOnAFollowerWhoseStateIsAheadOfItsLog() throws Exception {
+    cluster = new TestCluster(directory, 3, SHARD_COUNT);
+    cluster.setClusterName(directory.getFileName().toString());
+    List<EntryCounter> counters = Stream.generate(EntryCounter::new).limit(3).toList();
+    List<ReplicatedLog> logs = new ArrayList<>();
+    try {
+      for (int index = 0; index < 3; index++) {
+        counters.get(index).writePermit.complete(true);
+        logs.add(openLog(index, counters.get(index)));
+      }
+      logs.forEach(SnapshotTest::waitForBarrier);
+      int leader =
+          IntStream.range(0, 3)
+              .filter(index -> logs.get(index).isLeader())
+              .findFirst()
+              .orElseThrow();
+      int follower = (leader + 1) % 3;
+      AtomicInteger followerCount = counters.get(follower).entryCount;
+      try (LogSyncStall _ = new LogSyncStall(cluster.getNode(follower), () -> 400)) {
+        while (counters.get(follower).writeCount.get() == 0) {
+          Stream.generate(() -> logs.get(leader).appendEntry(new byte[1]))
+              .limit(8 * BATCH_SIZE)
+              .toList()
+              .forEach(CompletableFuture::join);
+          waitForBarrier(logs.get(follower));
+          assertThat(followerCount).hasValue(counters.get(leader).entryCount.get());
+        }
+      }
+      // The restart combines the snapshot with the log, so their positions must fit.
+      logs.get(follower).close();
+      logs.set(follower, openLog(follower, counters.get(follower)));
+      waitForBarrier(logs.get(follower));
+      assertThat(followerCount).hasValue(counters.get(leader).entryCount.get());
+    } finally {
+      logs.parallelStream().forEach(ReplicatedLog::close);
+    }
+  }
+
+  private static void waitForBarrier(ReplicatedLog log) {
+    waitUntilAsserted(() -> assertThat(log.awaitReadBarrier().get()).isEmpty());
+  }
+
+  private ReplicatedLog openLog(int index, EntryCounter state) throws IOException {
+    return RatisLog.start(
+        new ReplicaContext(
+            cluster.createConfig(), "", cluster.getNode(index), Transport.PLAINTEXT, state, state),
+        _ -> Long.MAX_VALUE);
+  }
+
   private ReplicatedLog startLog() throws IOException {
-    ReplicatedLog log =
-        RatisLog.start(
-            new ReplicaContext(
-                cluster.createConfig(),
-                "",
-                cluster.getNode(0),
-                Transport.PLAINTEXT,
-                counter,
-                counter),
-            _ -> Long.MAX_VALUE);
+    ReplicatedLog log = openLog(0, counter);
     waitUntilAsserted(
         () -> assertThat(log.isLeader() && log.awaitReadBarrier().get().isEmpty()).isTrue());
     return log;
