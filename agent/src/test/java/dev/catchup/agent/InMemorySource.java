@@ -80,6 +80,11 @@ public final class InMemorySource implements Source {
     return typedKey.toLowerCase(Locale.ROOT).getBytes(UTF_8);
   }
 
+  @Override
+  public List<Map<String, String>> splitKeys(List<String> keys) {
+    return keys.stream().map(key -> Map.of("id", key)).toList();
+  }
+
   private int deliverEntries(SourceSink sink, int shard, int firstPosition) {
     long requestedNanos = System.nanoTime();
     int endPosition = getLog(shard).size();

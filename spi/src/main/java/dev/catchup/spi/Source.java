@@ -2,6 +2,8 @@ package dev.catchup.spi;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +48,17 @@ public interface Source extends Checkable {
    */
   default byte[] normalizeKey(String typedKey) throws IOException {
     return typedKey.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Splits keys into the columns that they were made of, for a repair script. May contact the store
+   * for the names of the columns.
+   *
+   * @return for each key, the text of each column by name, in order; empty if the key has no
+   *     columns
+   */
+  default List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
+    return Collections.nCopies(keys.size(), Map.of());
   }
 
   /**

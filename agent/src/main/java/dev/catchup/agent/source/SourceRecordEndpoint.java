@@ -19,15 +19,19 @@ import dev.catchup.protocol.v1.NormalizeKeyResponse;
 import dev.catchup.protocol.v1.ReadFieldsRequest;
 import dev.catchup.protocol.v1.ReadFieldsResponse;
 import dev.catchup.protocol.v1.SourceRecordServiceGrpc;
+import dev.catchup.protocol.v1.SplitKeysRequest;
+import dev.catchup.protocol.v1.SplitKeysResponse;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
+import dev.catchup.spi.Secrets;
 import dev.catchup.spi.Source;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -104,6 +108,28 @@ public final class SourceRecordEndpoint
           } catch (IOException e) {
             throw UnaryCalls.createUnavailableError(String.valueOf(e.getMessage()));
           }
+        });
+  }
+
+  @Override
+  public void splitKeys(SplitKeysRequest request, StreamObserver<SplitKeysResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          SplitKeysResponse.Builder response = SplitKeysResponse.newBuilder();
+          try {
+            for (Map<String, String> columns :
+                limitCall(source -> source.splitKeys(request.getKeysList()))) {
+              response
+                  .addKeysBuilder()
+                  .addAllNames(columns.keySet())
+                  .addAllValues(columns.values());
+            }
+          } catch (IOException e) {
+            throw UnaryCalls.createUnavailableError(
+                Secrets.redactSecrets(String.valueOf(e.getMessage())));
+          }
+          return response.build();
         });
   }
 

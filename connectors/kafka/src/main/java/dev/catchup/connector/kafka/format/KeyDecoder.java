@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.format;
 
+import static dev.catchup.connector.kafka.format.KeyTemplates.TEMPLATE_COLUMN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.InvalidKeyException;
@@ -9,11 +10,11 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,6 @@ import tools.jackson.databind.node.StringNode;
 
 /** Turns the key of a Kafka record into the ID that a sink gives the row. Thread-safe. */
 public final class KeyDecoder {
-  private static final Pattern TEMPLATE_COLUMN = Pattern.compile("\\{([^{}]+)}");
 
   private final MessageParser parser;
   private final ValueDecoder values;
@@ -100,6 +100,43 @@ public final class KeyDecoder {
       }
     }
     return formatColumns(columns);
+  }
+
+  /** Returns the columns of a record's key; none if it is null or not an object. */
+  public List<String> listColumnNames(byte @Nullable [] sampleKey) throws IOException {
+    try {
+      Message sample = sampleKey == null ? null : parseKey(sampleKey);
+      return sample == null || !sample.payload().isObject()
+          ? List.of()
+          : List.copyOf(sample.listFields().keySet());
+    } catch (UndecodableException e) {
+      throw new IOException("cannot decode a key of the topic: " + e.getReason(), e);
+    }
+  }
+
+  /**
+   * Returns the columns of which {@code id} was made, or none if that is ambiguous.
+   *
+   * @param sampleNames from {@link #listColumnNames}
+   */
+  public Map<String, String> splitKey(String id, List<String> sampleNames) {
+    if (template != null) {
+      return KeyTemplates.splitKey(template, id);
+    }
+    Map<String, String> columns = new LinkedHashMap<>();
+    List<String> names = keyColumns.isEmpty() ? sampleNames : keyColumns;
+    if (keyColumns.isEmpty() && names.size() > 1) {
+      Message object = parseJsonKey(id.getBytes(UTF_8));
+      if (object != null && object.payload().isObject()) {
+        object.payload().forEachEntry((name, value) -> columns.put(name, formatValue(value)));
+      }
+      return columns;
+    }
+    List<String> parts = names.size() == 1 ? List.of(id) : splitColumns(id);
+    for (int index = 0; parts.size() == names.size() && index < names.size(); index++) {
+      columns.put(names.get(index), parts.get(index));
+    }
+    return columns;
   }
 
   private JsonNode parseTypedValue(String name, String text, Message sample)

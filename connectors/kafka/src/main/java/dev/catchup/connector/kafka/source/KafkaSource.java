@@ -13,6 +13,7 @@ import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,18 @@ public record KafkaSource(KafkaSettings settings, RecordFormat format, int shard
       return sampleKey == null
           ? typedKey.getBytes(UTF_8)
           : decoder.normalizeKey(typedKey, sampleKey);
+    }
+  }
+
+  @Override
+  public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
+    KeyDecoder decoder = format.getKeyDecoder();
+    if (decoder == null) {
+      return Source.super.splitKeys(keys);
+    }
+    try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
+      List<String> sampleNames = decoder.listColumnNames(fetcher.findSampleKey());
+      return keys.stream().map(key -> decoder.splitKey(key, sampleNames)).toList();
     }
   }
 }

@@ -90,6 +90,7 @@ abstract class DebeziumTopicCases {
     assertThat(source.readDocument(0, source.normalizeKey(" 01"), offset).orElseThrow())
         .asString(UTF_8)
         .isEqualTo(formatRow("a2", "b1"));
+    assertThat(source.splitKeys(List.of("1"))).containsExactly(Map.of("id", "1"));
   }
 
   @Test
