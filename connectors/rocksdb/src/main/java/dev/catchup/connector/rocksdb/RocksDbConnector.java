@@ -4,8 +4,8 @@ import dev.catchup.connector.rocksdb.key.KeyLayout;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
-import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.WatermarkValue;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -28,7 +28,7 @@ public final class RocksDbConnector implements CopyConnector {
             .findString("watermark_key")
             .map(template -> parseWatermarkLayout(template, rowLayout))
             .orElse(null),
-        isWatermarkNextToRead(options),
+        WatermarkValue.parseOption(options),
         options.findBoolean("uses_wal").orElse(null));
   }
 
@@ -55,17 +55,5 @@ public final class RocksDbConnector implements CopyConnector {
         layout.hasShard() == rowLayout.hasShard(),
         "must contain {shard} if and only if key_layout does");
     return layout;
-  }
-
-  private static boolean isWatermarkNextToRead(Options options) {
-    String value = options.findString("watermark_value").orElse("last_applied");
-    return switch (value) {
-      case "last_applied" -> false;
-      case "next_to_read" -> true;
-      default ->
-          throw new InvalidOptionException(
-              "watermark_value",
-              "watermark_value must be last_applied or next_to_read, not '" + value + "'");
-    };
   }
 }

@@ -6,6 +6,7 @@ import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.WatermarkValue;
 import java.io.DataInput;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ record RocksDbCopy(
     KeyLayout rowLayout,
     String positionField,
     @Nullable KeyLayout watermarkLayout,
-    boolean isWatermarkNextToRead,
+    WatermarkValue watermarkValue,
     @Nullable Boolean usesWal)
     implements Copy {
   @Override

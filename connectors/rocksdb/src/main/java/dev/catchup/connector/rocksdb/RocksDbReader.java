@@ -29,6 +29,7 @@ import org.rocksdb.RocksDB;
 /** Connects the change feed, the scrub and the row decoder of one database. */
 final class RocksDbReader implements CopyReader {
   private final RocksDbCopy copy;
+  private final Set<Integer> shards;
   private final RowDecoder decoder;
   private final DamageLog damageLog = new DamageLog();
   private final StoreFollower follower;
@@ -42,6 +43,7 @@ final class RocksDbReader implements CopyReader {
       throws IOException {
     RocksDB.loadLibrary();
     this.copy = copy;
+    this.shards = Set.copyOf(shards);
     KeySpace keySpace = copy.createKeySpace(shards);
     decoder = new RowDecoder(copy, keySpace, hasher);
     follower = new StoreFollower(copy.directory(), keySpace, damageLog, checkpoint);
@@ -54,6 +56,15 @@ final class RocksDbReader implements CopyReader {
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
           shard, "a compaction filter may have dropped rows, and the scan of the shard is overdue");
+    }
+    List<String> families = follower.listFamiliesUsedInstead();
+    if (!families.isEmpty()) {
+      for (int shard : shards) {
+        sink.markMisconfigured(
+            shard,
+            "the writer uses only the column families %s, but only the default one is audited; store the view's rows there"
+                .formatted(families));
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -153,15 +154,10 @@ final class RowDecoder {
   }
 
   private long parseWatermark(int shard, Bytes value) {
-    try {
-      long stored = Long.parseLong(value.decodeText().strip());
-      long position = copy.isWatermarkNextToRead() ? Math.max(stored, 0) - 1 : stored;
-      return Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
-    } catch (NumberFormatException e) {
-      if (!Objects.equals(lastWatermarks.get(shard), Positions.BEFORE_FIRST)) {
-        LOG.warn("Watermark is not decimal text: path={}, shard={}", copy.directory(), shard);
-      }
-      return Positions.BEFORE_FIRST;
+    OptionalLong position = copy.watermarkValue().parseWatermark(value.decodeText().strip());
+    if (position.isEmpty() && !Objects.equals(lastWatermarks.get(shard), Positions.BEFORE_FIRST)) {
+      LOG.warn("Watermark is not a position: path={}, shard={}", copy.directory(), shard);
     }
+    return position.orElse(Positions.BEFORE_FIRST);
   }
 }

@@ -10,6 +10,7 @@ import dev.catchup.connector.contract.RecordingCopySink.Row;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TtlDB;
@@ -211,6 +214,26 @@ class RocksDbConnectorTest extends StoreTestBase {
       assertThat(claimsAllWrites(follower)).as("after an unlogged write").isFalse();
       store.put("d/0/c", "{}");
       assertThat(claimsAllWrites(follower)).as("after a logged write").isTrue();
+    }
+  }
+
+  @Test
+  void refusesADatabaseWhoseRowsAreInAnotherColumnFamily() throws Exception {
+    openStore();
+    try (ColumnFamilyHandle family =
+        store
+            .getDatabase()
+            .createColumnFamily(
+                new ColumnFamilyDescriptor(TestStore.encode("keyValueWithTimestamp")))) {
+      store.getDatabase().put(family, TestStore.encode("d/0/a"), TestStore.encode("{}"));
+      assertThatThrownBy(() -> follow(Map.of()))
+          .isInstanceOf(ConfigurationMismatchException.class)
+          .hasMessageContaining("[keyValueWithTimestamp]");
+
+      store.put("d/0/b", "{}");
+      try (CopyFollower follower = follow(Map.of())) {
+        assertThat(follower.getSink().getRows(0)).hasSize(1);
+      }
     }
   }
 

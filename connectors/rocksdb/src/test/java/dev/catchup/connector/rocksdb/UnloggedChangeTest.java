@@ -133,6 +133,30 @@ class UnloggedChangeTest extends StoreTestBase {
     assertThat(mirror.readEntries()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11})
+  void findsAnSstFileThatAnotherValidOneReplaced(int otherEntryCount) throws Exception {
+    openStore(options -> options.setDisableAutoCompactions(true));
+    putEntries(1, 10, "first");
+    store.flush();
+    putEntries(2, otherEntryCount, "other");
+    store.flush();
+    mirror.readEntries();
+    mirror.completeScrubPass();
+    List<Path> files = store.listTableFiles();
+    byte[] original = Files.readAllBytes(files.getFirst());
+
+    Files.write(files.getFirst(), Files.readAllBytes(files.getLast()));
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries().values())
+        .hasSize(otherEntryCount)
+        .allMatch(value -> value.startsWith("other"));
+
+    Files.write(files.getFirst(), original);
+    mirror.completeScrubPass();
+    assertThat(mirror.readEntries()).hasSize(10 + otherEntryCount);
+  }
+
   @Test
   void failsOnAnEmptyDirectory() throws Exception {
     openStore();

@@ -4,18 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.TrustedCertificates;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The address, credentials, trusted certificates and request timeout of a cluster. */
@@ -53,9 +49,11 @@ public record Endpoint(
 
   SSLContext createSslContext() throws IOException {
     try {
-      return caFile == null ? SSLContext.getDefault() : trustCertificates(caFile);
+      return caFile == null
+          ? SSLContext.getDefault()
+          : TrustedCertificates.createSslContext(caFile);
     } catch (GeneralSecurityException e) {
-      throw new IOException("cannot load ca_file " + caFile + ": " + e.getMessage(), e);
+      throw new IOException("cannot load the JVM's trust store: " + e.getMessage(), e);
     }
   }
 
@@ -63,21 +61,5 @@ public record Endpoint(
   @Override
   public String toString() {
     return url;
-  }
-
-  private static SSLContext trustCertificates(Path file)
-      throws IOException, GeneralSecurityException {
-    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-    trustStore.load(null, null);
-    try (InputStream input = Files.newInputStream(file)) {
-      for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-      }
-    }
-    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(trustStore);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, factory.getTrustManagers(), null);
-    return context;
   }
 }

@@ -38,6 +38,7 @@ final class ChangeFeed implements Closeable {
   private WriterOptions options;
   private long lastSkippedSequence;
   private boolean hadLoggedWrites;
+  private boolean hadLiveFiles;
 
   private ChangeFeed(
       Path directory,
@@ -165,6 +166,15 @@ final class ChangeFeed implements Closeable {
     return hasLoggedWrites() && getLastSequence() > lastSkippedSequence;
   }
 
+  /** Returns whether the database has been written to, but only in other column families. */
+  boolean usesOnlyOtherFamilies() {
+    if (options.otherFamilies().isEmpty() || hadLoggedWrites || wal.hasReadOperation()) {
+      return false;
+    }
+    hadLiveFiles = hadLiveFiles || !manifest.getLiveFiles().isEmpty();
+    return !hadLiveFiles && getLastSequence() > 0;
+  }
+
   /** Returns the number of flushes of the default column family that this feed has seen. */
   long getFlushCount() {
     return manifest.getFlushCount();
@@ -185,7 +195,10 @@ final class ChangeFeed implements Closeable {
         identity,
         manifest.getPosition(),
         new WalTailer.State(
-            wal.getPosition(), wal.getNextSequence(), lastSkippedSequence, hasLoggedWrites()),
+            wal.getPosition(),
+            wal.getNextSequence(),
+            lastSkippedSequence,
+            hasLoggedWrites() && !usesOnlyOtherFamilies()),
         schedule.getCurrentShards());
   }
 

@@ -77,6 +77,13 @@ public final class StoreFollower implements Closeable {
     return feed != null && feed.isLastWriteLogged() && !feed.getOptions().buffersWal();
   }
 
+  /** Returns the other column families if only they have been written to; otherwise none. */
+  public List<String> listFamiliesUsedInstead() {
+    return feed != null && feed.usesOnlyOtherFamilies()
+        ? feed.getOptions().otherFamilies()
+        : List.of();
+  }
+
   public boolean areWritesFlushedBefore(long nanos) {
     return flushTracker.areWritesFlushedBefore(nanos);
   }

@@ -46,8 +46,13 @@ public record WalBatch(long sequence, long operationCount, ByteDecoder operation
     return new WalBatch(decoder.readFixed(Long.BYTES), decoder.readFixed(Integer.BYTES), decoder);
   }
 
-  /** Passes the operations to {@code handler}; may be called once. */
-  public void decodeOperations(Handler handler) throws IOException {
+  /**
+   * Passes the operations to {@code handler}; may be called once.
+   *
+   * @return whether any was on the default column family
+   */
+  public boolean decodeOperations(Handler handler) throws IOException {
+    boolean usesDefaultFamily = false;
     long nextSequence = sequence;
     while (operations.hasRemaining()) {
       int tag = operations.readByte();
@@ -56,8 +61,10 @@ public record WalBatch(long sequence, long operationCount, ByteDecoder operation
       } else if (tag != NO_OPERATION) {
         boolean isDefaultFamily = !hasColumnFamily(tag) || operations.readVarint() == 0;
         decodeOperation(tag, nextSequence++, isDefaultFamily ? handler : IGNORING_HANDLER);
+        usesDefaultFamily |= isDefaultFamily;
       }
     }
+    return usesDefaultFamily;
   }
 
   private void decodeOperation(int tag, long operationSequence, Handler handler)

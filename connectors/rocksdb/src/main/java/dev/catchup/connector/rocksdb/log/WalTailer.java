@@ -111,6 +111,7 @@ public final class WalTailer implements Closeable {
     return taken;
   }
 
+  /** Returns whether an operation on the default column family has been read. */
   public boolean hasReadOperation() {
     return hasReadOperation;
   }
@@ -175,8 +176,7 @@ public final class WalTailer implements Closeable {
         return false;
       }
       skipThrough(batch.sequence() - 1);
-      batch.decodeOperations(handler);
-      hasReadOperation |= batch.operationCount() > 0;
+      hasReadOperation |= batch.decodeOperations(handler);
       nextSequence = batch.sequence() + batch.operationCount();
       isSequenceKnown = true;
       hasPendingDamage = false;

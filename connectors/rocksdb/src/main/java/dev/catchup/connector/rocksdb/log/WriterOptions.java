@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasTimestampSuffix whether the writer is a TtlDB, which appends its write time to each
  *     value
  * @param buffersWal whether a logged write reaches the file only when the writer asks for it
+ * @param otherFamilies the names of the column families that are not audited
  */
 public record WriterOptions(
     String fileName,
@@ -27,9 +29,12 @@ public record WriterOptions(
     String mergeOperator,
     boolean hasTimestampSuffix,
     boolean buffersWal,
-    int maxMemtableCount) {
+    int maxMemtableCount,
+    List<String> otherFamilies) {
   private static final String UNSET = "nullptr";
   private static final Pattern FILE_NAME = Pattern.compile("OPTIONS-\\d{1,18}");
+  private static final Pattern OTHER_FAMILY_SECTION =
+      Pattern.compile("\\[CFOptions \"(?!default\")(.*)\"]");
   private static final Set<String> SECTIONS = Set.of("[DBOptions]", "[CFOptions \"default\"]");
 
   /** Returns {@code cached} unless the writer has stored newer options. */
@@ -43,7 +48,8 @@ public record WriterOptions(
     if (cached != null && cached.fileName.equals(fileName)) {
       return cached;
     }
-    Map<String, String> values = readValues(directory.resolve(fileName));
+    List<String> lines = Files.readAllLines(directory.resolve(fileName));
+    Map<String, String> values = parseValues(lines);
     List<String> filters =
         Stream.of("compaction_filter", "compaction_filter_factory")
             .map(name -> values.getOrDefault(name, UNSET))
@@ -56,13 +62,18 @@ public record WriterOptions(
         values.getOrDefault("merge_operator", UNSET),
         filters.stream().anyMatch(filter -> filter.contains("TtlCompactionFilter")),
         Boolean.parseBoolean(values.get("manual_wal_flush")),
-        Integer.parseInt(values.getOrDefault("max_write_buffer_number", "2")));
+        Integer.parseInt(values.getOrDefault("max_write_buffer_number", "2")),
+        lines.stream()
+            .map(line -> OTHER_FAMILY_SECTION.matcher(line.strip()))
+            .filter(Matcher::matches)
+            .map(section -> section.group(1))
+            .toList());
   }
 
-  private static Map<String, String> readValues(Path file) throws IOException {
+  private static Map<String, String> parseValues(List<String> lines) {
     Map<String, String> values = new HashMap<>();
     boolean isRelevantSection = false;
-    for (String line : Files.readAllLines(file)) {
+    for (String line : lines) {
       String[] parts = line.strip().split("=", 2);
       if (parts[0].startsWith("[")) {
         isRelevantSection = SECTIONS.contains(parts[0]);

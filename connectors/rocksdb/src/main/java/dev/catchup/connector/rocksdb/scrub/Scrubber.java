@@ -11,6 +11,7 @@ import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** Verifies live SST files and unflushed WAL files against the engine's checksums, file by file. */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  /** Covers the footer and the properties, which name the session that wrote the file. */
+  private static final int TAIL_BYTE_COUNT = 4096;
 
   /**
    * A file that failed verification.
@@ -45,6 +50,9 @@ public final class Scrubber {
   private final Deque<TableFile> pendingTables = new ArrayDeque<>();
   private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
   private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
+
+  /** For each file, the checksum of its end when it was first found intact. */
+  private final Map<TableFile, Long> tailChecksumsByFile = new HashMap<>();
 
   private long passByteCount;
 
@@ -82,10 +90,9 @@ public final class Scrubber {
 
   private void beginPass() throws IOException {
     List<TableFile> liveFiles = readLiveFiles();
-    damageByFileNumber
-        .values()
-        .removeIf(
-            damage -> liveFiles.stream().noneMatch(file -> file.number() == damage.file.number()));
+    Set<Long> liveNumbers = liveFiles.stream().map(TableFile::number).collect(Collectors.toSet());
+    damageByFileNumber.keySet().retainAll(liveNumbers);
+    tailChecksumsByFile.keySet().retainAll(Set.copyOf(liveFiles));
     // A fixed order keeps the interval between two checks of a file close to the pass duration.
     liveFiles.stream()
         .sorted(Comparator.comparingLong(TableFile::number))
@@ -118,7 +125,7 @@ public final class Scrubber {
   private long scrubTable(TableFile file) throws IOException {
     Path path = directory.resolve(file.getName());
     try {
-      if (isIntact(path)) {
+      if (isIntact(path) && !isReplaced(file, path)) {
         updateDamage(file, null);
       } else {
         locateDamage(file, path);
@@ -129,8 +136,17 @@ public final class Scrubber {
     }
   }
 
+  /** Another valid file under the same name passes its own checksums. */
+  private boolean isReplaced(TableFile file, Path path) throws IOException {
+    if (Files.size(path) != file.size()) {
+      return true;
+    }
+    long checksum = computeChecksum(path, Math.max(0, file.size() - TAIL_BYTE_COUNT));
+    return tailChecksumsByFile.computeIfAbsent(file, _ -> checksum) != checksum;
+  }
+
   private void locateDamage(TableFile file, Path path) throws IOException {
-    long contentChecksum = computeChecksum(path);
+    long contentChecksum = computeChecksum(path, 0);
     Damage known = damageByFileNumber.get(file.number());
     if (known == null || known.contentChecksum != contentChecksum) {
       LOG.warn("SST file failed checksum verification: {}", path);
@@ -173,8 +189,11 @@ public final class Scrubber {
     }
   }
 
-  private static long computeChecksum(Path path) throws IOException {
-    try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+  private static long computeChecksum(Path path, long offset) throws IOException {
+    try (FileChannel channel = FileChannel.open(path);
+        var input =
+            new CheckedInputStream(
+                Channels.newInputStream(channel.position(offset)), new CRC32C())) {
       input.transferTo(OutputStream.nullOutputStream());
       return input.getChecksum().getValue();
     }
