@@ -79,6 +79,15 @@ public final class ConfigLoader {
     if (storeParser.distinguishesJsonNull(source, sourceConfig)) {
       views.replaceAll((_, view) -> distinguishJsonNullIfStored(view, agents));
     }
+    agents.stream()
+        .flatMap(agent -> agent.copies().stream())
+        .filter(storeParser::storesValueSets)
+        .map(CopyConfig::view)
+        .distinct()
+        .forEach(
+            viewName ->
+                views.computeIfPresent(
+                    viewName, (_, view) -> view.withProjection(view.projection().withValueSets())));
     return new ClusterConfig(
         name,
         root.findScalar("hash_seed", Scalars::parseLong).orElse(TextDigests.deriveHashSeed(name)),

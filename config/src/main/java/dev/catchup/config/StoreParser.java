@@ -52,6 +52,10 @@ final class StoreParser {
         .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options")));
   }
 
+  boolean storesValueSets(CopyConfig copy) {
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).storesValueSets();
+  }
+
   boolean distinguishesJsonNull(CopyConfig copy) {
     return Objects.requireNonNull(copyConnectors.get(copy.connector())).distinguishesJsonNull();
   }

@@ -6,7 +6,9 @@ import dev.catchup.projection.JsonDocument.Node;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,12 @@ final class FieldHasher {
   private final boolean isString;
   private final boolean isTtlField;
   private final int contentShift;
+  private final boolean ignoresRepeats;
+
+  /**
+   * The hashes of the present field's strings so far, if it has several and repeats are ignored.
+   */
+  private @Nullable Set<Long> seenHashes;
 
   FieldHasher(
       Projection projection, FieldDeclaration field, ValueHasher hasher, JsonHasher jsonHasher) {
@@ -36,6 +44,7 @@ final class FieldHasher {
     jsonValue = field.type() == FieldType.JSON ? new JsonDocument(hasher) : null;
     nameHash = hasher.hashName(field.name());
     isString = field.type() == FieldType.STRING;
+    ignoresRepeats = isString && projection.ignoresRepeatedStrings();
   }
 
   long getNameHash() {
@@ -45,6 +54,9 @@ final class FieldHasher {
   /** Hashes the values that a path has found. Returns 0 for an absent field. */
   long hashNodes(List<Node> nodes) {
     requireOneTtlValue(nodes.size() > 1);
+    boolean isMultiValued =
+        nodes.size() > 1 || (!nodes.isEmpty() && nodes.getFirst().kind == JsonDocument.Kind.ARRAY);
+    seenHashes = ignoresRepeats && isMultiValued ? new HashSet<>() : null;
     resetTermPosition();
     long sum = 0;
     for (int index = 0; index < nodes.size(); index++) {
@@ -79,7 +91,8 @@ final class FieldHasher {
 
   private long sumValues(Node node) {
     return switch (node.kind) {
-      case STRING -> isString ? bindName(node.hashString()) : hashNextString(node.getText());
+      case STRING ->
+          isString ? bindUnlessRepeated(node.hashString()) : hashNextString(node.getText());
       case LONG -> hashLong(node.longValue);
       case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
       case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
@@ -122,6 +135,10 @@ final class FieldHasher {
         ? ExpiringHashes.createHash(
             hasher.hashPair(nameHash, valueHash), ExpiringHashes.getExpiryCode(valueHash))
         : bindName(valueHash);
+  }
+
+  private long bindUnlessRepeated(long valueHash) {
+    return seenHashes == null || seenHashes.add(valueHash) ? bindName(valueHash) : 0;
   }
 
   private long bindName(long valueHash) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param nullEqualsAbsent whether a null value equals an absent one
  * @param ttl null if records never expire
  * @param distinguishesJsonNull whether {@link JsonNull#MARKER} differs from null
+ * @param ignoresRepeatedStrings whether each value of a string field counts once
  */
 public record Projection(
     @Nullable String filter,
@@ -32,7 +33,8 @@ public record Projection(
     List<FieldDeclaration> fields,
     boolean nullEqualsAbsent,
     @Nullable Ttl ttl,
-    boolean distinguishesJsonNull) {
+    boolean distinguishesJsonNull,
+    boolean ignoresRepeatedStrings) {
   public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
 
   private static final String ROW_VARIABLE_NAME = "row";
@@ -70,7 +72,7 @@ public record Projection(
       List<FieldDeclaration> fields,
       boolean nullEqualsAbsent,
       @Nullable Ttl ttl) {
-    this(filter, rows, fields, nullEqualsAbsent, ttl, false);
+    this(filter, rows, fields, nullEqualsAbsent, ttl, false, false);
   }
 
   public Projection(
@@ -92,13 +94,20 @@ public record Projection(
 
   /** Returns this projection for stores that all tell a JSON column's null from SQL NULL. */
   public Projection withDistinctJsonNull() {
-    return new Projection(filter, rows, fields, nullEqualsAbsent, ttl, true);
+    return new Projection(
+        filter, rows, fields, nullEqualsAbsent, ttl, true, ignoresRepeatedStrings);
+  }
+
+  /** Returns this projection for a store that keeps neither nulls nor repeated strings. */
+  public Projection withValueSets() {
+    return new Projection(filter, rows, fields, true, ttl, distinguishesJsonNull, true);
   }
 
   /** Returns a value that is equal in two processes only if they compute the same row hashes. */
   public long computeFingerprint(long seed) {
     HashStream64 stream = Hashing.xxh3_64(seed).hashStream().putInt(HASH_FORMAT_VERSION);
-    putAttributes(stream, filter, rows, nullEqualsAbsent, distinguishesJsonNull);
+    putAttributes(
+        stream, filter, rows, nullEqualsAbsent, distinguishesJsonNull, ignoresRepeatedStrings);
     for (FieldDeclaration field :
         fields.stream().sorted(Comparator.comparing(FieldDeclaration::name)).toList()) {
       putAttributes(stream, field.name(), field.type(), field.from());

@@ -28,6 +28,15 @@ public interface CopyConnector {
     return List.of();
   }
 
+  /**
+   * Returns whether the store keeps only the distinct strings of a field, and no nulls, as an
+   * inverted index does. A view with such a copy then ignores nulls and repeated strings on both
+   * sides.
+   */
+  default boolean storesValueSets() {
+    return false;
+  }
+
   /** Returns whether the connector writes {@link JsonNull#MARKER}. */
   default boolean distinguishesJsonNull() {
     return false;

@@ -24,6 +24,11 @@ public final class LuceneConnector implements CopyConnector {
     return new LuceneCopy(LuceneOptions.parseOptions(options, fields));
   }
 
+  @Override
+  public boolean storesValueSets() {
+    return true;
+  }
+
   private record LuceneCopy(LuceneOptions options) implements Copy {
     @Override
     public boolean needsLivenessSignal() {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.DoubleDocValuesField;
@@ -176,6 +177,31 @@ class LuceneReaderTest extends IndexTestBase {
          "double_bits": -2.5, "sorted": "a", "binary": "b", "stored": 8}
         """;
     assertThat(readRows()).containsExactly(projectRow(projection, 1, 5, json));
+  }
+
+  @Test
+  void matchesSourceWithNullsAndRepeatedStrings() throws IOException {
+    Projection projection =
+        new Projection(
+                null,
+                null,
+                Stream.of("terms", "stored", "unset")
+                    .map(name -> new FieldDeclaration(name, FieldType.STRING))
+                    .toList())
+            .withValueSets();
+    follower = createFollower(projection);
+    Document document = IndexFixture.createDocument(1, "key-1", 5);
+    for (String value : List.of("a", "b", "a")) {
+      document.add(new StringField("terms", value, Store.NO));
+      document.add(new StoredField("stored", value));
+    }
+    writer.addDocument(document);
+    writer.commit();
+    String json =
+        "{\"terms\": [\"a\", \"b\", null, \"a\"], \"stored\": [\"a\", \"b\", \"a\"], \"unset\": null}";
+    assertThat(readRows())
+        .containsExactly(projectRow(projection, 1, 5, json))
+        .doesNotContain(projectRow(projection, 1, 5, json.replace("b", "a")));
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,17 +27,11 @@ public record LuceneOptions(
     @Nullable String shardField,
     @Nullable String positionField,
     @Nullable String watermarkKey,
-    boolean isWatermarkNextToRead,
+    WatermarkValue watermarkValue,
     boolean usesDirectIo) {
   private static final String SHARD_PLACEHOLDER = "{shard}";
 
   public static LuceneOptions parseOptions(Options options, List<Field> fields) {
-    String watermarkValue = options.findString("watermark_value").orElse("last_applied");
-    if (!List.of("last_applied", "next_to_read").contains(watermarkValue)) {
-      throw new InvalidOptionException(
-          "watermark_value",
-          "watermark_value must be last_applied or next_to_read, but is '" + watermarkValue + "'");
-    }
     if (fields.isEmpty()) {
       throw new InvalidOptionException(
           "connector", "connector lucene requires a view whose projection declares fields");
@@ -47,7 +42,7 @@ public record LuceneOptions(
         options.findString("shard_field").orElse(null),
         options.findString("position_field").orElse(null),
         options.findString("watermark_key").orElse(null),
-        watermarkValue.equals("next_to_read"),
+        WatermarkValue.parseOption(options),
         options.findBoolean("scrub_direct_io").orElse(true));
   }
 
@@ -79,12 +74,11 @@ public record LuceneOptions(
   }
 
   private long parseWatermark(String key, String text) throws IOException {
-    try {
-      long value = Math.clamp(Long.parseLong(text.strip()), Positions.BEFORE_FIRST, Positions.MAX);
-      return Math.max(Positions.BEFORE_FIRST, isWatermarkNextToRead ? value - 1 : value);
-    } catch (NumberFormatException e) {
-      throw new IOException(
-          "commit user data '%s' must be a decimal position, but is '%s'".formatted(key, text), e);
-    }
+    return watermarkValue
+        .parseWatermark(text.strip())
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "commit user data '%s' must be a position, but is '%s'".formatted(key, text)));
   }
 }

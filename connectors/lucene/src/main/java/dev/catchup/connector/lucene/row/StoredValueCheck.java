@@ -103,11 +103,7 @@ public final class StoredValueCheck {
       IndexableField[] values = stored.getFields(column.name);
       if (values.length > 0) {
         column.storingDocuments.set(document);
-        long hash = 0;
-        for (IndexableField value : values) {
-          hash += column.valueHasher.hashStoredValue(value);
-        }
-        isEqual &= hash == column.indexedHashes[document];
+        isEqual &= column.valueHasher.hashStoredValues(values) == column.indexedHashes[document];
       }
     }
     return isEqual;

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.FieldType;
 import dev.catchup.spi.RowHasher;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
@@ -52,7 +55,7 @@ final class ValueFieldHasher {
         case NUMERIC, SORTED_NUMERIC -> hashNumericValues(reader, info);
         case SORTED, SORTED_SET -> hashSortedValues(DocValues.getSortedSet(reader, info.name));
         case BINARY -> hashBinaryValues(DocValues.getBinary(reader, info.name));
-        case NONE -> hashStoredValues(reader, info, range);
+        case NONE -> hashStoredFields(reader, info, range);
       }
     }
     if (range.size() == rowHashes.length) {
@@ -131,18 +134,24 @@ final class ValueFieldHasher {
     }
   }
 
-  private void hashStoredValues(SegmentReader reader, FieldInfo info, DocumentRange range)
+  private void hashStoredFields(SegmentReader reader, FieldInfo info, DocumentRange range)
       throws IOException {
     StoredFields storedFields = reader.getFieldsReader().getMergeInstance();
     Set<String> fieldNames = Set.of(info.name);
     for (int document = range.start(); document < range.end(); document++) {
-      for (IndexableField field : storedFields.document(document, fieldNames)) {
-        rowHashes[document] += hashStoredValue(field);
-      }
+      rowHashes[document] +=
+          hashStoredValues(storedFields.document(document, fieldNames).getFields(info.name));
     }
   }
 
-  long hashStoredValue(IndexableField field) {
+  /** Counts a repeated string once, as terms and sorted doc values do. */
+  long hashStoredValues(IndexableField[] values) {
+    LongStream hashes = Arrays.stream(values).mapToLong(this::hashStoredValue);
+    boolean isString = hasher.getFields().get(fieldIndex).type() == FieldType.STRING;
+    return (isString && values.length > 1 ? hashes.distinct() : hashes).sum();
+  }
+
+  private long hashStoredValue(IndexableField field) {
     Number number = field.numericValue();
 
     if (number != null) {
