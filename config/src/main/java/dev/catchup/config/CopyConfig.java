@@ -1,6 +1,7 @@
 package dev.catchup.config;
 
 import dev.catchup.spi.Copy;
+import dev.catchup.spi.ShardRule;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,17 @@ public record CopyConfig(
     String connector,
     @Nullable URI healthUrl,
     Copy copy,
-    String signature) {}
+    String signature,
+    @Nullable ShardRule shardRule,
+    boolean replicatesShardLogs) {
+  /** Describes a copy that assumes nothing about the source's shards. */
+  public CopyConfig(
+      String view,
+      ShardSet shards,
+      String connector,
+      @Nullable URI healthUrl,
+      Copy copy,
+      String signature) {
+    this(view, shards, connector, healthUrl, copy, signature, null, false);
+  }
+}

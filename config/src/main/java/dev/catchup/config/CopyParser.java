@@ -52,7 +52,9 @@ final class CopyParser {
         configured.connector(),
         healthUrl,
         configured.store(),
-        configured.signature());
+        configured.signature(),
+        storeParser.findShardRule(copy, configured).orElse(null),
+        storeParser.replicatesShardLogs(configured));
   }
 
   private ViewConfig getView(String name) {

@@ -4,6 +4,7 @@ import dev.catchup.config.SecretResolver.UnavailableSecretException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ShardRule;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
@@ -11,6 +12,7 @@ import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeMap;
@@ -58,6 +60,16 @@ final class StoreParser {
 
   boolean distinguishesJsonNull(CopyConfig copy) {
     return Objects.requireNonNull(copyConnectors.get(copy.connector())).distinguishesJsonNull();
+  }
+
+  Optional<ShardRule> findShardRule(YamlMapping mapping, ConfiguredStore<Copy> copy) {
+    YamlOptions options = new YamlOptions(mapping.getMappingOrEmpty("options"));
+    return options.readOptions(
+        Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule);
+  }
+
+  boolean replicatesShardLogs(ConfiguredStore<Copy> copy) {
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).replicatesShardLogs();
   }
 
   ConfiguredStore<Copy> parseCopy(

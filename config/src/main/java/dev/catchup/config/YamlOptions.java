@@ -25,12 +25,17 @@ final class YamlOptions implements Options {
     this.mapping = mapping;
   }
 
-  /** Runs {@code connector} on these options, and adds the location to its errors. */
+  /** Like {@link #readOptions}, and rejects each option that {@code connector} does not read. */
   <T> T configureConnector(Function<Options, T> connector) {
+    T store = readOptions(connector);
+    mapping.rejectUnknownKeys(requestedNames);
+    return store;
+  }
+
+  /** Runs {@code connector} on these options, and adds the location to its errors. */
+  <T> T readOptions(Function<Options, T> connector) {
     try {
-      T store = connector.apply(this);
-      mapping.rejectUnknownKeys(requestedNames);
-      return store;
+      return connector.apply(this);
     } catch (InvalidOptionException e) {
       throw locateError(e);
     }

@@ -1,6 +1,7 @@
 package dev.catchup.spi;
 
 import java.util.List;
+import java.util.Optional;
 
 /** Supports one kind of copy store; discovered with {@link java.util.ServiceLoader}. */
 public interface CopyConnector {
@@ -39,6 +40,16 @@ public interface CopyConnector {
 
   /** Returns whether the connector writes {@link JsonNull#MARKER}. */
   default boolean distinguishesJsonNull() {
+    return false;
+  }
+
+  /** Returns the rule by which the copy derives shards. It must read no secret option. */
+  default Optional<ShardRule> findShardRule(Options options) {
+    return Optional.empty();
+  }
+
+  /** Returns whether a shard of the copy is a replica of that shard's log, and of nothing else. */
+  default boolean replicatesShardLogs() {
     return false;
   }
 }

@@ -85,6 +85,12 @@ public interface SourceSink {
   void deleteAllRecords(int shard, long position, long commitTimeMillis);
 
   /**
+   * States that the history may have a deletion which is logged in another shard, so that a replica
+   * of this shard's log cannot reflect it. Repeated before each {@link #markSynchronized}.
+   */
+  default void markForeignDeletion(int shard) {}
+
+  /**
    * States that overwritten entries at or below {@code position} may not have been delivered, as
    * after a snapshot or a compacted part of the log. Follows the last entry that is affected, and
    * precedes the next {@link #markSynchronized}.

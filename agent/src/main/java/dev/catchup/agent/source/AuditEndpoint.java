@@ -75,7 +75,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
           Reason.CONFIGURATION_MISMATCH,
           "its projection or hash_seed differs from the copy agent's");
     }
-    Optional<Problem> stateProblem = findStateProblem(view, request.getView(), message);
+    Optional<Problem> stateProblem =
+        findStateProblem(view, request.getView(), message)
+            .or(() -> view.assumptions().findProblem(message.getShard(), shard));
     if (stateProblem.isPresent()) {
       return new Refusal(stateProblem.get());
     }

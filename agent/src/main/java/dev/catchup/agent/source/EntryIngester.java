@@ -159,6 +159,11 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void markForeignDeletion(int shard) {
+    addCall(shard, FollowedShard::markForeignDeletion);
+  }
+
+  @Override
   public void markCompacted(int shard, long position) {
     addCall(shard, target -> target.markCompacted(position));
   }

@@ -96,6 +96,7 @@ public final class FollowedShard {
   private final PathUsage pathUsage = new PathUsage();
   private RequiredPositions requiredPositions = new RequiredPositions();
   private boolean isCheckpointRequested;
+  private volatile boolean hasForeignDeletion;
 
   /** The history floor of the last checkpoint. */
   private long savedFloor = Positions.NONE;
@@ -117,6 +118,7 @@ public final class FollowedShard {
   public synchronized void beginHistory(SourceShard newState) {
     retainRequiredPositions(newState);
     replaceState(newState);
+    hasForeignDeletion = false;
     restoredPoint = null;
     synchronization = null;
     failure = null;
@@ -206,6 +208,12 @@ public final class FollowedShard {
   /** Adds a few consecutive entries, whose cache misses then overlap. */
   synchronized void appendEntries(List<ProjectedEntry> entries) {
     SourceShard target = getState();
+    if (hasForeignDeletion
+        && synchronization != null
+        && entries.getFirst().position() == synchronization.head()) {
+      // The deletion took this entry's position, which the sessions take for complete.
+      discardSessions(_ -> true);
+    }
     long[] keyHighs = new long[entries.size()];
     Arrays.setAll(keyHighs, index -> entries.get(index).key().high());
     target.prefetchKeys(keyHighs);
@@ -226,6 +234,14 @@ public final class FollowedShard {
 
   synchronized void deleteAllRecords(long position, long commitTimeMillis) {
     getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis, readClocks()));
+  }
+
+  void markForeignDeletion() {
+    hasForeignDeletion = true;
+  }
+
+  boolean hasForeignDeletion() {
+    return hasForeignDeletion;
   }
 
   public synchronized void markCompacted(long position) {

@@ -12,6 +12,7 @@ import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.Problem;
@@ -193,6 +194,10 @@ final class SourceReplica implements AutoCloseable {
                     .isUnresolved(path, shards.values().stream().map(FollowedShard::getPathUsage))
                 && shard.findResumePoint().isPresent();
     return shard.findUnknownColumn(paths).or(() -> paths.findUnresolvedPath(isUnresolved));
+  }
+
+  CopyAssumptions createAssumptions(List<CopyConfig> copies, int projection) {
+    return new CopyAssumptions(copies, projection, shards);
   }
 
   synchronized KeyId hashKey(byte[] key) {

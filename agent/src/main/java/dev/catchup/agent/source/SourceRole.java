@@ -7,6 +7,7 @@ import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.audit.ViewPolicy;
@@ -14,6 +15,7 @@ import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
 import dev.catchup.protocol.Transport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +28,8 @@ public final class SourceRole {
       SourceReplica replica,
       ViewPolicy policy,
       long projectionFingerprint,
-      SourcePaths sourcePaths) {}
+      SourcePaths sourcePaths,
+      CopyAssumptions assumptions) {}
 
   private final Transport transport;
   private final ThrottleEndpoint throttles;
@@ -78,7 +81,12 @@ public final class SourceRole {
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
       views.put(
           view.name(),
-          new AuditedView(replica, policy, fingerprint, new SourcePaths(view.projection())));
+          new AuditedView(
+              replica,
+              policy,
+              fingerprint,
+              new SourcePaths(view.projection()),
+              replica.createAssumptions(listCopies(cluster, view), policy.projection())));
     }
     viewsByName = views;
   }
@@ -102,6 +110,13 @@ public final class SourceRole {
 
   @Nullable SourceReplica findReplica() {
     return replica;
+  }
+
+  private static List<CopyConfig> listCopies(ClusterConfig cluster, ViewConfig view) {
+    return cluster.agents().stream()
+        .flatMap(agent -> agent.copies().stream())
+        .filter(copy -> copy.view().equals(view.name()))
+        .toList();
   }
 
   private boolean areAllViewsPaused() {

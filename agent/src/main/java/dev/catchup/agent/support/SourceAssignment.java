@@ -29,7 +29,12 @@ public final class SourceAssignment {
     agents = cluster.listSourceAgents();
     shardCount = cluster.source().shardCount();
     agentsPerShard = cluster.source().agentsPerShard();
-    keepsShardsTogether = cluster.source().hasCrossShardEntries();
+    // A key that contradicts a rule also affects the shard in which the copy puts it.
+    keepsShardsTogether =
+        cluster.source().hasCrossShardEntries()
+            || cluster.agents().stream()
+                .flatMap(agent -> agent.copies().stream())
+                .anyMatch(copy -> copy.shardRule() != null);
   }
 
   /** Returns the agents that follow a shard, the preferred one first. */

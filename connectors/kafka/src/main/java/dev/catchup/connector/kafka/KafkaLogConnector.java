@@ -25,4 +25,9 @@ public final class KafkaLogConnector implements CopyConnector {
         RecordFormat.parseOptions(options),
         new KafkaSettings(options));
   }
+
+  @Override
+  public boolean replicatesShardLogs() {
+    return true;
+  }
 }

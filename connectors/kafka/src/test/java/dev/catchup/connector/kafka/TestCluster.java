@@ -179,13 +179,19 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private Process startJava(int id, String... arguments) throws IOException {
+    return startJava(
+        directory.resolve(id + ".log"), System.getProperty("java.class.path"), arguments);
+  }
+
+  /** Runs a main class in a child process. */
+  public static Process startJava(Path logFile, String classPath, String... arguments)
+      throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    List<String> command =
-        new ArrayList<>(List.of(java, "-Xmx1g", "-cp", System.getProperty("java.class.path")));
+    List<String> command = new ArrayList<>(List.of(java, "-Xmx1g", "-cp", classPath));
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(directory.resolve(id + ".log").toFile())
+        .redirectOutput(logFile.toFile())
         .start();
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ShardRule;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyTemplate the serialized record key, with a placeholder for the document's ID
  */
-record KafkaPartitioner(String keyTemplate, int partitionCount) {
+record KafkaPartitioner(String keyTemplate, int partitionCount) implements ShardRule {
   private static final String ID_PLACEHOLDER = "{_id}";
   private static final int KAFKA_SEED = 0x9747b28c;
 
@@ -37,5 +38,17 @@ record KafkaPartitioner(String keyTemplate, int partitionCount) {
   int computePartition(String id) {
     byte[] key = keyTemplate.replace(ID_PLACEHOLDER, id).getBytes(UTF_8);
     return (MurmurHash2.hash32(key, key.length, KAFKA_SEED) & Integer.MAX_VALUE) % partitionCount;
+  }
+
+  @Override
+  public int computeShard(byte[] key) {
+    return computePartition(new String(key, UTF_8));
+  }
+
+  @Override
+  public String describeRule() {
+    return ("partition_count %d and partition_key '%s'. Set partition_key to the exact bytes of a Kafka key, with {_id} for the ID,"
+            + " or use shard_field. If partitions were added, write a tombstone to each moved key's old partition, and then its record again")
+        .formatted(partitionCount, keyTemplate);
   }
 }

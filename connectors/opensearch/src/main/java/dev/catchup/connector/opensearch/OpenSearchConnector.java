@@ -13,9 +13,11 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardRule;
 import dev.catchup.spi.ViewDefinition;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Audits an OpenSearch index. */
@@ -26,6 +28,11 @@ public final class OpenSearchConnector implements CopyConnector {
   @Override
   public String getName() {
     return "opensearch";
+  }
+
+  @Override
+  public Optional<ShardRule> findShardRule(Options options) {
+    return Optional.ofNullable(KafkaPartitioner.parseOptions(options));
   }
 
   @Override

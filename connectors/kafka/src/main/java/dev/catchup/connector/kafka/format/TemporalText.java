@@ -31,6 +31,9 @@ final class TemporalText {
 
   private static final int MIN_YEAR = -4713;
 
+  /** Before release 3.7, Debezium's day count of the positive infinity overflows to this date. */
+  private static final LocalDate OVERFLOWED_INFINITY_DATE = LocalDate.of(-5_877_611, 6, 21);
+
   private static final Pattern ISO_TIME =
       Pattern.compile("(\\d+):(\\d\\d)(?::(\\d\\d(?:\\.\\d+)?))?(Z|[+-][\\d:]+)?");
   private static final Pattern ISO_INTERVAL = Pattern.compile("(-?P[^T]*)T(.+)");
@@ -109,7 +112,10 @@ final class TemporalText {
   }
 
   private static String formatEpoch(long count, ChronoUnit unit) {
-    if (count >= POSITIVE_INFINITY_COUNT || count <= NEGATIVE_INFINITY_COUNT) {
+    // For a column of milliseconds, Debezium may divide the count as if it were microseconds.
+    boolean isDividedInfinity =
+        unit == ChronoUnit.MILLIS && count == POSITIVE_INFINITY_COUNT / 1000;
+    if (isDividedInfinity || count >= POSITIVE_INFINITY_COUNT || count <= NEGATIVE_INFINITY_COUNT) {
       return count > 0 ? "infinity" : "-infinity";
     }
     return formatTimestamp(Instant.EPOCH.plus(count, unit), "");
@@ -130,6 +136,9 @@ final class TemporalText {
 
   private static String formatDate(LocalDate date, String timeSuffix) {
     int year = date.getYear();
+    if (date.equals(OVERFLOWED_INFINITY_DATE)) {
+      return "infinity";
+    }
     if (year > MAX_YEAR || year < MIN_YEAR) {
       return year > 0 ? "infinity" : "-infinity";
     }

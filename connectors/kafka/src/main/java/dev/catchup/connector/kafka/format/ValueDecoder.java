@@ -10,8 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.MissingNode;
@@ -25,6 +28,15 @@ import tools.jackson.databind.util.RawValue;
 final class ValueDecoder {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final String DEBEZIUM_DATA = "io.debezium.data.";
+
+  private static final JsonMapper VALIDATOR =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(400).build())
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   private final boolean isEnabled;
 
@@ -91,6 +103,11 @@ final class ValueDecoder {
       case "bytes" -> {
         return NODES.stringNode(formatBytes(payload.binaryValue()));
       }
+      case "boolean" -> {
+        boolean isBit =
+            value.getParameter("__debezium.source.column.type").asString("").equals("BIT");
+        return isBit ? NODES.stringNode(payload.booleanValue() ? "1" : "0") : payload;
+      }
       case "float", "double" -> {
         return NumberText.decodeFloat(payload, schema.get("type").asString().equals("float"));
       }
@@ -140,15 +157,20 @@ final class ValueDecoder {
     return entries;
   }
 
-  /** Keeps the text, as the PostgreSQL connector does: a {@code json} may repeat a member. */
+  /**
+   * Keeps the text, since a {@code json} may repeat a member. As in the PostgreSQL connector, text
+   * that exceeds the limits of the projections' parser is a string.
+   */
   private static JsonNode decodeJson(JsonNode payload) {
     String text = payload.stringValue();
-    try (JsonParser parser = MessageParser.JSON.createParser(text)) {
-      if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
-        throw new IllegalArgumentException("the text is not one JSON value");
-      }
+    try {
+      JsonNode value = VALIDATOR.readTree(text);
+      return value.isMissingNode()
+          ? payload
+          : NODES.rawValueNode(new RawValue(value.isNull() ? JsonNull.MARKER : text));
+    } catch (JacksonException | NumberFormatException _) {
+      return payload;
     }
-    return NODES.rawValueNode(new RawValue(text.strip().equals("null") ? JsonNull.MARKER : text));
   }
 
   /** The bytes are little-endian. Without a declared length, Debezium drops leading zeros. */
@@ -158,7 +180,7 @@ final class ValueDecoder {
     if (isDeclared && length > NumberText.MAX_SCALE * 1024) {
       throw new IllegalArgumentException("length exceeds the limit of PostgreSQL: " + length);
     }
-    int bitCount = Math.max(bits.length(), isDeclared ? length : Math.min(bytes.length, 1));
+    int bitCount = Math.max(bits.length(), isDeclared ? length : 0);
     StringBuilder text = new StringBuilder(bitCount);
     for (int index = bitCount - 1; index >= 0; index--) {
       text.append(bits.get(index) ? '1' : '0');

@@ -24,6 +24,10 @@ final class TableTruncations {
     }
   }
 
+  boolean isEmpty() {
+    return truncations.isEmpty();
+  }
+
   /** Returns {@link EventOrder#START} if there is no truncation. */
   EventOrder findLast() {
     return truncations.isEmpty() ? EventOrder.START : truncations.getLast();

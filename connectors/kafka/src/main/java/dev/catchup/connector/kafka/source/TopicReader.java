@@ -31,6 +31,7 @@ final class TopicReader implements AutoCloseable {
   private final TopicWatcher watcher;
   private final Completions completions;
   private final BatchClient batchClient;
+  private final TableTruncations truncations = new TableTruncations();
   private final RecordFetcher recordFetcher;
   private final PartitionFetcher fetcher;
   private final HeadRequests headRequests;
@@ -51,7 +52,6 @@ final class TopicReader implements AutoCloseable {
     batchClient = settings.createBatchClient(clientId);
     recordFetcher = new RecordFetcher(settings, clientId);
     Consumer<byte[], byte[]> consumer = settings.createConsumer(clientId);
-    TableTruncations truncations = new TableTruncations();
     logs =
         shards.stream()
             .map(
@@ -155,6 +155,11 @@ final class TopicReader implements AutoCloseable {
     }
     boolean needsCheck = false;
     for (PartitionLog log : logs) {
+      if (snapshot.description().partitions().size() > 1
+          && log.canReportHead(snapshot.requestedNanos())
+          && !truncations.isEmpty()) {
+        sink.markForeignDeletion(log.getPartition().partition());
+      }
       log.reportHead(snapshot.requestedNanos(), sink);
       needsCheck |= log.isAtHead();
     }

@@ -44,6 +44,7 @@ class KafkaLogContractTest extends CopyConnectorContract {
           Capability.STORED_POSITIONS,
           Capability.STORE_REPLACEMENT,
           Capability.INCREMENTAL_RESUME,
+          Capability.RECORD_READS,
           Capability.BIT_FLIPS);
     }
 

@@ -1,0 +1,269 @@
+package dev.catchup.integration;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.kafka.TestAuditor;
+import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.connector.postgresql.TestServer;
+import dev.catchup.connector.postgresql.TypeTable;
+import dev.catchup.connector.postgresql.TypeTable.TypedColumn;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** PostgreSQL, Debezium, Kafka Connect and Debezium's JDBC sink, with a column of every type. */
+class DebeziumPipelineTest {
+  private static final int FIRST_DAMAGED_ID = 1000;
+
+  /** The sink cannot write these columns; it would need PostGIS for the first. */
+  private static final Set<String> UNWRITABLE_COLUMNS =
+      Set.of(
+          "c_point",
+          "c_numeric_array",
+          "c_date_array",
+          "c_timestamptz_array",
+          "c_bytea_array",
+          "c_enum_array");
+
+  /** The sink stops at these values, or stores others in their place. */
+  private static final Map<String, String> UNWRITABLE_VALUES =
+      Map.of(
+          "c_time", "24:00",
+          "c_real", "NaN|.*Infinity",
+          "c_double", "NaN|.*Infinity",
+          "c_double_array", ".*NaN.*",
+          "c_timestamp", ".*infinity|294276.*",
+          "c_timestamp_millis", ".*infinity",
+          "c_date", ".*infinity");
+
+  private static TestCluster kafka;
+  private static TestServer postgres;
+  private static ConnectWorker worker;
+  private static Admin admin;
+
+  @TempDir private Path directory;
+
+  /** The source table, and the prefix of every other name in a test. */
+  private String name;
+
+  @BeforeAll
+  static void startServers(@TempDir Path serverDirectory) throws Exception {
+    kafka = new TestCluster(serverDirectory, 1);
+    worker = new ConnectWorker(serverDirectory, kafka.getBootstrapServers());
+    postgres = TestServer.startPrimary();
+    postgres.executeSql(TypeTable.CREATE_TYPES, "CREATE PUBLICATION everything FOR ALL TABLES");
+    admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()));
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    admin.close(Duration.ZERO);
+    worker.close();
+    postgres.close();
+    kafka.close();
+  }
+
+  @Test
+  void acceptsEdgeValuesAndNamesDamageToEachColumn() throws Exception {
+    name = "types";
+    // Without the source's type names, the sink would write these two as boolean and json.
+    List<TypedColumn> columns = listColumns(Set.of("c_bit_one", "c_hstore", "c_domain_array"));
+    TypeTable table = new TypeTable(name, columns);
+    TypeTable sinkTable = new TypeTable("types_sink", columns);
+    postgres.executeSql(
+        "CREATE TABLE types (" + table.formatColumnDefinitions() + ")",
+        "CREATE TABLE types_sink (LIKE types INCLUDING ALL)",
+        table.formatInsertEdgeRows(0));
+    try (TestAuditor auditor = startPipeline("", "", "")) {
+      // The snapshot delivered the rows above, and the stream delivers these.
+      postgres.executeSql(
+          table.formatInsertEdgeRows(100), table.formatInsertOrdinaryRows(FIRST_DAMAGED_ID));
+      waitUntilCaughtUp(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+
+      postgres.executeSql(
+          sinkTable.formatDamage(FIRST_DAMAGED_ID),
+          "UPDATE types_sink SET c_jsonb = to_jsonb(c_jsonb::text) WHERE id = 1",
+          "UPDATE types_sink SET c_jsonb = NULL WHERE id = 3");
+      auditor.waitForStatus(
+          "sink",
+          0,
+          "MISSING",
+          verdict ->
+              verdict
+                      .get("findings")
+                      .valueStream()
+                      .mapToLong(finding -> finding.get("record_count").asLong())
+                      .sum()
+                  == columns.size() + 2);
+    }
+  }
+
+  @Test
+  void acceptsFlattenedEventsInOtherHandlingModes() throws Exception {
+    name = "modes";
+    // The sink would round a numeric to a double, and write an hstore's NULL as text.
+    List<TypedColumn> columns =
+        listColumns(Set.of("c_numeric", "c_hstore", "c_domain_array")).stream()
+            .map(
+                column ->
+                    new TypedColumn(column.name(), column.type(), column.values().subList(0, 2)))
+            .toList();
+    TypeTable table = new TypeTable(name, columns);
+    postgres.executeSql(
+        "CREATE TABLE modes (" + table.formatColumnDefinitions() + ")",
+        table.formatInsertEdgeRows(0));
+    String sourceProperties =
+        """
+        transforms=flatten
+        transforms.flatten.type=io.debezium.transforms.ExtractNewRecordState
+        time.precision.mode=connect
+        column.propagate.source.type=.*c_bit_one
+        value.converter=org.apache.kafka.connect.json.JsonConverter
+        value.converter.decimal.format=NUMERIC
+        """;
+    try (TestAuditor auditor = startPipeline(sourceProperties, "schema.evolution=basic", "")) {
+      postgres.executeSql(table.formatInsertEdgeRows(100), "DELETE FROM modes WHERE id = 2");
+      waitUntilCaughtUp(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+      postgres.executeSql("UPDATE modes_sink SET c_date = c_date + 1 WHERE id = 101");
+      auditor.waitForFinding("sink", "corrupt", "101");
+    }
+  }
+
+  @Test
+  void namesStoredToastPlaceholderUnderCompositeKey() throws Exception {
+    name = "toast";
+    postgres.executeSql(
+        "CREATE TABLE toast (day date, tag text, counter int, body text STORAGE EXTERNAL, PRIMARY KEY (day, tag))",
+        "INSERT INTO toast VALUES ('2027-01-07', '123e4567,', 0, repeat('x', 10000))");
+    try (TestAuditor auditor =
+        startPipeline("", "schema.evolution=basic", "key_columns: [day, tag],")) {
+      postgres.executeSql("UPDATE toast SET counter = 1", "UPDATE toast SET counter = 2");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> postgres.queryLong("SELECT counter FROM toast_sink") == 2);
+      auditor.waitForFinding("sink", "corrupt", "2027-01-07,123e4567\\,");
+      postgres.executeSql("UPDATE toast_sink SET body = repeat('x', 10000)");
+      auditor.waitForVerdict("sink", "CAUGHT_UP", 2);
+    }
+  }
+
+  private static List<TypedColumn> listColumns(Set<String> excludedNames) {
+    return TypeTable.listAllColumns().stream()
+        .filter(
+            column ->
+                !UNWRITABLE_COLUMNS.contains(column.name())
+                    && !excludedNames.contains(column.name()))
+        .map(
+            column ->
+                new TypedColumn(
+                    column.name(),
+                    column.type(),
+                    column.values().stream()
+                        .filter(
+                            value ->
+                                !value.matches(
+                                    UNWRITABLE_VALUES.getOrDefault(column.name(), "(?!)")))
+                        .toList()))
+        .toList();
+  }
+
+  private String getTopic() {
+    return name + ".public." + name;
+  }
+
+  /** Returns once the rows of the source table are in the sink, and verified. */
+  private TestAuditor startPipeline(
+      String sourceProperties, String sinkProperties, String sourceOptions) throws Exception {
+    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
+    worker.createConnector(
+        name + "-source",
+        """
+        connector.class=io.debezium.connector.postgresql.PostgresConnector
+        database.hostname=127.0.0.1
+        database.port=%s
+        database.user=postgres
+        database.password=unused
+        database.dbname=postgres
+        plugin.name=pgoutput
+        publication.name=everything
+        table.include.list=public.%2$s
+        slot.name=%2$s
+        topic.prefix=%2$s
+        """
+                .formatted(postgres.getAddress().split(":")[1], name)
+            + sourceProperties);
+    worker.createConnector(
+        name,
+        """
+        connector.class=io.debezium.connector.jdbc.JdbcSinkConnector
+        connection.url=%s&stringtype=unspecified
+        connection.username=postgres
+        connection.password=unused
+        topics=%s
+        collection.name.format=%s_sink
+        insert.mode=upsert
+        primary.key.mode=record_key
+        delete.enabled=true
+        """
+                .formatted(postgres.getUrl(), getTopic(), name)
+            + sinkProperties);
+    waitForSinkRows();
+    String topicOptions =
+        "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
+    TestAuditor auditor =
+        new TestAuditor(
+            directory,
+            "{connector: kafka, options: {format: debezium, %s %s}}"
+                .formatted(sourceOptions, topicOptions),
+            "{sink: {watermark: contiguous, projection: {null_equals_absent: true}}}",
+            """
+            [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
+              watermark_source: {connector: kafka, options: {group: connect-%2$s, %s}}}]
+            """
+                .formatted(postgres.getUrl(), name, topicOptions));
+    try {
+      waitUntilCaughtUp(auditor);
+      return auditor;
+    } catch (Exception | AssertionError e) {
+      auditor.close();
+      throw e;
+    }
+  }
+
+  private void waitForSinkRows() {
+    String query =
+        "SELECT (SELECT count(*) FROM %s) - (SELECT count(*) FROM %1$s_sink)".formatted(name);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .failFast(worker::assertNoFailedTask)
+        .until(() -> postgres.queryLong(query) == 0);
+  }
+
+  private void waitUntilCaughtUp(TestAuditor auditor) throws Exception {
+    waitForSinkRows();
+    TopicPartition partition = new TopicPartition(getTopic(), 0);
+    long head =
+        admin
+                .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
+                .get()
+                .offset()
+            - 1;
+    auditor.waitForStatus(
+        "sink", 0, "CAUGHT_UP", verdict -> verdict.get("verified_position").asLong() >= head);
+  }
+}
