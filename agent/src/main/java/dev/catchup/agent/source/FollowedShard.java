@@ -212,7 +212,7 @@ public final class FollowedShard {
         && synchronization != null
         && entries.getFirst().position() == synchronization.head()) {
       // The deletion took this entry's position, which the sessions take for complete.
-      discardSessions(_ -> true);
+      Set.copyOf(sessions.keySet()).forEach(this::discardSession);
     }
     long[] keyHighs = new long[entries.size()];
     Arrays.setAll(keyHighs, index -> entries.get(index).key().high());

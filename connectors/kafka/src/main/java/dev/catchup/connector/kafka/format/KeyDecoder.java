@@ -9,20 +9,24 @@ import dev.catchup.spi.Options;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
 /** Turns the key of a Kafka record into the ID that a sink gives the row. Thread-safe. */
 public final class KeyDecoder {
+
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d{1,999}(\\.\\d{1,999})?");
 
   private final MessageParser parser;
   private final ValueDecoder values;
@@ -73,18 +77,9 @@ public final class KeyDecoder {
 
   private String normalizeKey(String typedKey, Map<String, Message> sampleColumns)
       throws UndecodableException {
-    Map<String, String> typedColumns = new HashMap<>();
-    Message object = parseJsonKey(typedKey.getBytes(UTF_8));
-    if (object != null && object.payload().isObject()) {
-      object.payload().forEachEntry((name, value) -> typedColumns.put(name, formatValue(value)));
-    } else if (template != null) {
+    Map<String, String> typedColumns = splitKey(typedKey, sampleColumns.keySet());
+    if (typedColumns.isEmpty() && template != null) {
       return typedKey;
-    } else {
-      List<String> names = keyColumns.isEmpty() ? List.copyOf(sampleColumns.keySet()) : keyColumns;
-      List<String> parts = names.size() == 1 ? List.of(typedKey) : splitColumns(typedKey);
-      for (int index = 0; parts.size() == names.size() && index < names.size(); index++) {
-        typedColumns.put(names.get(index), parts.get(index));
-      }
     }
     if (typedColumns.isEmpty()
         || (!hasDeclaredColumns() && !typedColumns.keySet().equals(sampleColumns.keySet()))) {
@@ -139,20 +134,43 @@ public final class KeyDecoder {
     return columns;
   }
 
+  /** Returns the text of each column of an ID; empty if it has none, or a template made it. */
+  public List<Map<String, String>> splitKeys(List<String> keys, byte[] sampleKey)
+      throws IOException {
+    try {
+      Message sample = parseKey(sampleKey);
+      Set<String> names = sample == null ? Set.of() : sample.listFields().keySet();
+      return keys.stream().map(key -> splitKey(key, names)).toList();
+    } catch (UndecodableException e) {
+      throw new IOException("cannot decode a key: " + e.getReason(), e);
+    }
+  }
+
+  private Map<String, String> splitKey(String key, Set<String> sampleNames) {
+    Map<String, String> columns = new LinkedHashMap<>();
+    Message object = parseJsonKey(key.getBytes(UTF_8));
+    if (object != null && object.payload().isObject()) {
+      object.payload().forEachEntry((name, value) -> columns.put(name, formatValue(value)));
+    } else if (template == null) {
+      List<String> names = keyColumns.isEmpty() ? List.copyOf(sampleNames) : keyColumns;
+      List<String> parts = names.size() == 1 ? List.of(key) : splitColumns(key);
+      for (int index = 0; parts.size() == names.size() && index < names.size(); index++) {
+        columns.put(names.get(index), parts.get(index));
+      }
+    }
+    return columns;
+  }
+
   private JsonNode parseTypedValue(String name, String text, Message sample)
       throws UndecodableException {
     if (values.decodeValue(name, sample).isNumber()) {
-      JsonNode number =
-          text.strip().matches("[+-]?\\d{1,999}(\\.\\d{1,999})?")
-              ? MessageParser.JSON.getNodeFactory().numberNode(new BigDecimal(text.strip()))
-              : null;
-      if (number == null) {
+      if (!NUMBER.matcher(text.strip()).matches()) {
         throw new UndecodableException("the key column '" + name + "' is a number");
       }
-      return number;
+      return JsonNodeFactory.instance.numberNode(new BigDecimal(text.strip()));
     }
     return sample.payload().isBoolean()
-        ? MessageParser.JSON.getNodeFactory().booleanNode(text.regionMatches(true, 0, "t", 0, 1))
+        ? JsonNodeFactory.instance.booleanNode(text.regionMatches(true, 0, "t", 0, 1))
         : StringNode.valueOf(
             sample.getTypeName().equals("io.debezium.data.Uuid")
                 ? text.strip().toLowerCase(Locale.ROOT)

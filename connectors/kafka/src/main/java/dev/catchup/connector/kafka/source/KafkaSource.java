@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A topic whose partition N is shard N. */
 public record KafkaSource(KafkaSettings settings, RecordFormat format, int shardCount)
@@ -57,26 +58,25 @@ public record KafkaSource(KafkaSettings settings, RecordFormat format, int shard
   @Override
   public byte[] normalizeKey(String typedKey) throws IOException {
     KeyDecoder decoder = format.getKeyDecoder();
-    if (decoder == null) {
-      return typedKey.getBytes(UTF_8);
-    }
-    try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
-      byte[] sampleKey = fetcher.findSampleKey();
-      return sampleKey == null
-          ? typedKey.getBytes(UTF_8)
-          : decoder.normalizeKey(typedKey, sampleKey);
-    }
+    byte[] sampleKey = findSampleKey();
+    return decoder == null || sampleKey == null
+        ? typedKey.getBytes(UTF_8)
+        : decoder.normalizeKey(typedKey, sampleKey);
   }
 
   @Override
   public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
     KeyDecoder decoder = format.getKeyDecoder();
-    if (decoder == null) {
-      return Source.super.splitKeys(keys);
-    }
+    byte[] sampleKey = findSampleKey();
+    return decoder == null || sampleKey == null
+        ? Source.super.splitKeys(keys)
+        : decoder.splitKeys(keys, sampleKey);
+  }
+
+  /** Returns null if keys keep their bytes, or the topic has none. */
+  private byte @Nullable [] findSampleKey() throws IOException {
     try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
-      List<String> sampleNames = decoder.listColumnNames(fetcher.findSampleKey());
-      return keys.stream().map(key -> decoder.splitKey(key, sampleNames)).toList();
+      return format.getKeyDecoder() == null ? null : fetcher.findSampleKey();
     }
   }
 }
