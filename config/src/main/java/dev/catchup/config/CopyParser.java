@@ -38,7 +38,10 @@ final class CopyParser {
     registerOwnership(copy, view.name(), new Ownership(shards, agentName, node.lineNumber()));
     ViewDefinition definition =
         new ViewDefinition(
-            view.projection().getFields(), view.projection().rows() != null, sourceShardCount);
+            view.projection().getFields(),
+            view.projection().rows() != null,
+            sourceShardCount,
+            shards.size());
     ConfiguredStore<Copy> configured = storeParser.parseCopy(copy, definition, requiresSecrets);
     URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
     if (healthUrl == null && configured.store().needsLivenessSignal()) {

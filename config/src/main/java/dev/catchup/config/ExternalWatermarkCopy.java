@@ -8,6 +8,7 @@ import dev.catchup.spi.CopySink;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.WatermarkSource;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -120,6 +121,11 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     @Override
     public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
       storeReader.listKeys(shard, consumer);
+    }
+
+    @Override
+    public void setSourceSchema(SourceSchema schema) {
+      storeReader.setSourceSchema(schema);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class CompiledProjection {
     }
     long documentHash =
         holdsWholeDocuments()
-            ? jsonHasher.hashObject(document, null)
+            ? jsonHasher.hashDocument(document, null)
             : sumFields(documentFields, document);
     for (int index = 0; index < rows.size(); index++) {
       rowHashes[index] = documentHash + sumFields(rowFields, rows.get(index));

@@ -2,6 +2,7 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.spi.SourceSchema;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,6 +18,7 @@ final class FieldNames {
   static Set<String> listUnreadMembers(Node object, Collection<String> readPaths) {
     Set<String> unreadPaths = new HashSet<>();
     collectUnreadMembers(object, "", readPaths, unreadPaths);
+    unreadPaths.remove(SourceSchema.INITIAL_VALUES_MEMBER);
     return unreadPaths;
   }
 

@@ -22,6 +22,7 @@ public final class SourcePaths {
 
   private final List<SourcePath> paths = new ArrayList<>();
   private final boolean readsAllMembers;
+  private final boolean readsAllInitialValues;
 
   public SourcePaths(Projection projection) {
     boolean hasOpenFilter = false;
@@ -47,11 +48,18 @@ public final class SourcePaths {
               "declare the field with 'optional: true'"));
     }
     readsAllMembers = hasOpenFilter || projection.fields().isEmpty();
+    readsAllInitialValues =
+        hasOpenFilter || (readsAllMembers && !projection.distinguishesJsonNull());
   }
 
   /** Returns whether the rows of a document can depend on its top-level member {@code name}. */
   public boolean readsMember(String name) {
     return readsAllMembers || paths.stream().anyMatch(path -> path.startsWithMember(name));
+  }
+
+  /** Returns whether adding the column {@code name} can change the rows of existing records. */
+  public boolean readsInitialValue(String name) {
+    return readsAllInitialValues || paths.stream().anyMatch(path -> path.startsWithMember(name));
   }
 
   /** Describes a path that starts with none of the columns of a source that has a schema. */

@@ -49,7 +49,7 @@ final class StoredJsonHasher implements JsonRowHasher {
       position = parsePosition(positionMember);
       return new JsonRow(
           projection.fields().isEmpty()
-              ? jsonHasher.hashObject(row, positionMember)
+              ? jsonHasher.hashDocument(row, positionMember)
               : sumFields(row),
           position);
     } catch (InvalidValueException e) {

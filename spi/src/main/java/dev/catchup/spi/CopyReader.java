@@ -31,6 +31,13 @@ public interface CopyReader extends Closeable {
   void readChanges(CopySink sink) throws IOException;
 
   /**
+   * States the columns of a source that is a table. The rows that the next {@link #readChanges}
+   * leaves must be hashed accordingly; no verdict comes from rows that were read under another
+   * schema. The first call may follow the first read.
+   */
+  default void setSourceSchema(SourceSchema schema) {}
+
+  /**
    * Returns whether the last {@link #readChanges} reflected every write that the store acknowledged
    * before {@code nanos}. A store that delays the visibility of writes overrides this, so that an
    * external watermark is withheld until its writes are visible.

@@ -70,4 +70,13 @@ public interface Source extends Checkable {
       throws IOException {
     return openReader(readerName, shards, resumePoints);
   }
+
+  /**
+   * Frees what the store keeps for a closed reader from {@link #openDurableReader}.
+   *
+   * @return what was dropped, for the operator; empty if the store kept nothing
+   */
+  default Optional<String> dropDurableReader(String readerName) throws IOException {
+    return Optional.empty();
+  }
 }

@@ -45,10 +45,32 @@ public interface SourceSink {
    *
    * @param memberNames the only top-level members that a document has from now on
    * @param changedMemberNames the members whose values the change altered in existing records
-   *     without an entry, as by a drop, a rename (both names) or an addition with a default. The
-   *     sink reads the projections of these members again, with another reader
+   *     without an entry, as by a drop or a rename (both names). The sink reads the projections of
+   *     these members again, with another reader
    */
   default void updateSchema(int shard, Set<String> memberNames, Set<String> changedMemberNames) {}
+
+  /**
+   * Like {@link #updateSchema}, for columns that were added with the initial values which {@link
+   * SourceSchema#INITIAL_VALUES_MEMBER} states.
+   */
+  default void addMembers(int shard, Set<String> memberNames, Set<String> addedMemberNames) {
+    updateSchema(shard, memberNames, addedMemberNames);
+  }
+
+  /**
+   * Describes a source that is a table to the readers of its copies. Follows {@link #beginSnapshot}
+   * and {@link #updateSchema}. All shards must have the same schema.
+   */
+  default void setSchema(int shard, SourceSchema schema) {}
+
+  /**
+   * Returns whether {@code document} is the latest delivered version of {@code key}, as far as the
+   * views tell. A reader that has resumed asks this to find changes that its log did not carry.
+   */
+  default boolean containsRecord(int shard, byte[] key, byte[] document) {
+    return true;
+  }
 
   /**
    * States that the record which a snapshot has just delivered was last written at or below the

@@ -8,6 +8,12 @@ import java.util.List;
  * @param fields the declared fields; empty if the view holds whole documents
  * @param hasSeveralRowsPerRecord whether the projection declares {@code rows}
  * @param sourceShardCount the value of {@code source.shards}
+ * @param copyShardCount the number of shards that this copy holds
  */
 public record ViewDefinition(
-    List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount) {}
+    List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount, int copyShardCount) {
+  /** Describes a copy that holds every shard. */
+  public ViewDefinition(List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount) {
+    this(fields, hasSeveralRowsPerRecord, sourceShardCount, sourceShardCount);
+  }
+}

@@ -12,8 +12,10 @@ import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
+import dev.catchup.spi.SourceSchema;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -22,7 +24,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +59,7 @@ final class RoundBatch {
 
   private final AgentConfig sourceAgent;
   private final boolean isFlooded;
+  private @Nullable SourceSchema sourceSchema;
   private final Map<AuditedShard, CopyMessage> pendingMessages = new LinkedHashMap<>();
   private long byteCount;
 
@@ -84,6 +89,11 @@ final class RoundBatch {
       batch.byteCount += byteCount;
     }
     return batches;
+  }
+
+  /** Returns the source's schema if the rounds ended because the copy was read under another. */
+  Optional<SourceSchema> findSourceSchema() {
+    return Optional.ofNullable(sourceSchema);
   }
 
   boolean isFlooded() {
@@ -138,6 +148,9 @@ final class RoundBatch {
       if (!queries.containsKey(shard)) {
         pendingMessages.remove(shard);
       }
+    }
+    if (response.hasSourceSchema()) {
+      sourceSchema = SchemaCodec.decodeSchema(response.getSourceSchema());
     }
     return queries;
   }

@@ -253,9 +253,11 @@ final class StoreAuditor implements AutoCloseable {
         shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
+    AuditRequest header =
+        requestHeader.toBuilder().setSchemaFingerprint(reader.computeSchemaFingerprint()).build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
       Thread batchThread =
-          Thread.startVirtualThread(() -> runBatch(batch, readTime, deadlineNanos));
+          Thread.startVirtualThread(() -> runBatch(batch, header, readTime, deadlineNanos));
       if (!batch.isFlooded()) {
         awaitedThreads.add(batchThread);
       }
@@ -266,8 +268,10 @@ final class StoreAuditor implements AutoCloseable {
     }
   }
 
-  private void runBatch(RoundBatch batch, ReadTime readTime, long deadlineNanos) {
-    batch.runRounds(client, requestHeader, readTime);
+  private void runBatch(
+      RoundBatch batch, AuditRequest header, ReadTime readTime, long deadlineNanos) {
+    batch.runRounds(client, header, readTime);
+    batch.findSourceSchema().ifPresent(reader::receiveSchema);
     // These shards have missed a read, and their evidence is already old.
     if (!batch.isFlooded() && System.nanoTime() - deadlineNanos > 0) {
       thread.wakeUp();

@@ -2,9 +2,11 @@ package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,6 +31,11 @@ final class StoreReader {
   private final RecordReadQueue recordReads = new RecordReadQueue();
   private @Nullable CopyReader reader;
   private volatile @Nullable Scrubber scrubber;
+
+  /** The source's schema as a source agent last stated it, and as the last read used it. */
+  private volatile @Nullable SourceSchema receivedSchema;
+
+  private @Nullable SourceSchema appliedSchema;
 
   StoreReader(
       CopyConfig config,
@@ -56,12 +63,26 @@ final class StoreReader {
     if (reader == null) {
       reader = checkpoints.openReader(config, hasher);
     }
+    appliedSchema = receivedSchema;
+    if (appliedSchema != null) {
+      reader.setSourceSchema(appliedSchema);
+    }
     checkpoints.readChanges(reader);
     if (scrubber == null) {
       scrubber = new Scrubber(reader, schedule, scrubLimiter, firstScrubListener);
       scrubber.start();
     }
     return readTime;
+  }
+
+  /** Takes effect with the next read. May be called on any thread. */
+  void receiveSchema(SourceSchema schema) {
+    receivedSchema = schema;
+  }
+
+  /** Identifies the source's schema under which the indexes were read. */
+  long computeSchemaFingerprint() {
+    return SchemaCodec.computeFingerprint(appliedSchema);
   }
 
   Duration getReorderingWindow() {

@@ -65,6 +65,7 @@ public final class ProjectionSampler {
           new ProjectionSampler(new SourceSample(sourceReader, projection, cluster.hashSeed()));
       sampler.checkPaths(cluster.source().shardCount());
       try (CopyReader reader = openCopy(copy, shard, projection, cluster.hashSeed())) {
+        sampler.source.findSchema().ifPresent(reader::setSourceSchema);
         sampler.readCopy(reader, view.maxLag());
         return sampler.compareRecords(
             new FieldSample(projection, cluster.hashSeed(), reader, shard));

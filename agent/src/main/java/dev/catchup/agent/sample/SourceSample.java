@@ -6,6 +6,7 @@ import dev.catchup.projection.Projection;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,6 +46,7 @@ final class SourceSample implements SourceSink {
   private boolean isAtHead;
   private boolean hasOmittedRecords;
   private @Nullable IOException failure;
+  private @Nullable SourceSchema schema;
 
   SourceSample(SourceReader reader, Projection projection, long hashSeed) {
     this.reader = reader;
@@ -87,6 +89,15 @@ final class SourceSample implements SourceSink {
   Optional<String> findUnresolvedPath() {
     Map<String, Boolean> usage = projector.drainPathUsage();
     return paths.findUnresolvedPath(path -> !usage.getOrDefault(path, true));
+  }
+
+  Optional<SourceSchema> findSchema() {
+    return Optional.ofNullable(schema);
+  }
+
+  @Override
+  public void setSchema(int shard, SourceSchema newSchema) {
+    schema = newSchema;
   }
 
   @Override

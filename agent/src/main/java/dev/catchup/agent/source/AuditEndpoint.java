@@ -10,10 +10,12 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
 import dev.catchup.protocol.v1.CopyMessageProto;
+import dev.catchup.spi.SourceSchema;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -44,7 +46,8 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
           return;
         }
         response.addMessages(
-            AuditCodec.encodeSourceMessage(replyToMessage(request, message, arrivalNanos)));
+            AuditCodec.encodeSourceMessage(
+                replyUnderSchema(request, message, arrivalNanos, response)));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -53,6 +56,35 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     }
     observer.onNext(response.build());
     observer.onCompleted();
+  }
+
+  /** Answers with the source's schema, and ends the round, if the copy was read under another. */
+  private SourceMessage replyUnderSchema(
+      AuditRequest request,
+      CopyMessageProto message,
+      long arrivalNanos,
+      AuditResponse.Builder response)
+      throws InterruptedException {
+    AuditedView view = role.findView(request.getView());
+    FollowedShard shard = view == null ? null : view.replica().findShard(message.getShard());
+    if (shard == null
+        || !accessPolicy.permitsRound(
+            request.getAgentName(), request.getView(), message.getShard())) {
+      return replyToMessage(request, message, arrivalNanos);
+    }
+    long fingerprint = request.getSchemaFingerprint();
+    SourceMessage reply =
+        shard.findOtherSchema(fingerprint).isPresent()
+            ? new SourceMessage.Restart()
+            : replyToMessage(request, message, arrivalNanos);
+    // The schema can change while the round waits for the head.
+    Optional<SourceSchema> schema = shard.findOtherSchema(fingerprint);
+    if (schema.isEmpty()) {
+      return reply;
+    }
+    shard.discardSession(new SessionKey(request.getView(), request.getAgentName()));
+    response.setSourceSchema(SchemaCodec.encodeSchema(schema.get()));
+    return new SourceMessage.Restart();
   }
 
   private SourceMessage replyToMessage(

@@ -4,6 +4,8 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSink;
 import dev.catchup.spi.TransferResult;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   private final ShardRecovery recovery;
   private final OrderedPipeline<EntryProjector> pipeline;
   private @Nullable Duration compactionAge;
+
+  /** For the reader's own thread. */
+  private @Nullable EntryProjector readerProjector;
 
   /** The last entries, of {@code runShard}. They become one task, which locks the shard once. */
   private List<Entry> run = new ArrayList<>();
@@ -92,16 +98,32 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void updateSchema(int shard, Set<String> memberNames, Set<String> changedMemberNames) {
-    List<Integer> staleProjections =
-        IntStream.range(0, layout.projections().size())
-            .filter(
-                projection ->
-                    changedMemberNames.stream()
-                        .anyMatch(
-                            new SourcePaths(layout.projections().get(projection))::readsMember))
-            .boxed()
-            .toList();
-    addCall(shard, target -> target.updateSchema(memberNames, staleProjections));
+    changeMembers(
+        shard, memberNames, paths -> changedMemberNames.stream().anyMatch(paths::readsMember));
+  }
+
+  @Override
+  public void addMembers(int shard, Set<String> memberNames, Set<String> addedMemberNames) {
+    changeMembers(
+        shard, memberNames, paths -> addedMemberNames.stream().anyMatch(paths::readsInitialValue));
+  }
+
+  @Override
+  public void setSchema(int shard, SourceSchema schema) {
+    addCall(shard, target -> target.setSchema(schema));
+  }
+
+  @Override
+  public boolean containsRecord(int shard, byte[] key, byte[] document) {
+    awaitCalls();
+    if (readerProjector == null) {
+      readerProjector = new EntryProjector(layout.projections(), layout.hashSeed());
+    }
+    ProjectedEntry entry = readerProjector.projectEntry(shard, Positions.NONE, key, document, 0);
+    FollowedShard target = getShard(shard);
+    synchronized (target) {
+      return entry.matchesLatestVersion(target.getState());
+    }
   }
 
   @Override
@@ -192,6 +214,15 @@ final class EntryIngester implements SourceSink, AutoCloseable {
       compactionAge = minAge;
       shards.values().forEach(shard -> shard.setCompactionAge(minAge));
     }
+  }
+
+  private void changeMembers(int shard, Set<String> memberNames, Predicate<SourcePaths> isStale) {
+    List<Integer> staleProjections =
+        IntStream.range(0, layout.projections().size())
+            .filter(index -> isStale.test(new SourcePaths(layout.projections().get(index))))
+            .boxed()
+            .toList();
+    addCall(shard, target -> target.updateSchema(memberNames, staleProjections));
   }
 
   private void submitRun() {

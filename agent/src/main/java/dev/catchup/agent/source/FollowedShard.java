@@ -20,9 +20,11 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.projection.SourcePaths;
+import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -110,6 +112,8 @@ public final class FollowedShard {
   /** The top-level members of the source's documents; null if the source has no schema. */
   private volatile @Nullable Set<String> memberNames;
 
+  private volatile @Nullable SourceSchema schema;
+
   public FollowedShard(GapLimits limits, Environment environment) {
     this.environment = environment;
     this.limits = limits;
@@ -188,6 +192,16 @@ public final class FollowedShard {
   /** Describes a path that the source's schema lacks. */
   Optional<String> findUnknownColumn(SourcePaths paths) {
     return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
+  }
+
+  void setSchema(SourceSchema newSchema) {
+    schema = newSchema;
+  }
+
+  /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */
+  Optional<SourceSchema> findOtherSchema(long fingerprint) {
+    return Optional.ofNullable(schema)
+        .filter(present -> SchemaCodec.computeFingerprint(present) != fingerprint);
   }
 
   PathUsage getPathUsage() {

@@ -1,7 +1,11 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +21,17 @@ record ProjectedEntry(
     byte[] keyBytes,
     long @Nullable [] fingerprints,
     long commitTimeMillis,
-    Map<Integer, String> reasonsByProjection) {}
+    Map<Integer, String> reasonsByProjection) {
+
+  /** Compares the content with the key's latest version, in each projection that knows that. */
+  boolean matchesLatestVersion(SourceShard shard) {
+    long[] expected = Objects.requireNonNull(fingerprints, "a delete has no content");
+    return IntStream.range(0, expected.length)
+        .filter(shard::isProjectionBuilt)
+        .allMatch(
+            projection -> {
+              SourceVersion latest = shard.getLatestVersion(key, projection);
+              return latest.isUndecodable() || latest.fingerprint() == expected[projection];
+            });
+  }
+}

@@ -1,0 +1,51 @@
+package dev.catchup.protocol;
+
+import com.google.common.hash.Hashing;
+import dev.catchup.protocol.v1.SourceSchemaProto;
+import dev.catchup.spi.SourceSchema;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a source's schema to and from its message. */
+public final class SchemaCodec {
+  private SchemaCodec() {}
+
+  /** Returns 0 for no schema. Omits the position, which differs between two source agents. */
+  public static long computeFingerprint(@Nullable SourceSchema schema) {
+    if (schema == null) {
+      return 0;
+    }
+    byte[] message = encodeSchema(schema).toBuilder().clearPosition().build().toByteArray();
+    return Hashing.sha256().hashBytes(message).asLong();
+  }
+
+  public static SourceSchemaProto encodeSchema(SourceSchema schema) {
+    SourceSchemaProto.Builder message =
+        SourceSchemaProto.newBuilder()
+            .setStoreId(schema.storeId())
+            .setPosition(schema.position())
+            .addAllKeyNames(schema.keyNames())
+            .setInitialValues(schema.initialValues());
+    for (SourceSchema.Member member : schema.members()) {
+      message
+          .addMembersBuilder()
+          .setName(member.name())
+          .setType(member.type())
+          .setHasInitialValue(member.hasInitialValue());
+    }
+    return message.build();
+  }
+
+  public static SourceSchema decodeSchema(SourceSchemaProto message) {
+    return new SourceSchema(
+        message.getStoreId(),
+        message.getPosition(),
+        message.getMembersList().stream()
+            .map(
+                member ->
+                    new SourceSchema.Member(
+                        member.getName(), member.getType(), member.getHasInitialValue()))
+            .toList(),
+        message.getKeyNamesList(),
+        message.getInitialValues());
+  }
+}
