@@ -11,6 +11,7 @@ import dev.catchup.cli.client.WaitCommand;
 import dev.catchup.cli.server.AgentCommand;
 import dev.catchup.cli.server.CheckConfigCommand;
 import dev.catchup.cli.server.MonitorCommand;
+import dev.catchup.cli.server.ReleaseAgentCommand;
 import dev.catchup.cli.server.RestoreCommand;
 import dev.catchup.cli.server.RunCommand;
 import dev.catchup.cli.setup.InitCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestoreCommand.class,
       InitCommand.class,
       CheckConfigCommand.class,
+      ReleaseAgentCommand.class,
       RunCommand.class,
       MonitorCommand.class,
       AgentCommand.class,

@@ -1,26 +1,20 @@
 package dev.catchup.connector.postgresql;
 
-import dev.catchup.connector.postgresql.copy.PostgresCopyReader;
-import dev.catchup.connector.postgresql.copy.WatermarkSource;
-import dev.catchup.connector.postgresql.source.PostgresSourceReader;
-import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.copy.PostgresCopy;
+import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
-import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
-import java.io.IOException;
-import java.time.Duration;
+import dev.catchup.spi.ViewDefinition;
 import java.util.List;
 import java.util.Set;
 
 /** Reads one table of PostgreSQL 16 or later, as a source or as a copy. */
 public final class PostgresConnector implements SourceConnector, CopyConnector {
-  private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
-
   @Override
   public String getName() {
     return "postgresql";
@@ -44,11 +38,17 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
 
   @Override
   public Source configure(Options options) {
-    // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
-    TableLocation table = TableLocation.parseOptions(options, "primary");
-    Duration scrubPeriod = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
-    return (_, shards, resumePoints) ->
-        new PostgresSourceReader(table, shards, resumePoints, scrubPeriod);
+    return new PostgresSource(options);
+  }
+
+  @Override
+  public Source configure(Options options, int shardCount) {
+    if (shardCount != 1) {
+      throw new InvalidOptionException(
+          "table",
+          "a table is one shard, but source.shards is %d; set it to 1".formatted(shardCount));
+    }
+    return configure(options);
   }
 
   @Override
@@ -58,27 +58,23 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
-    return new PostgresCopy(
-        TableLocation.parseOptions(options, "any"),
-        WatermarkSource.parseOption(options),
-        options.findString("position_column").orElse(""));
+    return PostgresCopy.parseOptions(options, fields);
   }
 
-  /** A configured copy; {@code positionColumn} is empty if rows store no position. */
-  private record PostgresCopy(
-      TableLocation table, WatermarkSource watermarkSource, String positionColumn) implements Copy {
-    @Override
-    public boolean needsLivenessSignal() {
-      return false;
+  @Override
+  public Copy configure(Options options, ViewDefinition view) {
+    if (view.hasSeveralRowsPerRecord()) {
+      throw new InvalidOptionException(
+          "table",
+          "a table holds one row for each source key, so its view cannot have 'rows'; store the"
+              + " array in one column, and declare that as a field");
     }
-
-    @Override
-    public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-      if (shards.size() != 1) {
-        throw new IOException("a table holds one shard, but the copy lists " + shards.size());
-      }
-      return new PostgresCopyReader(
-          table, shards.iterator().next(), hasher, watermarkSource, positionColumn);
+    if (view.copyShardCount() != 1) {
+      throw new InvalidOptionException(
+          "table",
+          "a table holds one shard, but the copy lists %d; give each shard a table and a copy"
+              .formatted(view.copyShardCount()));
     }
+    return configure(options, view.fields());
   }
 }

@@ -6,12 +6,14 @@ import dev.catchup.connector.contract.Fuzzer;
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.PgOutputDecoder;
 import dev.catchup.connector.postgresql.table.Column;
+import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.table.ValueConversion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PgOutputFuzzTest {
@@ -19,12 +21,24 @@ class PgOutputFuzzTest {
   private static final int TEXT_OID = 25;
   private static final TableSchema SCHEMA =
       new TableSchema(
-          TABLE_OID,
           "t",
-          List.of(new Column("id", "id", TEXT_OID, -1, "textout", "")),
+          new Relations(TABLE_OID, Set.of((long) TABLE_OID), List.of(), false, false),
+          List.of(
+              new Column(
+                  1,
+                  "id",
+                  "id",
+                  "text",
+                  "textout",
+                  "",
+                  null,
+                  false,
+                  true,
+                  ValueConversion.IDENTITY)),
           List.of(0),
+          TableSchema.KeyConstraint.IMMEDIATE,
           "publication",
-          null);
+          "");
 
   @Test
   void survivesMutatedRelationAndUpdate() {
@@ -43,10 +57,10 @@ class PgOutputFuzzTest {
   }
 
   private static void decodeMessages(byte[] input) throws IOException {
-    PgOutputDecoder decoder = new PgOutputDecoder(SCHEMA);
+    PgOutputDecoder decoder = new PgOutputDecoder(1);
     ByteBuffer messages = ByteBuffer.wrap(input);
     for (byte type : "RU".getBytes(UTF_8)) {
-      decoder.decodeMessage(type, messages, new Change.Commit(1, 0), new ArrayList<>());
+      decoder.decodeMessage(type, messages, new Change.Commit(1, 0), SCHEMA);
     }
   }
 }

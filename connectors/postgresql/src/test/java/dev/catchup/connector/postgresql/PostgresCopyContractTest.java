@@ -3,12 +3,14 @@ package dev.catchup.connector.postgresql;
 import dev.catchup.connector.contract.CopyConnectorContract;
 import dev.catchup.connector.contract.CopyFixture;
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -57,6 +59,11 @@ class PostgresCopyContractTest extends CopyConnectorContract {
                       ",",
                       "INSERT INTO t VALUES ",
                       " ON CONFLICT (k) DO UPDATE SET position = excluded.position, title = excluded.title")));
+    }
+
+    @Override
+    public Optional<ServerProbe> findServerProbe() {
+      return Optional.of(server::countConnectorResources);
     }
 
     @Override

@@ -1,20 +1,26 @@
 package dev.catchup.connector.postgresql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.contract.SourceConnectorContract;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,6 +67,11 @@ class PostgresSourceTest extends SourceConnectorContract {
     String command =
         document == null ? "DELETE FROM t WHERE k = '?'" : "INSERT INTO t VALUES ('?', 1)";
     server.executeSql(command.replace("?", key));
+  }
+
+  @Override
+  protected Optional<ServerProbe> findServerProbe() {
+    return Optional.of(server::countConnectorResources);
   }
 
   @Override
@@ -171,11 +182,30 @@ class PostgresSourceTest extends SourceConnectorContract {
   }
 
   @Test
-  void neverCompletesVersionWithLaterToastValue() throws Exception {
+  void completesToastValueThatWasReplacedBeforeTheRead() throws Exception {
     createToastTable();
 
-    assertThat(readChanges("UPDATE t SET v = 2", "UPDATE t SET body = body || 'y'"))
-        .containsExactly("1=", formatToastEntry(2, LARGE_TEXT + "y"));
+    assertThat(
+            readChanges(
+                "UPDATE t SET v = 2",
+                "UPDATE t SET body = body || 'y'",
+                "UPDATE t SET v = 3",
+                "DELETE FROM t",
+                "VACUUM t"))
+        .containsExactly(
+            formatToastEntry(2, LARGE_TEXT),
+            formatToastEntry(2, LARGE_TEXT + "y"),
+            formatToastEntry(3, LARGE_TEXT + "y"),
+            "1=null");
+  }
+
+  @Test
+  void provesToastValueOfKeyUpdateInSavepointOnceTheFeedPassesItsRead() throws Exception {
+    createToastTable();
+    server.executeSql("UPDATE t SET k = 0");
+
+    assertThat(readChanges("BEGIN; SAVEPOINT s; UPDATE t SET k = 1; COMMIT"))
+        .containsExactly("0=null", "1=", formatToastEntry(1, LARGE_TEXT));
   }
 
   @Test
@@ -219,15 +249,6 @@ class PostgresSourceTest extends SourceConnectorContract {
 
     assertThat(readChanges("UPDATE t SET v = 2", "DELETE FROM t"))
         .containsExactly(formatToastEntry(2, LARGE_TEXT), "1=null");
-  }
-
-  @Test
-  void takesNewSnapshotAfterSchemaChange() throws Exception {
-    commitEntry(0, "a", DOCUMENT);
-
-    readChanges("ALTER TABLE t ADD COLUMN w int DEFAULT 5");
-
-    assertThat(sink.getShard(0).entries).containsExactly("a={\"k\":\"a\",\"v\":1,\"w\":5}");
   }
 
   @Test
@@ -301,13 +322,107 @@ class PostgresSourceTest extends SourceConnectorContract {
   }
 
   @Test
-  void releasesSlotAtRetentionLimit() throws Exception {
+  void keepsHealthySlotThatTrailsByMoreThanTheRetentionLimit() throws Exception {
     options.put("max_retained_wal_mib", 1);
 
-    readChanges("INSERT INTO t SELECT i, 1 FROM generate_series(1, 30000) i");
+    assertThat(readChanges("INSERT INTO t SELECT i, 1 FROM generate_series(1, 30000) i"))
+        .hasSize(30_000);
+    assertThat(sink.getLastFailure()).isNull();
+  }
 
-    assertThat(sink.getLastFailure()).hasMessageContaining("max_retained_wal_mib");
-    assertThat(sink.getShard(0).entries).hasSize(30_000);
+  @Test
+  void spillsNoLargeTransactionAndOmitsItsRolledBackParts() throws Exception {
+    server.executeSql("CREATE TABLE unpublished (padding text)");
+    String write = "INSERT INTO unpublished SELECT repeat('x', 1000) FROM generate_series(1, 2000)";
+    options.put("url", server.getUrl() + "&options=-c%20logical_decoding_work_mem=64kB");
+
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      try (Connection writer = server.openConnection()) {
+        for (String command :
+            List.of(
+                "BEGIN; INSERT INTO t VALUES ('aborted', 1); " + write,
+                "ROLLBACK; BEGIN; INSERT INTO t VALUES ('b', 1); SAVEPOINT s; INSERT INTO t VALUES ('undone', 1); "
+                    + write,
+                "ROLLBACK TO s; INSERT INTO t VALUES ('c', 1); " + write)) {
+          Database.executeStatement(writer, command);
+          server.executeSql("INSERT INTO unpublished VALUES ('flushes the WAL')");
+          sink.readToHead(reader, 0);
+        }
+        commitEntry(0, "a", DOCUMENT);
+        Database.executeStatement(writer, "COMMIT");
+      }
+
+      assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+      assertThat(shard.entries)
+          .containsExactly(formatEntry("a"), formatEntry("b"), formatEntry("c"));
+      await()
+          .until(
+              () ->
+                  server.queryLong("SELECT sum(stream_bytes) FROM pg_stat_replication_slots") > 0);
+      assertThat(server.queryLong("SELECT sum(spill_bytes) FROM pg_stat_replication_slots"))
+          .isZero();
+    }
+  }
+
+  @Test
+  void readsLargeRowsThatFollowSmallOnesInBoundedFetches() throws Exception {
+    server.createTable("k int PRIMARY KEY, body text");
+    server.executeSql(
+        "INSERT INTO t SELECT i, repeat('x', CASE WHEN i > 50 THEN 1000000 END) FROM generate_series(1, 80) i");
+
+    assertThat(readAndClose(Map.of()).entries).hasSize(80);
+    assertThat(sink.getLastFailure()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k uuid PRIMARY KEY                 | ('123e4567-e89b-12d3-a456-426614174000') | 123E4567E89B12D3A456426614174000 | 123e4567-e89b-12d3-a456-426614174000 | 123
+          k char(6) PRIMARY KEY              | ('AB')        | AB         | `AB    `   | ABCDEFG
+          k numeric PRIMARY KEY              | (1.50)        | 01.5       | 1.50       | one
+          k bytea PRIMARY KEY                | ('\\xab')     | \\xAB      | \\xab      | \\xZ
+          a text, b int, PRIMARY KEY (b, a)  | ('x,y', 7)    | 07,x\\,y   | 7,x\\,y    | 7
+          """)
+  void normalizesTypedKeyAndReadsItsDocument(
+      String columns, String row, String typedKey, String expectedKey, String invalidKey)
+      throws Exception {
+    server.createTable(columns);
+    Source source = getSource();
+    server.executeSql("INSERT INTO t VALUES " + row);
+
+    byte[] key = source.normalizeKey(typedKey);
+
+    assertThat(key).asString(UTF_8).isEqualTo(expectedKey);
+    assertThat(readAndClose(Map.of()).entries)
+        .containsExactly(
+            expectedKey + "=" + new String(source.readDocument(0, key, 0).orElseThrow(), UTF_8));
+    assertThatThrownBy(() -> source.normalizeKey(invalidKey))
+        .isInstanceOf(InvalidKeyException.class)
+        .hasMessageContaining("has the form <");
+    server.executeSql("DELETE FROM t");
+    assertThat(source.readDocument(0, key, 0)).isEmpty();
+  }
+
+  @Test
+  void treatsNamesAsNames() throws Exception {
+    String table = "\"Odd %s? 'x' {fn}.*\"";
+    server.executeSql(
+        """
+        CREATE TABLE %s ("k?" text PRIMARY KEY, "a""%%d; --" text STORAGE EXTERNAL, "*" int);
+        CREATE PUBLICATION "a', ""b%%" FOR TABLE %1$s;
+        INSERT INTO %1$s VALUES ('%%', repeat('x', 5000))
+        """
+            .formatted(table));
+    options.put("table", table);
+
+    assertThat(readChanges("UPDATE " + table + " SET \"*\" = 1"))
+        .containsExactly("%={\"k?\":\"%\",\"a\\\"%d; --\":\"" + LARGE_TEXT + "\",\"*\":1}");
+    assertThat(getSource().readDocument(0, getSource().normalizeKey("%"), 0)).isPresent();
+    assertThat(getSource().readDocument(0, "_".getBytes(UTF_8), 0)).isEmpty();
   }
 
   @Test

@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.assertj.core.api.ThrowingConsumer;
 
 /** Holds the rows that a follower delivers from the table {@code t}, whose key is an integer. */
-final class RecordingRowListener implements RowListener {
+final class RecordingRowListener implements RowListener, AutoCloseable {
   record Version(long position, String document) {}
 
   static final String UNREADABLE_DOCUMENT = "unreadable";
@@ -28,14 +30,33 @@ final class RecordingRowListener implements RowListener {
   /** Receives the key of each scanned row, while the transaction of its range is open. */
   ThrowingConsumer<Integer> scanHook = _ -> {};
 
+  private TableSession session;
+  private TableFollower follower;
+
+  /** The follower is open until this listener is closed. */
   TableFollower scanTable(TestServer server) throws Exception {
     MapOptions options = new MapOptions(Map.of("url", server.getUrl(), "table", "t"));
-    return TableFollower.openFollower(TableLocation.parseOptions(options, "any"), this);
+    session =
+        TableSession.openSession(
+            TableLocation.parseOptions(options, "any"), TableSchema::selectPublishedColumns);
+    long slotPosition = session.getSlot().createSlot(null, session.getConnection());
+    follower = TableFollower.takeSnapshot(session, slotPosition, this);
+    return follower;
   }
 
   void readSnapshot(TestServer server) throws Exception {
-    try (TableFollower follower = scanTable(server)) {
-      assertThat(follower.finishSnapshot(TIMEOUT, this)).isTrue();
+    try (var _ = this) {
+      assertThat(scanTable(server).finishSnapshot(TIMEOUT, this)).isTrue();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (follower != null) {
+      follower.close();
+    }
+    if (session != null) {
+      session.close();
     }
   }
 
@@ -60,7 +81,7 @@ final class RecordingRowListener implements RowListener {
     if (document == null) {
       rows.remove(parseKey(key));
     } else {
-      rows.put(parseKey(key), new Version(commit.position, new String(document, UTF_8)));
+      rows.put(parseKey(key), new Version(commit.getPosition(), new String(document, UTF_8)));
     }
   }
 

@@ -85,7 +85,8 @@ class SnapshotScannerTest {
           }
         };
 
-    try (TableFollower follower = listener.scanTable(server);
+    TableFollower follower = listener.scanTable(server);
+    try (listener;
         var _ = new ConcurrentWriters(server, 4, 0, _ -> "UPDATE t SET v = v + 1 WHERE k = 2000")) {
       waitForRow("t WHERE k = 2000 AND v > 10");
       assertThat(follower.finishSnapshot(TIMEOUT, listener)).isTrue();
@@ -121,7 +122,8 @@ class SnapshotScannerTest {
 
   @Test
   void appliesTruncationThatFollowsScan() throws Exception {
-    try (TableFollower follower = listener.scanTable(server)) {
+    TableFollower follower = listener.scanTable(server);
+    try (listener) {
       server.executeSql("SET synchronous_commit = off", "TRUNCATE t", "INSERT INTO t VALUES (7)");
       assertThat(follower.finishSnapshot(TIMEOUT, listener)).isTrue();
     }
@@ -131,7 +133,8 @@ class SnapshotScannerTest {
 
   @Test
   void neverFinishesSnapshotAfterSchemaChange() throws Exception {
-    try (TableFollower follower = listener.scanTable(server)) {
+    TableFollower follower = listener.scanTable(server);
+    try (listener) {
       server.executeSql("ALTER TABLE t ADD COLUMN w int DEFAULT 5");
 
       assertThatThrownBy(() -> follower.finishSnapshot(TIMEOUT, listener))

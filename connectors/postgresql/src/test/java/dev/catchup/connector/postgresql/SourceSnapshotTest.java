@@ -58,7 +58,7 @@ class SourceSnapshotTest extends PipelineTestBase {
     // Only a write after both agents' snapshots moves the inferred watermark past them.
     cluster.waitForVerdict(VIEW, verdict -> verdict.path("status").asString("").equals("MISSING"));
     assertFindingsContinue(findings);
-    assertThat(explainAbsentKey().path("status").asString()).isEqualTo("CAUGHT_UP");
+    assertThat(explainAbsentKey().path("reason").asString()).isEqualTo("no_such_record");
 
     copy.executeSql(
         "UPDATE t SET a = 'x' WHERE id = 1; UPDATE t SET a = 'ab' WHERE id = 3; INSERT INTO t VALUES (11); DELETE FROM t WHERE id = 2");
@@ -111,15 +111,15 @@ class SourceSnapshotTest extends PipelineTestBase {
         .path("unconfirmed_gaps");
   }
 
-  /** Makes each source agent judge the sink from a snapshot that the sink has not reached. */
+  /** Makes the source agents, which have no peer left, judge the sink from a later snapshot. */
   private void replaceSourceAgents() throws Exception {
-    for (String name : List.of("source-a", "source-b", "source-a")) {
-      cluster.destroyAgent(name);
-      primary.executeSql("UPDATE t SET a = a || 'x' WHERE id = 9");
-      long head = readHead();
-      cluster.waitForVerdict(VIEW, verdict -> verdict.at("/source/position").asLong(0) >= head);
+    SOURCE_AGENTS.forEach(cluster::destroyAgent);
+    primary.executeSql("UPDATE t SET a = a || 'xxx' WHERE id = 9");
+    long head = readHead();
+    for (String name : SOURCE_AGENTS) {
       cluster.startAgent(name);
     }
+    cluster.waitForVerdict(VIEW, verdict -> verdict.at("/source/position").asLong(0) >= head);
   }
 
   private void resumeSink() throws Exception {

@@ -103,9 +103,13 @@ final class TestCluster implements AutoCloseable {
     agentsByName.put(name, Agent.start(config, name));
   }
 
+  void stopAgent(String name) {
+    agentsByName.remove(name).close();
+  }
+
   /** Stops an agent, and deletes its data directory. */
   void destroyAgent(String name) {
-    agentsByName.remove(name).close();
+    stopAgent(name);
     org.assertj.core.util.Files.delete(
         config.findAgent(name).orElseThrow().dataDirectory().toFile());
   }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -32,6 +33,11 @@ public final class TestServer implements AutoCloseable {
     runCommand(List.of(PROJECT_DIRECTORY + "/scripts/install-servers.sh", "postgresql"));
     TestServer server = new TestServer();
     server.runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
+    // Unlike an option on the command line, this can be changed while the server runs.
+    Files.writeString(
+        server.getDataDirectory().resolve("postgresql.conf"),
+        "hot_standby_feedback = on\n",
+        StandardOpenOption.APPEND);
     server.startServer();
     return server;
   }
@@ -63,7 +69,7 @@ public final class TestServer implements AutoCloseable {
     String settings =
         """
         -p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off \
-        -c wal_level=logical -c hot_standby_feedback=on -c max_wal_senders=20 \
+        -c wal_level=logical -c max_wal_senders=20 \
         -c max_replication_slots=20 -c wal_writer_delay=10ms -c wal_retrieve_retry_interval=100ms"""
             .formatted(port);
     runProgram("pg_ctl", "start", "-l", directory.resolve("log").toString(), "-o", settings);
@@ -95,6 +101,16 @@ public final class TestServer implements AutoCloseable {
 
   public long queryLong(String query) throws SQLException {
     return Long.parseLong(queryText(query));
+  }
+
+  /** Counts the connector's sessions, WAL senders and slots. */
+  int countConnectorResources() throws SQLException {
+    return (int)
+        queryLong(
+            """
+            SELECT (SELECT count(*) FROM pg_stat_activity WHERE application_name = 'catchup')
+              + (SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'catchup%')
+            """);
   }
 
   /** Creates or replaces the published table {@code t}. */

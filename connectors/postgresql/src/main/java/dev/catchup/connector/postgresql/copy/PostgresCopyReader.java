@@ -2,24 +2,37 @@ package dev.catchup.connector.postgresql.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.follow.SlotLostException;
 import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.postgresql.follow.TableScanner;
+import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -28,33 +41,40 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Follows one table that holds one shard of a view. */
-public final class PostgresCopyReader implements CopyReader {
+final class PostgresCopyReader implements CopyReader {
+  /** A follower that has taken its snapshot, and its listener for the scrub. */
+  private record Feed(TableFollower follower, RowListener scrubListener) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCopyReader.class);
 
   /** The longest wait for the feed to reach the head; a new snapshot is then the faster way. */
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
 
-  private static final long SCRUB_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** The feed is read between two such parts of a verification. */
+  private static final Duration VERIFICATION_SLICE = Duration.ofSeconds(1);
 
-  private final TableLocation table;
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final PostgresCopy copy;
   private final int shard;
   private final RowHasher hasher;
   private final RowHasher.JsonRowHasher rowHasher;
-  private final WatermarkSource watermarkSource;
+  private final CopySelector selector;
   private final SubscriptionProgress subscription = new SubscriptionProgress();
-  private volatile @Nullable TableFollower follower;
+  private @Nullable TableSession session;
+  private volatile @Nullable Feed feed;
 
-  public PostgresCopyReader(
-      TableLocation table,
-      int shard,
-      RowHasher hasher,
-      WatermarkSource watermarkSource,
-      String positionColumn) {
-    this.table = table;
+  PostgresCopyReader(PostgresCopy copy, int shard, RowHasher hasher) {
+    this.copy = copy;
     this.shard = shard;
     this.hasher = hasher;
-    this.watermarkSource = watermarkSource;
-    rowHasher = hasher.createJsonRowHasher(positionColumn, new BitSet());
+    rowHasher = hasher.createJsonRowHasher(copy.positionColumn(), new BitSet());
+    selector = new CopySelector(copy.fields(), copy.positionColumn());
+  }
+
+  @Override
+  public void setSourceSchema(SourceSchema schema) {
+    selector.setSourceSchema(schema);
   }
 
   @Override
@@ -62,8 +82,8 @@ public final class PostgresCopyReader implements CopyReader {
     try {
       try {
         readTable(sink);
-      } catch (SnapshotRequiredException e) {
-        LOGGER.info("Reading table {} again, because {}", table.name(), e.getMessage());
+      } catch (SnapshotRequiredException | SlotLostException e) {
+        LOGGER.info("Reading table {} again, because {}", copy.table().name(), e.getMessage());
         close();
         readTable(sink);
       }
@@ -74,69 +94,138 @@ public final class PostgresCopyReader implements CopyReader {
 
   @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
-    TableFollower current = follower;
+    Feed current = feed;
     ScrubStep step =
         current == null
             ? new ScrubStep(0, 0, false)
-            : current.scrubTable(maxByteCount, TableScanner.BULK_FETCH_BYTE_COUNT);
+            : current
+                .follower()
+                .scrubTable(maxByteCount, RowCursor.BULK_FETCH_BYTE_COUNT, current.scrubListener());
     if (step.readByteCount() == 0 && !step.isPassComplete()) {
-      LockSupport.parkNanos(SCRUB_POLL_INTERVAL_NANOS); // The pass waits for the feed.
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS); // The pass waits for the feed.
     }
     return step;
   }
 
   @Override
   public void listKeys(int requestedShard, Consumer<byte[]> consumer) throws IOException {
-    TableFollower current = requireNonNull(follower, "listKeys precedes readChanges");
-    TableSchema keys = current.getSchema().selectKeyColumns();
-    try {
-      TableScanner.scanRows(
-          current.getConnection(),
-          keys,
-          keys.formatSelect(),
-          TableScanner.BULK_FETCH_BYTE_COUNT,
-          (row, _) -> consumer.accept(row.encodeKey(keys.keyIndexes())));
+    TableSchema keys = getSchema().selectKeyColumns();
+    try (Connection connection = copy.table().database().openScanConnection();
+        RowCursor cursor =
+            new RowCursor(connection, keys, keys.name(), RowCursor.BULK_FETCH_BYTE_COUNT)) {
+      for (StoredRow stored; (stored = cursor.readRow()) != null; ) {
+        consumer.accept(stored.row().encodeKey());
+      }
     } catch (SQLException e) {
       throw Database.convertException(e);
     }
   }
 
   @Override
+  public List<RowFields> readRecord(int requestedShard, byte[] key) throws IOException {
+    TableSchema schema = getSchema();
+    Set<String> unreadNames =
+        Sets.difference(
+            Set.copyOf(selector.getColumnNames()), Set.copyOf(schema.listColumnNames()));
+    return copy
+        .table()
+        .database()
+        .runQueries(connection -> RowLookup.readRecord(connection, schema, key))
+        .stream()
+        .map(new JsonEncoder()::encodeRow)
+        .map(document -> rowHasher.hashFields(document, 0, document.length))
+        .map(
+            row ->
+                new RowFields(row.hashesByName(), Sets.union(row.uncomparedNames(), unreadNames)))
+        .toList();
+  }
+
+  @Override
   public void close() {
-    TableFollower current = follower;
-    follower = null;
+    Feed current = feed;
+    feed = null;
     if (current != null) {
-      current.close();
+      current.follower().close();
+    }
+    if (session != null) {
+      session.close();
+      session = null;
     }
   }
 
+  private TableSchema getSchema() {
+    return requireNonNull(feed, "readChanges has not been called").follower().getSchema();
+  }
+
   private void readTable(CopySink sink) throws SQLException, IOException {
-    RowListener listener = new SinkAdapter(sink);
-    TableFollower current = follower;
-    if (current == null) {
-      current = TableFollower.openFollower(table, listener);
-      follower = current;
+    RowListener listener = new CopyListener(sink);
+    if (session == null) {
+      session = TableSession.openSession(copy.table(), selector);
     }
-    if (!current.finishSnapshot(READ_TIMEOUT, listener)) {
+    Feed current = feed;
+    if (current == null) {
+      checkServer(session, session.readSchema(""), session.readStatus());
+      long slotPosition = session.getSlot().createSlot(null, session.getConnection());
+      current = new Feed(TableFollower.takeSnapshot(session, slotPosition, listener), listener);
+      feed = current;
+    }
+    TableFollower follower = current.follower();
+    if (!follower.finishSnapshot(READ_TIMEOUT, listener)) {
       throw new IOException("the change feed did not pass the snapshot within " + READ_TIMEOUT);
     }
-    if (watermarkSource == WatermarkSource.SUBSCRIPTION) {
-      subscription.readWorkerStatus(current.getConnection(), current.getSchema());
+    ServerStatus status = readToHead(session, follower, listener);
+    while (!follower.finishVerification(VERIFICATION_SLICE, listener)) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      Database.checkInterrupt();
+      status = readToHead(session, follower, listener);
     }
-    ServerStatus status = current.readStatus();
-    if (watermarkSource == WatermarkSource.REPLAY && !status.isStandby()) {
-      throw new IOException("watermark_source is replay, but the server is not a standby");
+    reportWatermark(sink, follower, status);
+  }
+
+  private ServerStatus readToHead(
+      TableSession current, TableFollower follower, RowListener listener)
+      throws SQLException, IOException {
+    if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
+      subscription.readWorkerStatus(current.getConnection(), follower.getSchema());
     }
-    if (!current.readChanges(status, READ_TIMEOUT, listener)) {
+    ServerStatus status = follower.readStatus();
+    checkServer(current, follower.getSchema(), status);
+    if (!follower.readChanges(status, READ_TIMEOUT, listener)) {
       throw new IOException("the change feed did not reach the head within " + READ_TIMEOUT);
     }
-    switch (watermarkSource) {
-      case SUBSCRIPTION ->
-          sink.setWatermark(shard, subscription.updateWatermark(status, current.getFeed()));
-      case REPLAY -> sink.setWatermark(shard, current.getFeed().getPosition());
-      case INFERRED -> {}
+    return status;
+  }
+
+  private void checkServer(TableSession current, TableSchema schema, ServerStatus status)
+      throws IOException {
+    if (copy.watermarkSource() == WatermarkSource.REPLAY && !status.isStandby()) {
+      throw new ConfigurationMismatchException(
+          "watermark_source is replay, but the server is not a standby");
     }
-    if (subscription.isProgressHidden()) {
+    if (selector.isSource(current.formatStoreId(schema))) {
+      throw new ConfigurationMismatchException(
+          "%s is the source's own table; set the copy's 'url' and 'table' to those of the copy"
+              .formatted(schema.name()));
+    }
+  }
+
+  private void reportWatermark(CopySink sink, TableFollower follower, ServerStatus status)
+      throws IOException {
+    OptionalLong watermark =
+        switch (copy.watermarkSource()) {
+          case SUBSCRIPTION ->
+              OptionalLong.of(subscription.updateWatermark(status, follower.getFeed()));
+          case REPLAY -> OptionalLong.of(follower.getFeed().getPosition());
+          case INFERRED -> OptionalLong.empty();
+        };
+    watermark.ifPresent(position -> sink.setWatermark(shard, position));
+    Optional<String> missingColumn = selector.findMissingColumn(watermark);
+    if (missingColumn.isPresent()) {
+      sink.markMisconfigured(
+          shard,
+          "%s lacks the source's column '%s'; add it, or list the view's fields"
+              .formatted(follower.getSchema().name(), missingColumn.get()));
+    } else if (subscription.isProgressHidden()) {
       sink.markUnavailable(
           shard,
           "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
@@ -144,10 +233,10 @@ public final class PostgresCopyReader implements CopyReader {
     }
   }
 
-  private final class SinkAdapter implements RowListener {
+  private final class CopyListener implements RowListener {
     private final CopySink sink;
 
-    SinkAdapter(CopySink sink) {
+    CopyListener(CopySink sink) {
       this.sink = sink;
     }
 

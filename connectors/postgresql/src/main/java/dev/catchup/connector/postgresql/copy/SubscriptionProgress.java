@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.connector.postgresql.feed.ChangeFeed;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.sql.Connection;
@@ -21,7 +22,7 @@ import java.util.Set;
  * such as a skipped transaction, shows only in the apply worker's status. The worker commits
  * asynchronously, so that status counts once the feed has passed the WAL that preceded it.
  */
-public final class SubscriptionProgress {
+final class SubscriptionProgress {
   private static final String QUERY =
       """
       SELECT 'pg_' || r.srsubid, r.srsubstate = 'r',
@@ -29,7 +30,7 @@ public final class SubscriptionProgress {
          WHERE subid = r.srsubid AND relid IS NULL AND leader_pid IS NULL),
         coalesce(r.srsublsn - '0/0', 0)
       FROM pg_subscription_rel r
-      WHERE r.srrelid = ?::oid OR r.srrelid IN (SELECT relid FROM pg_partition_tree(?::oid))
+      WHERE r.srrelid = ANY (?::oid[])
       """;
 
   private static final String STORED_PROGRESS_QUERY =
@@ -50,11 +51,10 @@ public final class SubscriptionProgress {
   private long watermark = Positions.BEFORE_FIRST;
 
   /** Reads the worker's status. Precedes the read of the server's status. */
-  public void readWorkerStatus(Connection connection, TableSchema schema)
+  void readWorkerStatus(Connection connection, TableSchema schema)
       throws SQLException, IOException {
     try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
-      statement.setLong(1, schema.oid());
-      statement.setLong(2, schema.oid());
+      statement.setArray(1, connection.createArrayOf("int8", schema.relations().oids().toArray()));
       Set<String> originNames = new HashSet<>();
       isReady = true;
       long synchronizedPosition = Positions.MAX;
@@ -67,7 +67,7 @@ public final class SubscriptionProgress {
         synchronizedPosition = Math.min(synchronizedPosition, result.getLong(4));
       }
       if (originNames.size() != 1) {
-        throw new IOException(
+        throw new ConfigurationMismatchException(
             "watermark_source is subscription, but %d subscriptions write to %s"
                 .formatted(originNames.size(), schema.name()));
       }
@@ -79,12 +79,12 @@ public final class SubscriptionProgress {
   }
 
   /** Returns whether the subscription has no worker, and the role may not read its progress. */
-  public boolean isProgressHidden() {
+  boolean isProgressHidden() {
     return isProgressHidden;
   }
 
   /** Returns the watermark, after {@code feed} has reached the head of {@code status}. */
-  public long updateWatermark(ServerStatus status, ChangeFeed feed) {
+  long updateWatermark(ServerStatus status, ChangeFeed feed) {
     if (!isReady) {
       // The worker's progress excludes a table that is still in its initial synchronization.
       pendingPosition = Positions.NONE;

@@ -7,24 +7,39 @@ import dev.catchup.spi.Positions;
 public sealed interface Change {
   /** The position and the time of a transaction; the position is known only at its end. */
   final class Commit {
-    /** No transaction has this ID; it stands for a snapshot. */
-    public static final int NO_TRANSACTION_ID = 0;
+    /** No transaction has this ID; it stands for rows that were read from the table. */
+    private static final int NO_TRANSACTION_ID = 0;
 
-    public final int transactionId;
-    public final long timeMillis;
-    public long position = Positions.NONE;
+    final int transactionId;
+    private final long timeMillis;
+    long position = Positions.NONE;
 
     public Commit(int transactionId, long timeMillis) {
       this.transactionId = transactionId;
       this.timeMillis = timeMillis;
     }
+
+    public static Commit createTableRead(long position) {
+      Commit commit = new Commit(NO_TRANSACTION_ID, System.currentTimeMillis());
+      commit.position = position;
+      return commit;
+    }
+
+    public long getPosition() {
+      return position;
+    }
+
+    public long getTimeMillis() {
+      return timeMillis;
+    }
   }
 
   Commit commit();
 
-  record Put(Commit commit, Row row) implements Change {}
+  /** {@code isInsert} states that the table had no row with this key. */
+  record Put(Commit commit, Row row, boolean isInsert) implements Change {}
 
-  /** Only the key columns of {@code row} are set. */
+  /** Only the replica identity's columns of {@code row} are set. */
   record Delete(Commit commit, Row row) implements Change {}
 
   record Truncate(Commit commit) implements Change {}

@@ -1,71 +1,98 @@
 package dev.catchup.connector.postgresql.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.catchup.connector.postgresql.table.JsonEncoder;
 import dev.catchup.connector.postgresql.table.Row;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
+import dev.catchup.connector.postgresql.toast.OmittedValues;
+import java.io.IOException;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Completes the rows of the feed, records them in the index, and passes them on as JSON. */
 public final class ChangeApplier {
-  /** What the table holds now, and the ID of the transaction or subtransaction that wrote it. */
-  private record CurrentRow(Row row, int transactionId) {}
+  /** Every transaction through {@code position} is applied, and left {@code rowCount} rows. */
+  public record Progress(long position, long rowCount) {}
 
-  /** Bounds the TOAST values in memory. */
-  private static final int READ_BATCH_SIZE = 128;
-
-  private final Connection connection;
-  private final TableSchema schema;
   private final RowIndex index;
-  private final JsonEncoder encoder;
-  private final LargeValueHashes largeValues = new LargeValueHashes();
-  private boolean acceptsLaterValues;
-  private boolean hasAcceptedLaterValue;
+  private final OmittedValues omittedValues;
+  private final JsonEncoder encoder = new JsonEncoder();
+  private Progress progress;
 
-  public ChangeApplier(Connection connection, TableSchema schema, RowIndex index) {
-    this.connection = connection;
-    this.schema = schema;
+  /** The transaction of which changes beyond {@code progress} are applied. */
+  private Change.@Nullable Commit openCommit;
+
+  private long rowCount;
+
+  /** False while a snapshot is merged, when the scan may have seen a row before its insert. */
+  private boolean isConsistent;
+
+  public ChangeApplier(
+      RowIndex index, OmittedValues omittedValues, Progress progress, boolean isConsistent) {
     this.index = index;
-    encoder = new JsonEncoder(schema.columns());
+    this.omittedValues = omittedValues;
+    this.progress = progress;
+    this.isConsistent = isConsistent;
+    rowCount = progress.rowCount();
   }
 
-  /**
-   * Sets whether an omitted value is taken from the table even if a later commit may have set it.
-   */
-  public void setAcceptsLaterValues(boolean acceptsLaterValues) {
-    this.acceptsLaterValues = acceptsLaterValues;
+  public Progress getProgress() {
+    return progress;
   }
 
-  public boolean hasAcceptedLaterValue() {
-    return hasAcceptedLaterValue;
+  /** Returns the number of rows that the applied changes leave. */
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public void putScannedRow(Change.Commit commit, StoredRow stored, RowListener listener) {
+    byte[] key = stored.row().encodeKey();
+    index.putRow(Row.hashBytes(key), stored.row().computeHash());
+    omittedValues.recordStoredRow(Row.hashBytes(key), stored.row());
+    listener.putRow(commit, key, encoder.encodeRow(stored.row()));
+    listener.dateRow(key, stored.xmin());
+  }
+
+  /** Adds a row to an index that began empty, if the listener confirms its content. */
+  public void adoptRow(StoredRow stored, RowListener listener) {
+    Row row = stored.row();
+    if (listener.containsRow(row.encodeKey(), encoder.encodeRow(row))) {
+      index.adoptRow(row.hashKey(), row.computeHash());
+      // The listener ignores the columns that no view reads, so the row may still be a later one.
+      if (listener.isDelivered(stored.xmin())) {
+        omittedValues.recordStoredRow(row.hashKey(), row);
+      }
+    }
+  }
+
+  public void finishSnapshot() {
+    isConsistent = true;
+    rowCount = index.countRows();
+    progress = new Progress(progress.position(), rowCount);
   }
 
   /** Applies changes of transactions that are visible to queries. */
-  public void applyChanges(List<Change> changes, RowListener listener) throws SQLException {
-    for (int start = 0; start < changes.size(); start += READ_BATCH_SIZE) {
-      List<Change> batch =
-          changes.subList(start, Math.min(changes.size(), start + READ_BATCH_SIZE));
-      Map<Long, CurrentRow> currentRows = readIncompleteRows(batch);
+  void applyChanges(List<Change> changes, TableSchema schema, RowListener listener)
+      throws SQLException, IOException {
+    for (int start = 0, end; start < changes.size(); start = end) {
+      end = Math.min(changes.size(), start + omittedValues.getBatchSize());
+      List<Change> batch = changes.subList(start, end);
+      omittedValues.readTableRows(schema, listIncompleteRows(batch));
       for (Change change : batch) {
+        if (openCommit != null && !openCommit.equals(change.commit())) {
+          finishTransactions(openCommit.position);
+        }
+        openCommit = change.commit();
         switch (change) {
-          case Change.Put(var commit, Row row) when row.isComplete() ->
-              putRow(commit, row, listener);
-          case Change.Put put -> putIncompleteRow(put, currentRows, listener);
-          case Change.Delete delete -> deleteRow(delete, listener);
+          case Change.Put put -> applyPut(put, put.row().convertTo(schema), listener);
+          case Change.Delete delete -> applyDelete(delete, listener);
           case Change.Truncate(var commit) -> {
+            rowCount = 0;
             index.removeAllRows();
-            largeValues.clear();
+            omittedValues.recordTruncation();
             listener.deleteAllRows(commit);
           }
         }
@@ -73,89 +100,63 @@ public final class ChangeApplier {
     }
   }
 
-  public void putRow(Change.Commit commit, Row row, RowListener listener) {
-    byte[] key = row.encodeKey(schema.keyIndexes());
-    long keyHash = RowIndex.hashBytes(key);
-    index.putRow(keyHash, RowIndex.hashRow(row));
-    largeValues.putRow(keyHash, row);
-    listener.putRow(commit, key, encoder.encodeRow(row));
+  /** States that every transaction through {@code position}, and no part of another, is applied. */
+  void finishTransactions(long position) {
+    progress = new Progress(position, rowCount);
+    openCommit = null;
   }
 
-  private void deleteRow(Change.Delete delete, RowListener listener) {
-    byte[] key = delete.row().encodeKey(schema.keyIndexes());
-    long keyHash = RowIndex.hashBytes(key);
-    index.removeRow(keyHash);
-    largeValues.removeRow(keyHash, schema.columns().size());
+  /** Delivers, at the present position, the unreadable rows whose content is now proven. */
+  void deliverProvenRows(TableSchema schema, RowListener listener) {
+    for (Row row : omittedValues.takeProvenRows(progress.position())) {
+      putRow(Change.Commit.createTableRead(progress.position()), row.convertTo(schema), listener);
+    }
+  }
+
+  private void applyPut(Change.Put put, Row row, RowListener listener)
+      throws SQLException, SnapshotRequiredException {
+    if (put.isInsert()) {
+      rowCount++;
+      if (isConsistent
+          && row.getSchema().keyConstraint() == TableSchema.KeyConstraint.NONE
+          && index.containsRow(row.hashKey())) {
+        throw new SnapshotRequiredException("two of its rows had the same key");
+      }
+    }
+    if (!row.isComplete()) {
+      omittedValues.completeRow(row.hashKey(), row, put.commit().transactionId);
+    }
+    putRow(put.commit(), row, listener);
+  }
+
+  private void putRow(Change.Commit commit, Row row, RowListener listener) {
+    byte[] key = row.encodeKey();
+    long keyHash = Row.hashBytes(key);
+    index.putRow(keyHash, row.computeHash());
+    omittedValues.recordWrite(keyHash, row);
+    if (row.isComplete()) {
+      listener.putRow(commit, key, encoder.encodeRow(row));
+    } else {
+      Row laterRow = omittedValues.findTableRow(keyHash);
+      listener.putUnreadableRow(commit, key, laterRow == null ? null : encoder.encodeRow(laterRow));
+    }
+  }
+
+  private void applyDelete(Change.Delete delete, RowListener listener) {
+    byte[] key = delete.row().encodeKey();
+    rowCount--;
+    index.removeRow(Row.hashBytes(key));
+    omittedValues.recordDelete(Row.hashBytes(key), delete.row().getSchema());
     listener.putRow(delete.commit(), key, null);
   }
 
-  /** Takes each omitted value from the table, if it is proven that no later commit changed it. */
-  private void putIncompleteRow(
-      Change.Put put, Map<Long, CurrentRow> currentRows, RowListener listener) {
-    Row row = put.row();
-    byte[] key = row.encodeKey(schema.keyIndexes());
-    long keyHash = RowIndex.hashBytes(key);
-    CurrentRow currentRow = currentRows.get(keyHash);
-    for (int column = 0; currentRow != null && column < row.getColumnCount(); column++) {
-      byte[] value = currentRow.row().getValue(column);
-      boolean isSameCommit = currentRow.transactionId() == put.commit().transactionId;
-      if (!row.isOmitted(column)) {
-        continue;
-      }
-      boolean isProven = isSameCommit || largeValues.isUnchanged(keyHash, column, value);
-      if (isProven || acceptsLaterValues) {
-        row.setValue(column, value);
-        hasAcceptedLaterValue |= !isProven;
-      }
-    }
-    if (row.isComplete()) {
-      putRow(put.commit(), row, listener);
-      return;
-    }
-    index.putRow(keyHash, RowIndex.hashRow(row));
-    largeValues.putRow(keyHash, row);
-    listener.putUnreadableRow(
-        put.commit(), key, currentRow == null ? null : encoder.encodeRow(currentRow.row()));
-  }
-
-  /** Returns by key hash what the table now holds for the rows that lack a value. */
-  private Map<Long, CurrentRow> readIncompleteRows(List<Change> changes) throws SQLException {
+  private static List<Row> listIncompleteRows(List<Change> changes) {
     List<Row> rows = new ArrayList<>();
     for (Change change : changes) {
       if (change instanceof Change.Put put && !put.row().isComplete()) {
         rows.add(put.row());
       }
     }
-    if (rows.isEmpty()) {
-      return Map.of();
-    }
-    try (PreparedStatement statement = connection.prepareStatement(formatKeyQuery(rows.size()))) {
-      int parameterNumber = 1;
-      for (Row row : rows) {
-        for (int column : schema.keyIndexes()) {
-          statement.setObject(
-              parameterNumber++, new String(row.getKeyValue(column), UTF_8), Types.OTHER);
-        }
-      }
-      Map<Long, CurrentRow> currentRows = new HashMap<>();
-      for (ResultSet result = statement.executeQuery(); result.next(); ) {
-        Row row = schema.readRow(result);
-        int transactionId = schema.readXmin(result);
-        currentRows.put(
-            RowIndex.hashBytes(row.encodeKey(schema.keyIndexes())),
-            new CurrentRow(row, transactionId));
-      }
-      return currentRows;
-    }
-  }
-
-  private String formatKeyQuery(int keyCount) {
-    String condition =
-        schema.keyIndexes().stream()
-            .map(column -> schema.columns().get(column).quotedName() + " = ?")
-            .collect(Collectors.joining(" AND ", "(", ")"));
-    return schema.formatSelectWithXmin()
-        + " WHERE "
-        + String.join(" OR ", Collections.nCopies(keyCount, condition));
+    return rows;
   }
 }

@@ -2,14 +2,16 @@ package dev.catchup.connector.postgresql.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.catchup.connector.postgresql.follow.TableScanner;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.Relations;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,32 +25,49 @@ import org.jspecify.annotations.Nullable;
  * Reads the committed transactions of a slot. It delivers a transaction only once queries see it,
  * which can be long after it is decoded if the commit waits for a synchronous standby.
  */
-public final class ChangeFeed {
-  /** Bounds the changes in memory. A larger transaction is delivered in parts. */
-  private static final int MAX_BUFFERED_BYTE_COUNT = 4 << 20;
+public final class ChangeFeed implements AutoCloseable {
+  /** Supplies the table's schema. */
+  public interface SchemaTracker {
+    TableSchema getSchema();
 
-  private static final int DATA_HEADER_BYTE_COUNT = 24;
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int IDLE_KEEPALIVE_COUNT = 10;
-
-  /** A transaction that has begun; {@code commitStart} is where its commit record starts. */
-  private record Transaction(int id, long commitStart, Change.Commit commit) {}
+    /** Reads the catalog again, and tells {@code listener} of a change. */
+    void refreshSchema(RowListener listener) throws SQLException, IOException;
+  }
 
   /** The origin of a transaction that a subscription applied, and its end on the publisher. */
   public record Origin(String name, long position) {}
 
-  private final ReplicationSlot slot;
-  private final Connection connection;
+  /** A transaction that has begun; {@code commitStart} is where its commit record starts. */
+  private record Transaction(int id, long commitStart, Change.Commit commit) {}
+
+  /** Bounds the changes in memory. A larger transaction is delivered in parts. */
+  private static final int MAX_BUFFERED_BYTE_COUNT = 4 << 20;
+
+  /** With a deferrable key, a transaction cannot be delivered in parts. */
+  private static final int MAX_DEFERRED_BYTE_COUNT = 64 << 20;
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int IDLE_KEEPALIVE_COUNT = 10;
+
+  private final TableSession session;
+  private final SchemaTracker schemas;
+  private final MessageReader messages;
   private final PgOutputDecoder decoder;
   private final ChangeApplier applier;
 
   /** The position of the snapshot's rows. Earlier commits take it, so positions never decrease. */
   private final long minCommitPosition;
 
-  private final List<Change> changes = new ArrayList<>();
-  private int bufferedByteCount;
-  private int transactionByteCount;
+  /** The changes whose position is known. */
+  private final List<Change> readyChanges = new ArrayList<>();
+
+  /** The changes of {@code transaction} whose position is not known yet. */
+  private final List<Change> openChanges = new ArrayList<>();
+
+  private long bufferedByteCount;
+  private long transactionByteCount;
   private @Nullable Transaction transaction;
   private @Nullable Origin origin;
   private boolean isWaitingForVisibility;
@@ -56,19 +75,24 @@ public final class ChangeFeed {
   private long lastPingNanos = System.nanoTime();
   private long position;
 
+  /** Continues after the progress of {@code applier}; the slot must be streaming from there. */
   public ChangeFeed(
-      ReplicationSlot slot,
-      Connection connection,
-      TableSchema schema,
+      TableSession session,
+      SchemaTracker schemas,
+      PgOutputDecoder decoder,
       ChangeApplier applier,
-      long position,
       long minCommitPosition) {
-    this.slot = slot;
-    this.connection = connection;
+    this.session = session;
+    this.schemas = schemas;
+    this.decoder = decoder;
     this.applier = applier;
-    this.position = position;
     this.minCommitPosition = minCommitPosition;
-    decoder = new PgOutputDecoder(schema);
+    position = applier.getProgress().position();
+    messages =
+        new MessageReader(
+            session.getSlot(),
+            oid -> schemas.getSchema().relations().oids().contains(oid),
+            session.getTable().maxRetainedWalMib());
   }
 
   /** Returns the position through which every transaction has been delivered. */
@@ -88,7 +112,11 @@ public final class ChangeFeed {
   /** Delivers the transactions through the head of {@code status}; returns false on timeout. */
   public boolean readToHead(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    return readUntil(() -> isAtHead(status.head()), status, timeout, listener);
+    boolean isAtHead = readUntil(() -> isAtHead(status.head()), status, timeout, listener);
+    if (isAtHead) {
+      applier.deliverProvenRows(schemas.getSchema(), listener);
+    }
+    return isAtHead;
   }
 
   /** Like {@link #readToHead}, for an {@code endPosition} that may not be flushed yet. */
@@ -99,19 +127,30 @@ public final class ChangeFeed {
         () -> transaction == null && position >= endPosition, status, timeout, listener);
   }
 
+  @Override
+  public void close() {
+    messages.close();
+  }
+
   private boolean readUntil(
       BooleanSupplier isAtEnd, ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long statusNanos = System.nanoTime();
+    long deadlineNanos = statusNanos + timeout.toNanos();
     ServerStatus latestStatus = status;
     repeatedKeepaliveCount = 0;
     while (!isAtEnd.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       Transaction open = transaction;
-      if (open != null && !latestStatus.isVisible(open.id())) {
+      if (System.nanoTime() - statusNanos > HEARTBEAT_INTERVAL_NANOS) {
+        // The server ends either connection if it is silent, even in the middle of a transaction.
+        session.getSlot().reportPosition(position, false);
+        latestStatus = session.readStatus();
+        statusNanos = System.nanoTime();
+      } else if (open != null && !latestStatus.isVisible(open.id())) {
         if (isWaitingForVisibility) {
           waitForServer(PING_INTERVAL_NANOS);
         }
-        latestStatus = ServerStatus.readStatus(connection, slot.getName());
+        latestStatus = session.readStatus();
         isWaitingForVisibility = !latestStatus.isVisible(open.id());
       } else {
         isWaitingForVisibility = false;
@@ -119,7 +158,7 @@ public final class ChangeFeed {
       }
     }
     deliverChanges(listener);
-    slot.acknowledgePosition(position, false);
+    session.getSlot().reportPosition(position, false);
     return isAtEnd.getAsBoolean();
   }
 
@@ -133,24 +172,27 @@ public final class ChangeFeed {
   }
 
   private void readMessage(RowListener listener) throws SQLException, IOException {
-    ByteBuffer message = slot.pollMessage();
+    ByteBuffer message = messages.pollMessage();
     if (message == null) {
       waitForServer(POLL_INTERVAL_NANOS);
-    } else if (message.get() == 'w') {
+    } else if (!message.hasRemaining() || message.get(0) != 'k') {
       repeatedKeepaliveCount = 0;
-      decodeMessage(message.position(message.position() + DATA_HEADER_BYTE_COUNT));
+      if (message.hasRemaining()) {
+        decodeMessage(message, listener);
+      }
       if (bufferedByteCount > MAX_BUFFERED_BYTE_COUNT) {
         deliverChanges(listener);
       }
     } else if (transaction == null) {
       // A keepalive carries the sender's progress, which passes over unpublished transactions.
-      long sentPosition = message.getLong();
+      long sentPosition = message.getLong(1);
       repeatedKeepaliveCount = sentPosition == position ? repeatedKeepaliveCount + 1 : 0;
       position = Math.max(position, sentPosition);
     }
   }
 
-  private void decodeMessage(ByteBuffer message) throws IOException {
+  private void decodeMessage(ByteBuffer message, RowListener listener)
+      throws SQLException, IOException {
     byte type = message.get();
     switch (type) {
       case 'B' -> {
@@ -167,51 +209,67 @@ public final class ChangeFeed {
       case 'C' -> {
         position = message.getLong(message.position() + Byte.BYTES + Long.BYTES);
         Change.Commit commit = requireNonNull(transaction).commit();
-        if (commit.position == Positions.NONE) {
-          commit.position = Math.max(position, minCommitPosition);
+        if (hasDeferrableKey()) {
+          DeferredKeys.reduceChanges(openChanges, commit);
         }
+        releaseChanges(commit, position);
         transaction = null;
       }
-      default -> decodeChange(type, message, requireNonNull(transaction));
+      default -> {
+        Relations relations = schemas.getSchema().relations();
+        if (type == 'R'
+            && (relations.hasDescendants()
+                || relations.rootOid() == PgOutputDecoder.peekOid(message))) {
+          schemas.refreshSchema(listener);
+        }
+        decodeChange(type, message, requireNonNull(transaction));
+      }
     }
   }
 
   private void decodeChange(byte type, ByteBuffer message, Transaction open) throws IOException {
-    int changeCount = changes.size();
-    decoder.decodeMessage(type, message, open.commit(), changes);
-    if (changes.size() > changeCount) {
+    if (openChanges.addAll(
+        decoder.decodeMessage(type, message, open.commit(), schemas.getSchema()))) {
       bufferedByteCount += message.capacity();
       transactionByteCount += message.capacity();
     }
+    if (hasDeferrableKey() && transactionByteCount > MAX_DEFERRED_BYTE_COUNT) {
+      throw new SnapshotRequiredException("it has a deferrable key and a transaction over 64 MiB");
+    }
     // The end of the commit record arrives last. A position inside that record compares with every
     // other transaction and watermark as its end does.
-    if (transactionByteCount > MAX_BUFFERED_BYTE_COUNT) {
-      open.commit().position = Math.max(open.commitStart() + 1, minCommitPosition);
+    if (!hasDeferrableKey() && transactionByteCount > MAX_BUFFERED_BYTE_COUNT) {
+      releaseChanges(open.commit(), open.commitStart() + 1);
     }
   }
 
-  /** Delivers the changes whose position is known. */
-  private void deliverChanges(RowListener listener) throws SQLException {
-    int readyCount = changes.size();
-    while (readyCount > 0 && changes.get(readyCount - 1).commit().position == Positions.NONE) {
-      readyCount--;
+  private void releaseChanges(Change.Commit commit, long commitPosition) {
+    if (commit.position == Positions.NONE) {
+      commit.position = Math.max(commitPosition, minCommitPosition);
     }
-    List<Change> readyChanges = changes.subList(0, readyCount);
-    applier.applyChanges(readyChanges, listener);
+    readyChanges.addAll(openChanges);
+    openChanges.clear();
+  }
+
+  private boolean hasDeferrableKey() {
+    return schemas.getSchema().keyConstraint() == TableSchema.KeyConstraint.DEFERRABLE;
+  }
+
+  private void deliverChanges(RowListener listener) throws SQLException, IOException {
+    applier.applyChanges(readyChanges, schemas.getSchema(), listener);
     readyChanges.clear();
     bufferedByteCount = 0;
-    // The server ends a connection that does not reply, even in the middle of a transaction.
-    if (transaction != null) {
-      slot.acknowledgePosition(position, false);
+    if (transaction == null || transaction.commit().position == Positions.NONE) {
+      applier.finishTransactions(position);
     }
   }
 
   private void waitForServer(long delayNanos) throws SQLException, InterruptedIOException {
     if (System.nanoTime() - lastPingNanos >= PING_INTERVAL_NANOS) {
-      slot.acknowledgePosition(position, transaction == null);
+      session.getSlot().reportPosition(position, transaction == null);
       lastPingNanos = System.nanoTime();
     }
     LockSupport.parkNanos(delayNanos);
-    TableScanner.checkInterrupt();
+    Database.checkInterrupt();
   }
 }

@@ -9,51 +9,39 @@ import dev.catchup.connector.postgresql.table.TableSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
-/** Decodes the row messages of version 1 of the pgoutput protocol, for one table. */
+/** Decodes the row messages of the pgoutput protocol, for one table and its descendants. */
 public final class PgOutputDecoder {
-  private final TableSchema schema;
+  /**
+   * The layout of one relation's tuples.
+   *
+   * @param columnIndexes for each value of a tuple, its index in {@code schema}, or -1
+   * @param generatedIndexes the generated columns of {@code schema} that a tuple lacks
+   */
+  private record Layout(
+      TableSchema schema, List<Integer> columnIndexes, List<Integer> generatedIndexes) {}
 
-  /** For each column of a tuple, its index in the schema, or -1 for a generated column. */
-  private int[] columnIndexes = {};
+  private final int maxRequiredColumnNumber;
+  private final Map<Long, Layout> layoutsByOid = new HashMap<>();
 
-  public PgOutputDecoder(TableSchema schema) {
-    this.schema = schema;
+  /** Tuples may lack the columns above {@code maxRequiredColumnNumber}, which were added later. */
+  public PgOutputDecoder(int maxRequiredColumnNumber) {
+    this.maxRequiredColumnNumber = maxRequiredColumnNumber;
   }
 
-  /** Adds the changes of one message, whose {@code type} has been read, to {@code changes}. */
-  public void decodeMessage(
-      byte type, ByteBuffer message, Change.Commit commit, List<Change> changes)
-      throws IOException {
-    try {
-      decodeBody(type, message, commit, changes);
-    } catch (RuntimeException e) {
-      throw new IOException("malformed pgoutput message of type " + (char) type + ": " + e, e);
-    }
+  static long peekOid(ByteBuffer message) {
+    return Integer.toUnsignedLong(message.getInt(message.position()));
   }
 
-  private void decodeBody(byte type, ByteBuffer message, Change.Commit commit, List<Change> changes)
-      throws IOException {
-    if (type == 'T') {
-      decodeTruncate(message, commit, changes);
-      return;
-    }
-    // A type message also starts with an OID, which is of no interest.
-    if (message.getInt() != (int) schema.oid() || type == 'Y') {
-      return;
-    }
-    switch (type) {
-      case 'R' -> decodeRelation(message);
-      case 'I', 'U' -> decodeWrite(message, commit, changes);
-      case 'D' -> changes.add(new Change.Delete(commit, readTuple(message)));
-      default -> throw new IOException("unexpected pgoutput message type " + (char) type);
-    }
-  }
-
-  public static String readString(ByteBuffer message) {
+  static String readString(ByteBuffer message) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     for (byte next = message.get(); next != 0; next = message.get()) {
       text.write(next);
@@ -61,60 +49,113 @@ public final class PgOutputDecoder {
     return text.toString(UTF_8);
   }
 
-  private void decodeTruncate(ByteBuffer message, Change.Commit commit, List<Change> changes) {
-    int relationCount = message.getInt();
-    message.get(); // Options.
-    for (int index = 0; index < relationCount; index++) {
-      if (message.getInt() == (int) schema.oid()) {
-        changes.add(new Change.Truncate(commit));
-      }
+  /**
+   * Returns the changes of one message, whose {@code type} has been read.
+   *
+   * @param schema must have been read after the message's transaction, for a relation message
+   */
+  public List<Change> decodeMessage(
+      byte type, ByteBuffer message, Change.Commit commit, TableSchema schema) throws IOException {
+    try {
+      return switch (type) {
+        case 'R' -> decodeRelation(message, schema);
+        case 'I', 'U', 'D' -> decodeWrite(type, message, commit);
+        case 'T' -> decodeTruncate(message, commit, schema);
+        case 'Y' -> List.of();
+        default -> throw new IOException("unexpected pgoutput message type " + (char) type);
+      };
+    } catch (RuntimeException e) {
+      throw new IOException("malformed pgoutput message of type " + (char) type + ": " + e, e);
     }
   }
 
-  private void decodeRelation(ByteBuffer message) throws SnapshotRequiredException {
+  /** The truncation of only some relations changes their files, which starts a verification. */
+  private static List<Change> decodeTruncate(
+      ByteBuffer message, Change.Commit commit, TableSchema schema) {
+    int relationCount = message.getInt();
+    message.get(); // Options.
+    Set<Long> oids = new HashSet<>();
+    for (int index = 0; index < relationCount; index++) {
+      oids.add(Integer.toUnsignedLong(message.getInt()));
+    }
+    return schema.relations().isEmptiedBy(oids) ? List.of(new Change.Truncate(commit)) : List.of();
+  }
+
+  private List<Change> decodeRelation(ByteBuffer message, TableSchema schema) throws IOException {
+    long oid = Integer.toUnsignedLong(message.getInt());
+    if (!schema.relations().oids().contains(oid)) {
+      layoutsByOid.remove(oid);
+      return List.of();
+    }
     readString(message); // Namespace.
     readString(message); // Name.
     message.get(); // Replica identity.
-    columnIndexes = new int[message.getShort()];
-    List<String> names = schema.columns().stream().map(Column::name).toList();
-    int matchCount = 0;
-    for (int tupleIndex = 0; tupleIndex < columnIndexes.length; tupleIndex++) {
+    List<String> names = schema.listColumnNames();
+    List<Integer> columnIndexes = new ArrayList<>();
+    for (int count = message.getShort(); count > 0; count--) {
       message.get(); // Flags.
-      int index = names.indexOf(readString(message));
-      int typeOid = message.getInt();
-      message.getInt(); // Type modifier.
-      columnIndexes[tupleIndex] = index;
-      matchCount += index >= 0 && schema.columns().get(index).typeOid() == typeOid ? 1 : 0;
+      columnIndexes.add(names.indexOf(readString(message)));
+      message.getLong(); // Type and type modifier.
     }
-    if (matchCount != names.size()) {
-      throw new SnapshotRequiredException("its columns changed");
+    List<Integer> generatedIndexes = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      Column column = schema.columns().get(index);
+      if (columnIndexes.contains(index)) {
+        continue;
+      }
+      if (column.isGenerated()) {
+        generatedIndexes.add(index);
+      } else if (column.number() <= maxRequiredColumnNumber) {
+        throw new SnapshotRequiredException("its feed lacks the column " + column.quotedName());
+      }
     }
+    layoutsByOid.put(oid, new Layout(schema, columnIndexes, generatedIndexes));
+    return List.of();
   }
 
   /** The old tuple precedes the new one if the key changed, or with REPLICA IDENTITY FULL. */
-  private void decodeWrite(ByteBuffer message, Change.Commit commit, List<Change> changes) {
-    Row oldRow = message.get(message.position()) == 'N' ? null : readTuple(message);
-    Row row = readTuple(message);
-    if (oldRow != null) {
-      for (int index = 0; index < row.getColumnCount(); index++) {
-        if (row.isOmitted(index) && oldRow.getValue(index) != null) {
-          row.setValue(index, oldRow.getValue(index));
-        }
-      }
-      List<Integer> keyIndexes = schema.keyIndexes();
-      if (!Arrays.equals(oldRow.encodeKey(keyIndexes), row.encodeKey(keyIndexes))) {
-        changes.add(new Change.Delete(commit, oldRow));
+  private List<Change> decodeWrite(byte type, ByteBuffer message, Change.Commit commit)
+      throws IOException {
+    Layout layout = layoutsByOid.get(Integer.toUnsignedLong(message.getInt()));
+    if (layout == null) {
+      return List.of();
+    }
+    if (message.get(message.position()) == 'N') {
+      return List.of(new Change.Put(commit, checkKey(readTuple(message, layout)), type == 'I'));
+    }
+    Row oldRow = checkKey(readTuple(message, layout));
+    if (type == 'D') {
+      return List.of(new Change.Delete(commit, oldRow));
+    }
+    Row row = readTuple(message, layout);
+    for (int index : row.listOmittedIndexes()) {
+      if (oldRow.getValue(index) != null) {
+        row.setValue(index, oldRow.getValue(index));
       }
     }
-    changes.add(new Change.Put(commit, row));
+    boolean isSameRecord =
+        Arrays.equals(oldRow.encodeKey(), checkKey(row).encodeKey())
+            && layout.schema().keyConstraint() != TableSchema.KeyConstraint.DEFERRABLE;
+    return isSameRecord
+        ? List.of(new Change.Put(commit, row, false))
+        : List.of(new Change.Delete(commit, oldRow), new Change.Put(commit, row, true));
   }
 
-  private Row readTuple(ByteBuffer message) {
+  /** The replica identity may have been another one when the row was written. */
+  private static Row checkKey(Row row) throws SnapshotRequiredException {
+    if (!row.hasKey()) {
+      throw new SnapshotRequiredException("its feed has a row without a key");
+    }
+    return row;
+  }
+
+  private static Row readTuple(ByteBuffer message, Layout layout) {
     message.get(); // Whether the tuple is old or new.
-    int columnCount = message.getShort();
-    Row row = new Row(schema.columns().size());
-    for (int tupleIndex = 0; tupleIndex < columnCount; tupleIndex++) {
-      int index = columnIndexes[tupleIndex];
+    int valueCount = message.getShort();
+    Row row = new Row(layout.schema());
+    layout.generatedIndexes().forEach(row::markOmitted);
+    for (int tupleIndex = 0; tupleIndex < valueCount; tupleIndex++) {
+      int index = layout.columnIndexes().get(tupleIndex);
       byte kind = message.get();
       byte[] value = null;
       if (kind == 't') {

@@ -1,8 +1,5 @@
 package dev.catchup.connector.postgresql.feed;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.catchup.connector.postgresql.table.Row;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -16,8 +13,6 @@ import it.unimi.dsi.fastutil.objects.ObjectIterator;
  * off, once the feed has passed the end of the pass, changed without the feed. Thread-safe.
  */
 public final class RowIndex {
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
-
   /** The low bits of an entry are its state, and the others the hash of the row. */
   private static final long STATE_MASK = 3;
 
@@ -28,32 +23,25 @@ public final class RowIndex {
 
   private final Long2LongOpenHashMap entries = new Long2LongOpenHashMap();
   private boolean isTruncated;
+  private volatile boolean isComplete = true;
 
-  public static long hashBytes(byte[] bytes) {
-    return HASHER.hashBytesToLong(bytes);
+  /** Returns false from {@link #forgetRows} until a pass has adopted the table's rows. */
+  public boolean isComplete() {
+    return isComplete;
   }
 
-  public static long hashRow(Row row) {
-    long hash = 0;
-    for (int column = 0; column < row.getColumnCount(); column++) {
-      byte[] value = row.getValue(column);
-      hash = HASHER.hashLongLongToLong(hash, value == null ? 0 : hashBytes(value));
-    }
-    return hash & ~STATE_MASK;
+  public void markComplete() {
+    isComplete = true;
   }
 
-  public synchronized void putRow(long keyHash, long rowHash) {
-    entries.put(keyHash, rowHash | WRITTEN);
-  }
-
-  /** Keeps the key until the next pass, because the current one may have read its row. */
-  public synchronized void removeRow(long keyHash) {
-    entries.put(keyHash, DELETED);
-  }
-
-  public synchronized void removeAllRows() {
+  /** Drops the hashes, although the rows stay delivered. A new pass must begin. */
+  public synchronized void forgetRows() {
     entries.clear();
-    isTruncated = true;
+    isComplete = false;
+  }
+
+  public synchronized boolean containsKey(long keyHash) {
+    return entries.containsKey(keyHash);
   }
 
   public synchronized void beginPass() {
@@ -71,11 +59,11 @@ public final class RowIndex {
 
   /** Compares the rows that the pass has read; {@code hashes} alternates key and row hashes. */
   public synchronized void verifyRows(long[] hashes, int hashCount) {
-    for (int offset = 0; offset < hashCount; offset += 2) {
+    for (int offset = 0; offset < hashCount && !isTruncated; offset += 2) {
       long entry = entries.get(hashes[offset]);
       if ((entry & STATE_MASK) < WRITTEN) {
-        boolean isEqual = (entry & ~STATE_MASK) == hashes[offset + 1];
-        // Dropping the hash keeps a second row with this key from verifying it.
+        // Neither an entry that is verified nor one without a hash equals a second row's hash.
+        boolean isEqual = entry == (hashes[offset + 1] & ~STATE_MASK);
         entries.put(hashes[offset], isEqual ? entry | VERIFIED : UNVERIFIED);
       }
     }
@@ -85,5 +73,33 @@ public final class RowIndex {
   public synchronized boolean hasUnverifiedRows() {
     return !isTruncated
         && entries.values().longStream().anyMatch(entry -> (entry & STATE_MASK) == UNVERIFIED);
+  }
+
+  public synchronized long countRows() {
+    return entries.values().longStream().filter(entry -> entry != DELETED).count();
+  }
+
+  /** Returns whether the key has a delivered row, rather than one that only a pass has seen. */
+  synchronized boolean containsRow(long keyHash) {
+    return (entries.get(keyHash) & ~STATE_MASK) != 0;
+  }
+
+  synchronized void putRow(long keyHash, long rowHash) {
+    entries.put(keyHash, (rowHash & ~STATE_MASK) | WRITTEN);
+  }
+
+  synchronized void adoptRow(long keyHash, long rowHash) {
+    entries.put(keyHash, rowHash & ~STATE_MASK);
+  }
+
+  /** Keeps the key until the next pass, because the current one may have read its row. */
+  synchronized void removeRow(long keyHash) {
+    entries.put(keyHash, DELETED);
+  }
+
+  synchronized void removeAllRows() {
+    entries.clear();
+    isTruncated = true;
+    isComplete = true;
   }
 }

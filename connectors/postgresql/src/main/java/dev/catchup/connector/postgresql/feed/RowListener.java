@@ -1,5 +1,9 @@
 package dev.catchup.connector.postgresql.feed;
 
+import dev.catchup.connector.postgresql.table.SchemaSignature;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of a table. A {@code document} is a UTF-8 JSON object. */
@@ -26,4 +30,24 @@ public interface RowListener {
   void putUnreadableRow(Change.Commit commit, byte[] key, byte @Nullable [] laterDocument);
 
   void deleteAllRows(Change.Commit commit);
+
+  /**
+   * States that the rows have other columns from now on.
+   *
+   * @throws SnapshotRequiredException if the listener needs every row again
+   */
+  default void changeColumns(TableSchema schema, SchemaSignature.Difference difference)
+      throws SQLException, SnapshotRequiredException {
+    throw new SnapshotRequiredException("its columns changed");
+  }
+
+  /** Returns whether the listener holds this row, which another follower may have delivered. */
+  default boolean containsRow(byte[] key, byte[] document) {
+    return false;
+  }
+
+  /** Returns whether the listener is known to have received the transaction {@code xmin}. */
+  default boolean isDelivered(int xmin) {
+    return false;
+  }
 }

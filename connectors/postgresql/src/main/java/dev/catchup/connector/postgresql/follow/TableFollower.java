@@ -1,109 +1,172 @@
 package dev.catchup.connector.postgresql.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.postgresql.feed.ChangeApplier;
 import dev.catchup.connector.postgresql.feed.ChangeFeed;
-import dev.catchup.connector.postgresql.feed.ReplicationSlot;
+import dev.catchup.connector.postgresql.feed.PgOutputDecoder;
 import dev.catchup.connector.postgresql.feed.RowIndex;
 import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.scan.RowCursor;
+import dev.catchup.connector.postgresql.scan.SnapshotScanner;
+import dev.catchup.connector.postgresql.scan.TableScrubber;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.VisibilityBarrier;
-import dev.catchup.connector.postgresql.table.SchemaReader;
+import dev.catchup.connector.postgresql.table.Relations;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.toast.EarlierValues;
+import dev.catchup.connector.postgresql.toast.OmittedValues;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.Positions;
 import java.io.IOException;
-import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers a snapshot of a table and then its changes. After any exception it must be closed.
- * Confined to one thread, except for {@link #scrubTable}.
+ * Delivers a snapshot of a table, or continues after another follower, and then delivers its
+ * changes. After any exception it and its session must be closed. Confined to one thread, except
+ * for {@link #scrubTable}.
+ *
+ * <p>DDL can change rows without the feed. A change of columns goes to the listener. A change of
+ * files (a rewrite, an attached, detached or truncated partition) requires a verification: a scrub
+ * pass before the rows count as the table again. Only a pass that fails requires a snapshot.
  */
-public final class TableFollower implements AutoCloseable {
-  private final TableLocation table;
-  private final Connection connection;
-  private final ReplicationSlot slot;
-  private final TableSchema schema;
+public final class TableFollower implements ChangeFeed.SchemaTracker, AutoCloseable {
+  private static final long VERIFICATION_STEP_BYTE_COUNT = 8 << 20;
+
+  private static final String SIZE_QUERY =
+      "SELECT bool_or(pg_relation_size(oid) > 0) FROM unnest(?::oid[]) oid";
+
+  private final TableSession session;
+  private final RowIndex index = new RowIndex();
+  private final EarlierValues earlierValues;
+  private final OmittedValues omittedValues;
+  private final ChangeApplier applier;
   private final TableScrubber scrubber;
-  private final ChangeFeed feed;
-  private final SnapshotMerger merger;
+  private final WalBudget walBudget;
+  private final long startNanos = System.nanoTime();
+  private TableSchema schema;
+  private @Nullable ChangeFeed feed;
+  private @Nullable SnapshotMerger merger;
+
+  /** Whether the pending verification follows a snapshot, and so looks for repeated keys. */
+  private boolean isCheckingKeys;
+
   private volatile long deliveredPosition;
 
   private TableFollower(
-      TableLocation table,
-      Connection connection,
-      ReplicationSlot slot,
+      TableSession session,
       TableSchema schema,
-      RowListener listener)
-      throws SQLException, IOException {
-    this.table = table;
-    this.connection = connection;
-    this.slot = slot;
+      ChangeApplier.Progress progress,
+      boolean isResumed) {
+    this.session = session;
     this.schema = schema;
-    RowIndex index = new RowIndex();
-    ChangeApplier applier = new ChangeApplier(connection, schema, index);
-    scrubber = new TableScrubber(table.database(), schema, index);
-    deliveredPosition = slot.createSlot();
-    VisibilityBarrier.awaitOpenTransactions(connection);
-    long scanPosition = scanTable(applier, listener);
-    feed = new ChangeFeed(slot, connection, schema, applier, deliveredPosition, scanPosition);
-    merger = new SnapshotMerger(feed, applier);
-    slot.startStream(schema.publication());
+    deliveredPosition = progress.position();
+    Database database = session.getTable().database();
+    earlierValues = new EarlierValues(database);
+    omittedValues = new OmittedValues(session.getConnection(), earlierValues);
+    applier = new ChangeApplier(index, omittedValues, progress, isResumed);
+    scrubber = new TableScrubber(database, schema, index);
+    walBudget = new WalBudget(session.getTable().maxRetainedWalMib());
   }
 
-  /** Connects, and scans the table. The rows are inconsistent until {@link #finishSnapshot}. */
-  public static TableFollower openFollower(TableLocation table, RowListener listener)
+  /**
+   * Scans the table. The rows are inconsistent until {@link #finishSnapshot}.
+   *
+   * @param slotPosition above which the session's slot has every commit
+   */
+  public static TableFollower takeSnapshot(
+      TableSession session, long slotPosition, RowListener listener)
       throws SQLException, IOException {
-    table.backoff().checkDelay();
-    Connection connection = table.database().openConnection();
-    ReplicationSlot slot = null;
+    VisibilityBarrier.awaitOpenTransactions(session.getConnection());
+    TableSchema schema = session.readSchema("");
+    TableFollower follower =
+        new TableFollower(session, schema, new ChangeApplier.Progress(slotPosition, 0), false);
+    long scanPosition;
     try {
-      ServerStatus.readStatus(connection, "").checkSynchronousReplication();
-      TableSchema schema = SchemaReader.readSchema(connection, table.name(), "");
-      slot = new ReplicationSlot(table.database().openReplicationConnection());
-      return new TableFollower(table, connection, slot, schema, listener);
-    } catch (SQLException | IOException | RuntimeException e) {
-      Database.abortConnection(connection);
-      if (slot != null) {
-        slot.dropSlot();
-      }
-      throw e;
+      scanPosition = SnapshotScanner.scanTable(session, schema, follower.applier, listener);
+    } catch (SQLException e) {
+      throw follower.delayNextSnapshot(Database.convertException(e));
+    } catch (ConfigurationMismatchException e) {
+      throw follower.delayNextSnapshot(e);
     }
+    follower.startFeed(SchemaSignature.createSignature(schema), scanPosition);
+    follower.merger = new SnapshotMerger(follower.getFeed(), follower.omittedValues);
+    follower.isCheckingKeys = schema.keyConstraint() == TableSchema.KeyConstraint.NONE;
+    follower.scrubber.restartPass(schema, follower.isCheckingKeys);
+    return follower;
   }
 
-  public Connection getConnection() {
-    return connection;
+  /** Continues after {@code position}, above which the session's slot has every commit. */
+  public static TableFollower resumeFeed(
+      TableSession session, TableSchema schema, long position, FollowerState state)
+      throws SQLException {
+    TableFollower follower =
+        new TableFollower(
+            session, schema, new ChangeApplier.Progress(position, state.rowCount()), true);
+    follower.index.forgetRows();
+    follower.scrubber.restartPass(
+        schema,
+        state.fileSignature() != FollowerState.computeFileSignature(schema)
+            || schema.keyConstraint() == TableSchema.KeyConstraint.NONE);
+    follower.startFeed(state.schema(), Positions.NONE);
+    return follower;
   }
 
+  @Override
   public TableSchema getSchema() {
     return schema;
   }
 
   public ChangeFeed getFeed() {
-    return feed;
+    return requireNonNull(feed);
   }
 
-  /** Reads the head, and checks that the feed describes the table through it. */
+  public EarlierValues getEarlierValues() {
+    return earlierValues;
+  }
+
+  public boolean hasFinishedSnapshot() {
+    return merger == null;
+  }
+
+  /** Returns the position through which every transaction is delivered, also after a failure. */
+  public long getResumePosition() {
+    return applier.getProgress().position();
+  }
+
+  /** Returns the state at {@link #getResumePosition}. */
+  public FollowerState createState() {
+    return new FollowerState(
+        SchemaSignature.createSignature(schema),
+        applier.getProgress().rowCount(),
+        scrubber.needsVerification()
+            ? FollowerState.NO_FILES
+            : FollowerState.computeFileSignature(schema));
+  }
+
+  /** Reads the head, and checks the slot and the result of the scrub. */
   public ServerStatus readStatus() throws SQLException, IOException {
-    ServerStatus status = ServerStatus.readStatus(connection, slot.getName());
+    ServerStatus status = session.readStatus();
     status.checkSynchronousReplication();
     if (status.slotPosition() == 0) {
-      throw new SnapshotRequiredException("the server dropped its replication slot");
+      throw new SlotLostException("the server dropped its replication slot");
     }
-    if ((status.head() - status.slotPosition()) >> 20 >= table.maxRetainedWalMib()) {
-      throw new SnapshotRequiredException(
-          "its replication slot reached max_retained_wal_mib=" + table.maxRetainedWalMib());
+    if (walBudget.isExceeded(status, System.nanoTime())) {
+      throw new SlotLostException(
+          "its replication slot reached max_retained_wal_mib="
+              + session.getTable().maxRetainedWalMib());
     }
-    String damage = scrubber.getDamage();
-    if (damage != null) {
-      throw new SnapshotRequiredException(damage);
-    }
-    if (!SchemaReader.readSchema(connection, table.name(), schema.publication()).equals(schema)) {
-      throw new SnapshotRequiredException("its definition changed");
-    }
+    checkDamage();
     return status;
   }
 
@@ -111,40 +174,127 @@ public final class TableFollower implements AutoCloseable {
   public boolean finishSnapshot(Duration timeout, RowListener listener)
       throws SQLException, IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!merger.isComplete() && System.nanoTime() - deadlineNanos < 0) {
-      merger.mergeChanges(readStatus(), timeout, listener);
+    while (merger != null && System.nanoTime() - deadlineNanos < 0) {
+      if (merger.mergeChanges(readStatus(), timeout, listener)) {
+        refreshSchema(listener);
+        merger = null;
+        applier.finishSnapshot();
+        listener.finishSnapshot(getFeed().getPosition());
+      }
     }
-    return merger.isComplete();
+    return merger == null;
   }
 
   /** Delivers the changes through the head of {@code status}; returns false on timeout. */
   public boolean readChanges(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    boolean isAtHead = feed.readToHead(status, timeout, listener);
-    deliveredPosition = feed.getPosition();
+    boolean isAtHead = getFeed().readToHead(status, timeout, listener);
+    // DDL sends no message, so the catalog is read after the position that it must describe.
+    refreshSchema(listener);
+    deliveredPosition = getFeed().getPosition();
     return isAtHead;
   }
 
-  /** Damage that this finds makes the next {@link #readStatus} require a snapshot. */
-  public ScrubStep scrubTable(long maxByteCount, int fetchByteCount) throws IOException {
-    return scrubber.scrubTable(maxByteCount, fetchByteCount, deliveredPosition);
+  /** Continues a pending verification; returns false if it needs more time or more of the feed. */
+  public boolean finishVerification(Duration timeout, RowListener listener) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean hasRead = true;
+    while (scrubber.needsVerification() && hasRead && System.nanoTime() - deadlineNanos < 0) {
+      hasRead =
+          scrubTable(VERIFICATION_STEP_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT, listener)
+                  .readByteCount()
+              > 0;
+      checkDamage();
+    }
+    isCheckingKeys &= scrubber.needsVerification();
+    return !scrubber.needsVerification();
+  }
+
+  public boolean tryReserveScrub() throws IOException {
+    return scrubber.tryReserveTable();
+  }
+
+  /**
+   * Damage that this finds makes the next {@link #readStatus} require a snapshot. May be called on
+   * another thread only if the follower took a snapshot and {@code listener} refuses other columns.
+   */
+  public ScrubStep scrubTable(long maxByteCount, int fetchByteCount, RowListener listener)
+      throws IOException {
+    return scrubber.scrubTable(
+        maxByteCount,
+        fetchByteCount,
+        new TableScrubber.FeedState(
+            deliveredPosition, applier.getRowCount(), row -> applier.adoptRow(row, listener)));
+  }
+
+  @Override
+  public void refreshSchema(RowListener listener) throws SQLException, IOException {
+    TableSchema newSchema = session.readSchema(schema.publication());
+    if (newSchema.equals(schema)) {
+      return;
+    }
+    SchemaSignature signature = SchemaSignature.createSignature(schema);
+    SchemaSignature.Difference difference = signature.compareColumns(newSchema);
+    if (!signature.hasSameFeed(newSchema) || (merger != null && !difference.isEmpty())) {
+      throw new SnapshotRequiredException("its definition changed");
+    }
+    boolean needsVerification = mayHaveOtherRows(newSchema.relations());
+    if (!difference.isEmpty() || !newSchema.initialValues().equals(schema.initialValues())) {
+      listener.changeColumns(newSchema, difference);
+    }
+    if (!difference.changedNames().isEmpty()) {
+      index.forgetRows();
+    }
+    schema = newSchema;
+    scrubber.restartPass(newSchema, needsVerification);
   }
 
   @Override
   public void close() {
-    slot.dropSlot();
-    scrubber.closeConnection();
-    Database.abortConnection(connection);
+    getFeed().close();
+    scrubber.close();
+    earlierValues.close();
   }
 
-  private long scanTable(ChangeApplier applier, RowListener listener)
-      throws SQLException, IOException {
-    long startNanos = System.nanoTime();
-    try {
-      return new SnapshotScanner(connection, slot, schema).scanTable(applier, listener);
-    } catch (SQLException e) {
-      table.backoff().recordFailure(startNanos, e);
-      throw e;
+  private void startFeed(SchemaSignature signature, long minCommitPosition) throws SQLException {
+    session.getSlot().startStream(schema.publication(), getResumePosition());
+    PgOutputDecoder decoder = new PgOutputDecoder(signature.maxColumnNumber());
+    feed = new ChangeFeed(session, this, decoder, applier, minCommitPosition);
+  }
+
+  /** Returns false if the only new files, if any, are those of empty partitions. */
+  private boolean mayHaveOtherRows(Relations newRelations) throws SQLException {
+    Set<Long> oldFileNodes = schema.relations().listFileNodes();
+    if (!newRelations.listFileNodes().containsAll(oldFileNodes)) {
+      return true;
     }
+    Object[] newOids =
+        newRelations.leaves().stream()
+            .filter(leaf -> !oldFileNodes.contains(leaf.fileNode()))
+            .map(Relations.Leaf::oid)
+            .toArray();
+    try (PreparedStatement statement = session.getConnection().prepareStatement(SIZE_QUERY)) {
+      statement.setArray(1, session.getConnection().createArrayOf("int8", newOids));
+      ResultSet result = statement.executeQuery();
+      return result.next() && result.getBoolean(1);
+    }
+  }
+
+  private void checkDamage() throws IOException {
+    String damage = scrubber.getDamage();
+    if (damage != null && isCheckingKeys) {
+      throw delayNextSnapshot(
+          new ConfigurationMismatchException(
+              ("%s has several rows with the same key %s, which no constraint of the whole table"
+                      + " forbids; remove them, or audit each partition or child table by itself")
+                  .formatted(schema.name(), schema.listKeyNames())));
+    }
+    if (damage != null) {
+      throw new SnapshotRequiredException(damage);
+    }
+  }
+
+  private IOException delayNextSnapshot(IOException cause) {
+    return session.getTable().backoff().recordFailure(startNanos, cause);
   }
 }

@@ -4,20 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.spi.Options;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The connections to one database. Thread-safe. */
 public final class Database {
-  public static final String APPLICATION_NAME = "catchup";
+  /** Reads something from a connection. */
+  public interface Queries<T> {
+    T run(Connection connection) throws SQLException, IOException;
+  }
+
+  static final String APPLICATION_NAME = "catchup";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+  private static final int MAX_FETCH_BYTE_COUNT = 16 << 20;
+  private static final int SHORT_SOCKET_TIMEOUT_MILLIS = 5000;
   private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
 
   /**
@@ -54,12 +63,32 @@ public final class Database {
     PGProperty.HOST_RECHECK_SECONDS.set(properties, 1);
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 45);
+    PGProperty.CANCEL_SIGNAL_TIMEOUT.set(properties, 2);
     // Query results must have the text form that the change feed has.
     PGProperty.BINARY_TRANSFER.set(properties, false);
   }
 
   public Connection openConnection() throws SQLException {
     return connect(properties, SESSION_SETTINGS);
+  }
+
+  /** Opens a connection on which a fetch of too many bytes fails; see {@link #isResultTooLarge}. */
+  public Connection openScanConnection() throws SQLException {
+    Properties scanProperties = new Properties();
+    scanProperties.putAll(properties);
+    PGProperty.MAX_RESULT_BUFFER.set(scanProperties, MAX_FETCH_BYTE_COUNT);
+    return connect(scanProperties, SESSION_SETTINGS);
+  }
+
+  /** Runs an operator's queries on a connection of their own, with a short timeout. */
+  public <T> T runQueries(Queries<T> queries) throws IOException {
+    try (Connection connection =
+        connect(properties, SESSION_SETTINGS + "; SET statement_timeout = '3s'")) {
+      connection.setNetworkTimeout(Runnable::run, SHORT_SOCKET_TIMEOUT_MILLIS);
+      return queries.run(connection);
+    } catch (SQLException e) {
+      throw convertException(e);
+    }
   }
 
   public Connection openReplicationConnection() throws SQLException {
@@ -76,6 +105,27 @@ public final class Database {
   public static void executeStatement(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  /** The driver gives this failure no code of its own. It has closed the connection. */
+  public static boolean isResultTooLarge(SQLException exception) {
+    return String.valueOf(exception.getMessage()).contains("maxResultBuffer");
+  }
+
+  /** The driver's reads ignore an interrupt, so each loop over them calls this. */
+  public static void checkInterrupt() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("interrupted while reading the table");
+    }
+  }
+
+  /** Asks the server, over another connection, to end the running command. */
+  static void cancelCommand(Connection connection) {
+    try {
+      connection.unwrap(PGConnection.class).cancelQuery();
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot cancel a command", e);
     }
   }
 

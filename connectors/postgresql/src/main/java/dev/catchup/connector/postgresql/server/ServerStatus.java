@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.server;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -87,7 +88,7 @@ public record ServerStatus(
   /** Refuses a server that would count this connector's acknowledgements as a standby's. */
   public void checkSynchronousReplication() throws IOException {
     if (MATCHING_STANDBY_NAME.matcher(synchronousStandbyNames).find()) {
-      throw new IOException(
+      throw new ConfigurationMismatchException(
           ("synchronous_standby_names is '%s', which would make catchup a synchronous standby."
                   + " List the standbys by name")
               .formatted(synchronousStandbyNames));

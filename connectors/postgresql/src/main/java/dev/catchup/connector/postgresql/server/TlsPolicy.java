@@ -10,11 +10,11 @@ import org.postgresql.PGProperty;
  * Replaces the driver's default, {@code sslmode=prefer}, which sends the password and the rows to
  * any server that answers, and in plain text if that declines TLS.
  */
-public final class TlsPolicy {
+final class TlsPolicy {
   private TlsPolicy() {}
 
   /** Returns whether {@code url} names a host other than loopback, and sets no {@code sslmode}. */
-  public static boolean needsDefaultVerification(String url) {
+  static boolean needsDefaultVerification(String url) {
     Properties properties = Driver.parseURL(url, null);
     if (properties == null || PGProperty.SSL_MODE.isPresent(properties)) {
       return false;

@@ -1,6 +1,5 @@
 package dev.catchup.connector.postgresql.server;
 
-import dev.catchup.connector.postgresql.follow.TableScanner;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -38,7 +37,7 @@ public final class VisibilityBarrier {
                 .formatted(Integer.toUnsignedString(runningIds.getFirst()), TIMEOUT.toSeconds()));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      TableScanner.checkInterrupt();
+      Database.checkInterrupt();
       runningIds.removeIf(ServerStatus.readStatus(connection, "")::isVisible);
     }
   }

@@ -6,11 +6,11 @@ import dev.catchup.spi.Source.ResumePoint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the transaction ID below which every commit has been delivered; it is the resume token. A
- * row of a later snapshot whose {@code xmin} is lower has not been written since, which equal
- * content would not prove.
+ * Tracks the transaction ID below which every commit has been delivered; it is part of the resume
+ * token. A row of a later snapshot whose {@code xmin} is lower has not been written since, which
+ * equal content would not prove.
  */
-public final class TransactionHorizon {
+final class TransactionHorizon {
   private static final long NONE = -1;
 
   private String historyId = "";
@@ -20,16 +20,17 @@ public final class TransactionHorizon {
   /** Yields the next horizon once the feed has passed its asynchronous commits. */
   private @Nullable ServerStatus pendingStatus;
 
-  public TransactionHorizon(@Nullable ResumePoint point) {
-    if (point != null && !point.token().isEmpty()) {
+  TransactionHorizon(@Nullable ResumePoint point) {
+    if (point != null) {
       historyId = point.historyId();
       position = point.position();
-      transactionId = Long.parseLong(point.token());
+      String horizon = ResumeToken.parseToken(point.token()).horizon();
+      transactionId = horizon.isEmpty() ? NONE : Long.parseLong(horizon);
     }
   }
 
   /** Discards a horizon that does not apply to {@code snapshot}. */
-  public void beginSnapshot(TableSnapshot snapshot) {
+  void beginSnapshot(TableSnapshot snapshot) {
     ServerStatus status = snapshot.status();
     long distance = status.oldestRunningId() - transactionId;
     // A row's xmin has 32 bits, so only IDs that are less than 2^31 apart have an order.
@@ -46,12 +47,12 @@ public final class TransactionHorizon {
     pendingStatus = null;
   }
 
-  public boolean isDelivered(int xmin) {
+  boolean isDelivered(int xmin) {
     return transactionId != NONE && xmin - (int) transactionId < 0;
   }
 
-  /** Records that every commit through {@code head} was delivered, and returns the resume token. */
-  public String advanceHorizon(long head, ServerStatus status) {
+  /** Records that every commit through {@code head} was delivered, and returns the horizon. */
+  String advanceHorizon(long head, ServerStatus status) {
     position = head;
     if (pendingStatus == null || status.insertPosition() <= head) {
       pendingStatus = status;
@@ -60,6 +61,15 @@ public final class TransactionHorizon {
       transactionId = pendingStatus.oldestRunningId();
       pendingStatus = status;
     }
+    return formatHorizon();
+  }
+
+  /** Returns the ID of the history that was begun or resumed last. */
+  String getHistoryId() {
+    return historyId;
+  }
+
+  String formatHorizon() {
     return transactionId == NONE ? "" : Long.toString(transactionId);
   }
 }

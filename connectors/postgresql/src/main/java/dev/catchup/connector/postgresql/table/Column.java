@@ -1,21 +1,59 @@
 package dev.catchup.connector.postgresql.table;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One column of a table.
  *
+ * @param number its {@code attnum}, which a rename keeps
+ * @param type as in SQL, with its modifier
  * @param outputFunction the type's text output function, which a domain shares with its base type
  * @param elementOutputFunction that of the elements; empty unless this is a comma-delimited array
+ * @param initialValue what ADD COLUMN gave the existing rows without writing them; null for NULL
+ * @param conversion turns a copy's value into the text form of the source's type
  */
 public record Column(
+    int number,
     String name,
     String quotedName,
-    int typeOid,
-    int typeModifier,
+    String type,
     String outputFunction,
-    String elementOutputFunction) {
+    String elementOutputFunction,
+    @Nullable String initialValue,
+    boolean isGenerated,
+    boolean isPublished,
+    ValueConversion conversion) {
+
+  public Column withConversion(ValueConversion newConversion) {
+    return new Column(
+        number,
+        name,
+        quotedName,
+        type,
+        outputFunction,
+        elementOutputFunction,
+        initialValue,
+        isGenerated,
+        isPublished,
+        newConversion);
+  }
+
+  /** Returns a value that differs after any change which alters the member in existing rows. */
+  long computeSignature() {
+    String form = outputFunction.equals("varcharout") ? "textout" : outputFunction;
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putInt(number)
+        .putString(form)
+        .putString(elementOutputFunction)
+        .putNullable(initialValue, (value, sink) -> sink.putString(value))
+        .putString(conversion.toString())
+        .getAsLong();
+  }
 
   /** The driver would decode a {@code bytea}; it leaves every other type in its text form. */
-  public String formatSelectExpression() {
+  String formatSelectExpression() {
     return outputFunction.equals("byteaout") ? quotedName + "::text" : quotedName;
   }
 }

@@ -3,10 +3,12 @@ package dev.catchup.connector.postgresql.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.JsonNull;
+import dev.catchup.spi.SourceSchema;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -39,8 +41,6 @@ public final class JsonEncoder {
     STRING
   }
 
-  private final List<Column> columns;
-  private final List<Format> formats;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final JsonGenerator generator =
       JsonFactory.builder()
@@ -48,31 +48,47 @@ public final class JsonEncoder {
           .build()
           .createGenerator(ObjectWriteContext.empty(), output);
 
-  public JsonEncoder(List<Column> columns) {
-    this.columns = columns;
-    formats = columns.stream().map(JsonEncoder::chooseFormat).toList();
-  }
-
   public byte[] encodeRow(Row row) {
     output.reset();
     generator.writeStartObject();
-    for (int index = 0; index < columns.size(); index++) {
-      Column column = columns.get(index);
-      byte[] value = row.getValue(index);
-      generator.writeName(column.name());
-      if (value == null) {
-        generator.writeNull();
-      } else if (column.elementOutputFunction().isEmpty()) {
-        writeScalar(formats.get(index), value);
-      } else if (value[0] == '{') {
-        writeArray(formats.get(index), ByteBuffer.wrap(value));
-      } else {
-        writeScalar(Format.STRING, value); // JSON cannot express a lower bound other than 1.
+    for (int index = 0; index < row.getColumnCount(); index++) {
+      writeMember(row.getColumn(index), row.getValue(index));
+    }
+    String initialValues = row.getSchema().initialValues();
+    if (!initialValues.isEmpty()) {
+      generator.writeName(SourceSchema.INITIAL_VALUES_MEMBER).writeRawValue(initialValues);
+    }
+    generator.writeEndObject().flush();
+    return output.toByteArray();
+  }
+
+  /** See {@link SourceSchema#initialValues}. */
+  static String encodeInitialValues(List<Column> columns) {
+    if (columns.stream().allMatch(column -> column.initialValue() == null)) {
+      return "";
+    }
+    JsonEncoder encoder = new JsonEncoder();
+    encoder.generator.writeStartObject();
+    for (Column column : columns) {
+      if (column.initialValue() != null) {
+        encoder.writeMember(column, column.initialValue().getBytes(UTF_8));
       }
     }
-    generator.writeEndObject();
-    generator.flush();
-    return output.toByteArray();
+    encoder.generator.writeEndObject().flush();
+    return encoder.output.toString(UTF_8);
+  }
+
+  private void writeMember(Column column, byte @Nullable [] value) {
+    generator.writeName(column.name());
+    if (value == null) {
+      generator.writeNull();
+    } else if (column.elementOutputFunction().isEmpty()) {
+      writeScalar(chooseFormat(column), column.conversion().convertValue(value));
+    } else if (value[0] == '{') {
+      writeArray(chooseFormat(column), ByteBuffer.wrap(value));
+    } else {
+      writeScalar(Format.STRING, value); // JSON cannot express a lower bound other than 1.
+    }
   }
 
   private static Format chooseFormat(Column column) {

@@ -3,24 +3,46 @@ package dev.catchup.connector.postgresql.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The UTF-8 text form of each column of a {@link TableSchema}; null stands for SQL NULL. */
 public final class Row {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final TableSchema schema;
   private final byte[] @Nullable [] values;
 
-  /** The columns whose TOAST value an update did not change, and the feed therefore omitted. */
-  private @Nullable BitSet omittedIndexes;
+  /** The columns that the feed omitted: unchanged TOAST values, and unpublished generated ones. */
+  private final BitSet omittedIndexes = new BitSet(0);
 
-  public Row(int columnCount) {
-    values = new byte[columnCount][];
+  /** Each column has its initial value. */
+  public Row(TableSchema schema) {
+    this.schema = schema;
+    values = new byte[schema.columns().size()][];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = getInitialValue(index);
+    }
+  }
+
+  public static long hashBytes(byte[] bytes) {
+    return HASHER.hashBytesToLong(bytes);
+  }
+
+  public TableSchema getSchema() {
+    return schema;
   }
 
   public int getColumnCount() {
     return values.length;
+  }
+
+  public Column getColumn(int index) {
+    return schema.columns().get(index);
   }
 
   public byte @Nullable [] getValue(int index) {
@@ -29,42 +51,99 @@ public final class Row {
 
   public void setValue(int index, byte @Nullable [] value) {
     values[index] = value;
-    if (omittedIndexes != null) {
-      omittedIndexes.clear(index);
-    }
+    omittedIndexes.clear(index);
   }
 
   public void markOmitted(int index) {
-    if (omittedIndexes == null) {
-      omittedIndexes = new BitSet();
-    }
+    values[index] = null;
     omittedIndexes.set(index);
   }
 
   public boolean isOmitted(int index) {
-    return omittedIndexes != null && omittedIndexes.get(index);
+    return omittedIndexes.get(index);
+  }
+
+  public int[] listOmittedIndexes() {
+    return omittedIndexes.stream().toArray();
   }
 
   public boolean isComplete() {
-    return omittedIndexes == null || omittedIndexes.isEmpty();
+    return omittedIndexes.isEmpty();
   }
 
-  /**
-   * Returns the value of a single key column. The values of several are joined by commas, with a
-   * backslash before each comma and backslash that they contain.
-   */
-  public byte[] encodeKey(List<Integer> keyIndexes) {
-    if (keyIndexes.size() == 1) {
-      return getKeyValue(keyIndexes.getFirst());
+  public long countBytes() {
+    long byteCount = 0;
+    for (byte[] value : values) {
+      byteCount += value == null ? 0 : value.length;
     }
-    return keyIndexes.stream()
-        .map(index -> new String(getKeyValue(index), UTF_8))
-        .map(text -> text.replace("\\", "\\\\").replace(",", "\\,"))
-        .collect(Collectors.joining(","))
-        .getBytes(UTF_8);
+    return byteCount;
   }
 
-  public byte[] getKeyValue(int index) {
+  /** Omits initial values, so that adding a column changes no hash. */
+  public long computeHash() {
+    long hash = 0;
+    for (int index = 0; index < values.length; index++) {
+      byte[] value = values[index];
+      if (!Arrays.equals(value, getInitialValue(index))) {
+        long valueHash = value == null ? 0 : hashBytes(value);
+        hash += HASHER.hashLongLongToLong(getColumn(index).number(), valueHash);
+      }
+    }
+    return hash;
+  }
+
+  /** Returns this row with the columns of a later schema of its table. */
+  @SuppressWarnings("ReferenceEquality") // The comparison only saves the work.
+  public Row convertTo(TableSchema newSchema) {
+    if (newSchema == schema) {
+      return this;
+    }
+    List<Integer> numbers = schema.columns().stream().map(Column::number).toList();
+    Row row = new Row(newSchema);
+    for (int index = 0; index < row.values.length; index++) {
+      int oldIndex = numbers.indexOf(row.getColumn(index).number());
+      if (oldIndex >= 0) {
+        row.values[index] = values[oldIndex];
+        row.omittedIndexes.set(index, isOmitted(oldIndex));
+      }
+    }
+    return row;
+  }
+
+  /** Returns the key in the source's form; see {@link KeyFormat}. */
+  public byte[] encodeKey() {
+    List<Integer> keyIndexes = schema.keyIndexes();
+    return keyIndexes.size() == 1
+        ? convertKeyValue(keyIndexes.getFirst())
+        : KeyFormat.joinValues(
+            keyIndexes.stream().map(index -> new String(convertKeyValue(index), UTF_8)).toList());
+  }
+
+  public long hashKey() {
+    return hashBytes(encodeKey());
+  }
+
+  /** Returns the key's values as the table stores them. */
+  public List<String> listKeyValues() {
+    return schema.keyIndexes().stream()
+        .map(index -> new String(getKeyValue(index), UTF_8))
+        .toList();
+  }
+
+  public boolean hasKey() {
+    return schema.keyIndexes().stream().allMatch(index -> values[index] != null);
+  }
+
+  private byte[] convertKeyValue(int index) {
+    return getColumn(index).conversion().convertValue(getKeyValue(index));
+  }
+
+  private byte[] getKeyValue(int index) {
     return requireNonNull(values[index], "a key column is null");
+  }
+
+  private byte @Nullable [] getInitialValue(int index) {
+    String value = getColumn(index).initialValue();
+    return value == null ? null : value.getBytes(UTF_8);
   }
 }

@@ -1,64 +1,55 @@
 package dev.catchup.connector.postgresql.table;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reads a table's schema, and refuses a table that the feed cannot describe completely. */
 public final class SchemaReader {
-  private static final String TABLE_QUERY =
-      """
-      WITH member AS (
-        SELECT * FROM pg_class WHERE oid = ANY (
-          to_regclass(?) || ARRAY(SELECT relid FROM pg_partition_tree(to_regclass(?)))))
-      SELECT c.oid, format('%I.%I', n.nspname, c.relname) AS name,
-        (SELECT bool_and(relpersistence = 'p' AND relkind IN ('r', 'p')) FROM member) AS is_logged,
-        (SELECT bool_and(relreplident IN ('d', 'f')
-           OR (c.relreplident = 'i' AND EXISTS (
-             SELECT FROM pg_index WHERE indrelid = member.oid AND indisreplident)))
-         FROM member) AS has_identity,
-        CASE c.relkind WHEN 'p' THEN
-          (SELECT string_agg(relfilenode::text, ',' ORDER BY oid) FROM member) END AS files,
-        ARRAY(SELECT a.attname::text
-          FROM pg_index i, unnest(i.indkey) WITH ORDINALITY k(number, rank), pg_attribute a
-          WHERE i.indrelid = c.oid AND i.indimmediate AND k.rank <= i.indnkeyatts
-            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
-            AND a.attrelid = c.oid AND a.attnum = k.number
-          ORDER BY k.rank) AS key_columns
-      FROM member c JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE c.oid = to_regclass(?)
-      """;
+  private record Publication(String name, boolean hasGeneratedColumns) {}
 
+  /** Only a relation that stores rows has the value that ADD COLUMN gave them. */
   private static final String COLUMN_QUERY =
       """
-      SELECT a.attname, quote_ident(a.attname), a.atttypid, a.atttypmod, (SELECT proname FROM pg_proc WHERE oid = t.typoutput),
+      SELECT a.attnum, a.attname, quote_ident(a.attname), format_type(a.atttypid, a.atttypmod),
+        (SELECT proname FROM pg_proc WHERE oid = t.typoutput),
         coalesce((SELECT proname FROM pg_type e JOIN pg_proc p ON p.oid = e.typoutput
-          WHERE e.oid = t.typelem AND e.typdelim = ',' AND t.typoutput = 'array_out'::regproc), '')
+          WHERE e.oid = t.typelem AND e.typdelim = ',' AND t.typoutput = 'array_out'::regproc), ''),
+        (SELECT array_to_string(attmissingval, '') FROM pg_attribute
+          WHERE attrelid = ?::oid AND attname = a.attname AND atthasmissing),
+        a.attgenerated
       FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
-      WHERE a.attrelid = ?::oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
+      WHERE a.attrelid = ?::oid AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
       """;
 
   /**
    * Prefers the publication in use, then one with few tables, whose feed is the cheapest. The view
-   * pg_publication_tables would lock every published table.
+   * pg_publication_tables would lock every published table. The column pubgencols is new in 18.
    */
   private static final String PUBLICATION_QUERY =
       """
-      SELECT p.pubname FROM pg_class c CROSS JOIN pg_publication p
-        LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
-      WHERE c.oid = ?::oid AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
-        AND CASE WHEN p.pubviaroot THEN NOT c.relispartition ELSE c.relkind = 'r' END
-        AND (p.puballtables OR r.oid IS NOT NULL OR EXISTS (
-          SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = c.relnamespace))
-        AND r.prqual IS NULL
-        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
-          AND NOT attisdropped AND attgenerated = '' AND attnum <> ALL (r.prattrs::int2[]))
+      WITH lineage AS MATERIALIZED (
+        SELECT leaf, c.oid, c.relnamespace FROM unnest(?::oid[]) leaf,
+          unnest(leaf || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf))) member
+          JOIN pg_class c ON c.oid = member)
+      SELECT p.pubname, to_jsonb(p) ->> 'pubgencols' = 's' FROM pg_publication p
+      WHERE p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
+        AND NOT (p.pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = ?::oid))
+        AND (p.puballtables OR NOT EXISTS (
+          SELECT FROM lineage l
+            LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = l.oid
+            LEFT JOIN pg_publication_namespace n ON n.pnpubid = p.oid AND n.pnnspid = l.relnamespace
+          GROUP BY leaf
+          HAVING count(r.oid) + count(n.oid) = 0 OR count(r.prqual) > 0 OR bool_or(
+            r.prattrs IS NOT NULL AND EXISTS (
+              SELECT FROM pg_attribute WHERE attrelid = l.oid AND attnum > 0 AND NOT attisdropped
+                AND attgenerated = '' AND attnum <> ALL (r.prattrs::int2[])))))
       ORDER BY p.pubname <> ?, p.puballtables,
         (SELECT count(*) FROM pg_publication_rel WHERE prpubid = p.oid), p.pubname
       LIMIT 1
@@ -66,75 +57,83 @@ public final class SchemaReader {
 
   private SchemaReader() {}
 
+  /** Returns every column of the table, whether it is published or not. */
   public static TableSchema readSchema(
-      Connection connection, String table, String preferredPublication)
+      Connection connection, String tableName, String preferredPublication)
       throws SQLException, IOException {
-    try (PreparedStatement statement = connection.prepareStatement(TABLE_QUERY)) {
-      for (int index = 1; index <= 3; index++) {
-        statement.setString(index, table);
-      }
-      ResultSet result = statement.executeQuery();
-      if (!result.next()) {
-        throw new IOException("table " + table + " does not exist");
-      }
-      long oid = result.getLong("oid");
-      String name = result.getString("name");
-      if (!result.getBoolean("is_logged")) {
-        throw new IOException(name + " is not a logged table, so it has no change feed");
-      }
-      List<Column> columns = readColumns(connection, oid);
-      List<String> names = columns.stream().map(Column::name).toList();
-      List<Integer> keyIndexes =
-          Arrays.stream((String[]) result.getArray("key_columns").getArray())
-              .map(names::indexOf)
-              .toList();
-      if (!result.getBoolean("has_identity") || keyIndexes.isEmpty() || keyIndexes.contains(-1)) {
-        throw new IOException(
-            name
-                + " needs a primary key that is neither deferrable nor generated, or REPLICA"
-                + " IDENTITY USING INDEX; REPLICA IDENTITY NOTHING is not supported. Do not publish"
-                + " it before that: its updates and deletes would fail");
-      }
-      String publication = findPublication(connection, oid, name, preferredPublication);
-      return new TableSchema(
-          oid, name, columns, keyIndexes, publication, result.getString("files"));
+    RelationReader.Table table = RelationReader.readTable(connection, tableName);
+    List<Long> leafOids =
+        table.relations().leaves().isEmpty()
+            ? List.of(table.relations().rootOid())
+            : table.relations().leaves().stream().map(Relations.Leaf::oid).toList();
+    Publication publication = findPublication(connection, table, leafOids, preferredPublication);
+    List<Column> columns =
+        readColumns(connection, table.relations().rootOid(), leafOids.getFirst(), publication);
+    List<String> names = columns.stream().map(Column::name).toList();
+    List<Integer> keyIndexes = table.keyNames().stream().map(names::indexOf).toList();
+    if (keyIndexes.stream().anyMatch(index -> index < 0 || !columns.get(index).isPublished())) {
+      throw new ConfigurationMismatchException(
+          "the feed of %s lacks a column of its key %s; publish generated columns"
+              .formatted(table.name(), table.keyNames()));
     }
+    return new TableSchema(
+        table.name(),
+        table.relations(),
+        columns,
+        keyIndexes,
+        table.keyConstraint(),
+        publication.name(),
+        "");
   }
 
-  private static List<Column> readColumns(Connection connection, long oid) throws SQLException {
+  private static List<Column> readColumns(
+      Connection connection, long rootOid, long leafOid, Publication publication)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(COLUMN_QUERY)) {
-      statement.setLong(1, oid);
-      ResultSet result = statement.executeQuery();
+      statement.setLong(1, leafOid);
+      statement.setLong(2, rootOid);
       List<Column> columns = new ArrayList<>();
-      while (result.next()) {
+      for (ResultSet result = statement.executeQuery(); result.next(); ) {
+        // The driver returns the empty "char" as an empty string, and 's' stands for stored.
+        String generation = result.getString(8);
         columns.add(
             new Column(
-                result.getString(1),
+                result.getInt(1),
                 result.getString(2),
-                (int) result.getLong(3),
-                result.getInt(4),
+                result.getString(3),
+                result.getString(4),
                 result.getString(5),
-                result.getString(6)));
+                result.getString(6),
+                result.getString(7),
+                !generation.isEmpty(),
+                generation.isEmpty()
+                    || (generation.equals("s") && publication.hasGeneratedColumns()),
+                ValueConversion.IDENTITY));
       }
       return columns;
     }
   }
 
-  private static String findPublication(
-      Connection connection, long oid, String name, String preferredPublication)
+  private static Publication findPublication(
+      Connection connection, RelationReader.Table table, List<Long> leafOids, String preferredName)
       throws SQLException, IOException {
     try (PreparedStatement statement = connection.prepareStatement(PUBLICATION_QUERY)) {
-      statement.setLong(1, oid);
-      statement.setString(2, preferredPublication);
+      statement.setArray(1, connection.createArrayOf("int8", leafOids.toArray()));
+      statement.setLong(2, table.relations().rootOid());
+      statement.setString(3, preferredName);
       ResultSet result = statement.executeQuery();
-      if (!result.next()) {
-        throw new IOException(
-            ("no publication has every row, column and operation of %s. Run: CREATE PUBLICATION"
-                    + " catchup FOR TABLE %s (for a partitioned table, WITH"
-                    + " (publish_via_partition_root))")
-                .formatted(name, name));
+      if (result.next()) {
+        return new Publication(result.getString(1), result.getBoolean(2));
       }
-      return result.getString(1);
     }
+    String precondition =
+        table.lacksIdentity()
+            ? " Do not publish it before each table without a key, or with a deferrable one, has"
+                + " REPLICA IDENTITY FULL: its updates and deletes would fail."
+            : "";
+    throw new ConfigurationMismatchException(
+        ("no publication has every row, column and operation of %s and its partitions or child"
+                + " tables.%s Run: CREATE PUBLICATION catchup FOR TABLE %1$s")
+            .formatted(table.name(), precondition));
   }
 }

@@ -1,6 +1,5 @@
 package dev.catchup.connector.postgresql.table;
 
-import dev.catchup.connector.postgresql.follow.SnapshotBackoff;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;

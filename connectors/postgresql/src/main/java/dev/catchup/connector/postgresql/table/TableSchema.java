@@ -1,82 +1,107 @@
 package dev.catchup.connector.postgresql.table;
 
+import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * All that the catalog says about a table which the change feed does not carry. Any difference
- * requires a new snapshot.
+ * All that the catalog says about a table which the change feed does not carry.
  *
  * @param name the quoted and qualified name
- * @param columns without generated columns, which the feed omits
- * @param keyIndexes the indexes into {@code columns} of the key, in the order of its index
- * @param partitionFiles changes when a partition is attached, detached or truncated; null for a
- *     table that is not partitioned
+ * @param keyIndexes the indexes into {@code columns} of the key, in the order of its values
+ * @param initialValues see {@link SourceSchema#initialValues}
  */
 public record TableSchema(
-    long oid,
     String name,
+    Relations relations,
     List<Column> columns,
     List<Integer> keyIndexes,
+    KeyConstraint keyConstraint,
     String publication,
-    @Nullable String partitionFiles) {
+    String initialValues) {
 
-  /** Selects in pg_class a table or its partitions; both parameters are the table's OID. */
-  public static final String LEAF_CONDITION =
-      "relkind = 'r' AND oid = ANY (?::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(?::oid)))";
-
-  /** Selects every column of the table. The feed of a table excludes those that inherit from it. */
-  public String formatSelect() {
-    return formatSelect(formatFromClause());
+  /** What keeps two rows from having the same key. */
+  public enum KeyConstraint {
+    IMMEDIATE,
+    /** Holds only between transactions. */
+    DEFERRABLE,
+    /** The constraint holds within each partition or child table at most. */
+    NONE
   }
 
-  public String formatSelect(String fromClause) {
-    return "SELECT " + formatColumns() + " FROM " + fromClause;
+  /** Chooses what is read of a table, from a schema that has all its columns. */
+  public interface Selector {
+    TableSchema selectColumns(TableSchema schema) throws IOException;
   }
 
-  /** Selects every column of the table, followed by the system column {@code xmin}. */
-  public String formatSelectWithXmin() {
-    return formatSelectWithXmin(formatFromClause());
+  public long getOid() {
+    return relations.rootOid();
   }
 
-  public String formatSelectWithXmin(String fromClause) {
-    return "SELECT " + formatColumns() + ", xmin FROM " + fromClause;
+  public List<String> listColumnNames() {
+    return columns.stream().map(Column::name).toList();
   }
 
-  private String formatFromClause() {
-    return partitionFiles == null ? "ONLY " + name : name;
+  public List<Column> listKeyColumns() {
+    return keyIndexes.stream().map(columns::get).toList();
   }
 
-  private String formatColumns() {
-    return columns.stream().map(Column::formatSelectExpression).collect(Collectors.joining(", "));
+  public List<String> listKeyNames() {
+    return listKeyColumns().stream().map(Column::name).toList();
   }
 
-  /** Returns the same table with its key columns only. */
-  public TableSchema selectKeyColumns() {
+  /** Returns this table with {@code newColumns}, of which {@code keyNames} form the key. */
+  public TableSchema withColumns(
+      List<Column> newColumns, List<String> keyNames, String newInitialValues) {
+    List<String> names = newColumns.stream().map(Column::name).toList();
+    List<Integer> newKeyIndexes = keyNames.stream().map(names::indexOf).toList();
+    // A conversion can give two rows the same key.
+    boolean isKeyConverted =
+        newKeyIndexes.stream()
+            .anyMatch(
+                index -> !newColumns.get(index).conversion().equals(ValueConversion.IDENTITY));
     return new TableSchema(
-        oid,
         name,
-        keyIndexes.stream().map(columns::get).toList(),
-        IntStream.range(0, keyIndexes.size()).boxed().toList(),
+        relations,
+        newColumns,
+        newKeyIndexes,
+        isKeyConverted && keyConstraint == KeyConstraint.IMMEDIATE
+            ? KeyConstraint.NONE
+            : keyConstraint,
         publication,
-        partitionFiles);
+        newInitialValues);
   }
 
-  /** Reads {@code xmin} from the current row of a query from {@link #formatSelectWithXmin}. */
-  public int readXmin(ResultSet result) throws SQLException {
-    return Integer.parseUnsignedInt(result.getString(columns.size() + 1));
+  /** Returns the columns that a source delivers: those that its publication has. */
+  public TableSchema selectPublishedColumns() {
+    List<Column> published = columns.stream().filter(Column::isPublished).toList();
+    return withColumns(published, listKeyNames(), JsonEncoder.encodeInitialValues(published));
+  }
+
+  public TableSchema selectKeyColumns() {
+    return withColumns(listKeyColumns(), listKeyNames(), "");
+  }
+
+  /** Selects every column, followed by the system columns {@code xmin} and {@code ctid}. */
+  public String formatSelect(String fromClause) {
+    return columns.stream()
+        .map(Column::formatSelectExpression)
+        .collect(Collectors.joining(", ", "SELECT ", ", xmin, ctid FROM " + fromClause));
   }
 
   /** Reads the current row of a query from {@link #formatSelect}. */
-  public Row readRow(ResultSet result) throws SQLException {
-    Row row = new Row(columns.size());
+  public StoredRow readRow(ResultSet result) throws SQLException {
+    Row row = new Row(this);
     for (int index = 0; index < columns.size(); index++) {
       row.setValue(index, result.getBytes(index + 1));
     }
-    return row;
+    return new StoredRow(row, Integer.parseUnsignedInt(result.getString(columns.size() + 1)));
+  }
+
+  /** Reads {@code ctid} from the current row of a query from {@link #formatSelect}. */
+  public String readTupleId(ResultSet result) throws SQLException {
+    return result.getString(columns.size() + 2);
   }
 }

@@ -1,10 +1,10 @@
-package dev.catchup.connector.postgresql;
+package dev.catchup.connector.postgresql.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.connector.postgresql.source.TransactionHorizon;
+import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Source.ResumePoint;
 import java.util.List;
@@ -15,7 +15,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionHorizonTest {
   private static final TableSchema SCHEMA =
-      new TableSchema(1, "t", List.of(), List.of(), "p", null);
+      new TableSchema(
+          "t",
+          new Relations(1, Set.of(), List.of(), false, false),
+          List.of(),
+          List.of(),
+          TableSchema.KeyConstraint.IMMEDIATE,
+          "p",
+          "");
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({

@@ -1,8 +1,7 @@
-package dev.catchup.connector.postgresql;
+package dev.catchup.connector.postgresql.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.connector.postgresql.server.TlsPolicy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

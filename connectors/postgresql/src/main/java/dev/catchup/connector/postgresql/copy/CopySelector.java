@@ -1,0 +1,127 @@
+package dev.catchup.connector.postgresql.copy;
+
+import dev.catchup.connector.postgresql.table.Column;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.table.ValueConversion;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Field;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.SourceSchema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the columns of a copy that hold the source's data, and gives them the source's form.
+ * Until the source's schema is known, or if it has none, every published column counts.
+ */
+final class CopySelector implements TableSchema.Selector {
+  private final List<Field> fields;
+  private final String positionColumn;
+  private @Nullable SourceSchema source;
+
+  /** The names of all columns, as of the last selection. */
+  private List<String> columnNames = List.of();
+
+  CopySelector(List<Field> fields, String positionColumn) {
+    this.fields = fields;
+    this.positionColumn = positionColumn;
+  }
+
+  void setSourceSchema(SourceSchema schema) {
+    source = schema;
+  }
+
+  List<String> getColumnNames() {
+    return columnNames;
+  }
+
+  /** Returns whether {@code storeId} identifies the source's own table. */
+  boolean isSource(String storeId) {
+    return source != null && source.storeId().equals(storeId);
+  }
+
+  /**
+   * Returns a column that the source gave to its existing rows, and that the copy lacks although it
+   * should have it by now. A missing column hashes like its initial value.
+   *
+   * @param watermark empty if the copy has none
+   */
+  Optional<String> findMissingColumn(OptionalLong watermark) {
+    if (source == null
+        || !fields.isEmpty()
+        || watermark.orElse(Positions.MAX) < source.position()) {
+      return Optional.empty();
+    }
+    return source.members().stream()
+        .filter(member -> member.hasInitialValue() && !columnNames.contains(member.name()))
+        .map(SourceSchema.Member::name)
+        .findFirst();
+  }
+
+  @Override
+  public TableSchema selectColumns(TableSchema schema) throws IOException {
+    columnNames = schema.listColumnNames();
+    if (!positionColumn.isEmpty() && !columnNames.contains(positionColumn)) {
+      throw new ConfigurationMismatchException(
+          "position_column is '%s', but %s has no such column"
+              .formatted(positionColumn, schema.name()));
+    }
+    List<String> keyNames = chooseKey(schema);
+    List<Column> columns =
+        schema.columns().stream()
+            .filter(column -> keyNames.contains(column.name()) || isCompared(column))
+            .map(column -> convertColumn(column, keyNames))
+            .toList();
+    return schema.withColumns(
+        columns, keyNames, source == null || !fields.isEmpty() ? "" : source.initialValues());
+  }
+
+  /** Returns the copy's key columns, in the order of the source's. */
+  private List<String> chooseKey(TableSchema schema) throws IOException {
+    List<String> keyNames = schema.listKeyNames();
+    if (source == null) {
+      return keyNames;
+    }
+    if (Set.copyOf(keyNames).equals(Set.copyOf(source.keyNames()))) {
+      return source.keyNames();
+    }
+    // Otherwise the key's columns have been renamed, which keeps their order.
+    if (keyNames.size() != source.keyNames().size()
+        || (fields.isEmpty() && columnNames.containsAll(source.keyNames()))) {
+      throw new ConfigurationMismatchException(
+          ("the key of %s is %s, but the source's key is %s; make a unique index on the columns"
+                  + " that hold the source's key its REPLICA IDENTITY")
+              .formatted(schema.name(), keyNames, source.keyNames()));
+    }
+    return keyNames;
+  }
+
+  private boolean isCompared(Column column) {
+    String name = column.name();
+    if (name.equals(positionColumn)) {
+      return true;
+    }
+    if (!fields.isEmpty()) {
+      return fields.stream()
+          .anyMatch(field -> field.name().equals(name) || field.name().startsWith(name + "."));
+    }
+    return source == null ? !column.isGenerated() : source.findMember(name).isPresent();
+  }
+
+  /** A declared field other than a key may come from a source column with another name. */
+  private Column convertColumn(Column column, List<String> keyNames) {
+    int keyIndex = keyNames.indexOf(column.name());
+    if (source == null || (keyIndex < 0 && !fields.isEmpty())) {
+      return column;
+    }
+    return source
+        .findMember(keyIndex < 0 ? column.name() : source.keyNames().get(keyIndex))
+        .map(member -> ValueConversion.chooseConversion(column.type(), member.type()))
+        .map(column::withConversion)
+        .orElse(column);
+  }
+}

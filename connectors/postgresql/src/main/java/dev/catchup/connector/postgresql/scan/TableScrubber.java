@@ -1,0 +1,171 @@
+package dev.catchup.connector.postgresql.scan;
+
+import dev.catchup.connector.postgresql.feed.RowIndex;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.StoredRow;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Re-reads a table, to find changes that its feed never carried. Thread-safe. */
+public final class TableScrubber implements AutoCloseable {
+  /**
+   * The feed's state at one step.
+   *
+   * @param rowCount the number of rows that the feed has left, which an incomplete index lacks
+   * @param adopter gets each row whose key an incomplete index lacks
+   */
+  public record FeedState(long position, long rowCount, Consumer<StoredRow> adopter) {}
+
+  private static final int HASH_BATCH_LENGTH = 1024;
+  private static final String DATA_CORRUPTION_CLASS = "XX";
+
+  /** The first key of this connector's advisory locks: the bytes of "ctup". */
+  private static final int LOCK_CLASS = 0x63747570;
+
+  private final RowIndex index;
+  private final BlockScanner scanner;
+  private final long[] hashes = new long[HASH_BATCH_LENGTH];
+  private TableSchema schema;
+  private int hashCount;
+  private boolean isInPass;
+  private long passByteCount;
+
+  /** The feed has every change that the pass has seen, once it reaches this position. */
+  private long passEndPosition = Positions.NONE;
+
+  private volatile boolean needsVerification;
+  private volatile @Nullable String damage;
+
+  public TableScrubber(Database database, TableSchema schema, RowIndex index) {
+    this.schema = schema;
+    this.index = index;
+    scanner = new BlockScanner(database);
+  }
+
+  /** Returns why the delivered rows do not describe the table, or null. */
+  public @Nullable String getDamage() {
+    return damage;
+  }
+
+  /** Returns whether no pass has ended without damage since {@link #restartPass} required one. */
+  public boolean needsVerification() {
+    return needsVerification;
+  }
+
+  public synchronized void restartPass(TableSchema newSchema, boolean isVerificationRequired) {
+    schema = newSchema;
+    isInPass = false;
+    needsVerification |= isVerificationRequired;
+  }
+
+  /**
+   * Returns false while another agent's pass has reserved the table. Two passes at once would take
+   * each other's blocks, since their sequential scans start at one shared point.
+   */
+  public synchronized boolean tryReserveTable() throws IOException {
+    String query =
+        "SELECT pg_try_advisory_lock(%d, %d)".formatted(LOCK_CLASS, (int) schema.getOid());
+    try (Statement statement = scanner.getConnection().createStatement()) {
+      ResultSet result = statement.executeQuery(query);
+      return result.next() && result.getBoolean(1);
+    } catch (SQLException e) {
+      scanner.close();
+      throw Database.convertException(e);
+    }
+  }
+
+  /** Reads about {@code maxByteCount} bytes. */
+  public synchronized ScrubStep scrubTable(long maxByteCount, int fetchByteCount, FeedState feed)
+      throws IOException {
+    try {
+      if (!isInPass) {
+        beginPass();
+      }
+      long readByteCount = scanner.isFinished() ? 0 : readRows(maxByteCount, fetchByteCount, feed);
+      boolean isComplete = scanner.isFinished() && finishPass(feed);
+      return new ScrubStep(readByteCount, passByteCount, isComplete);
+    } catch (SnapshotRequiredException _) {
+      // The follower restarts the pass when it reads the new file's name.
+      return new ScrubStep(0, passByteCount, false);
+    } catch (SQLException e) {
+      scanner.close();
+      if (String.valueOf(e.getSQLState()).startsWith(DATA_CORRUPTION_CLASS)) {
+        damage = "its scrub failed: " + e.getMessage();
+      }
+      throw Database.convertException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    scanner.close();
+  }
+
+  private void beginPass() throws SQLException {
+    // A row that moves beyond the blocks counted below has been written since this call.
+    index.beginPass();
+    passEndPosition = Positions.NONE;
+    passByteCount = scanner.listBlocks(schema);
+    isInPass = true;
+  }
+
+  private long readRows(long maxByteCount, int fetchByteCount, FeedState feed)
+      throws SQLException, IOException {
+    try {
+      return scanner.readRows(schema, maxByteCount, fetchByteCount, row -> addRow(row, feed));
+    } finally {
+      verifyRows();
+    }
+  }
+
+  /** Batches the lookups, so that their cache misses overlap. */
+  private void addRow(StoredRow stored, FeedState feed) {
+    long keyHash = stored.row().hashKey();
+    if (!index.isComplete() && !index.containsKey(keyHash)) {
+      feed.adopter().accept(stored);
+    }
+    hashes[hashCount++] = keyHash;
+    hashes[hashCount++] = stored.row().computeHash();
+    if (hashCount == hashes.length) {
+      verifyRows();
+    }
+  }
+
+  private void verifyRows() {
+    index.verifyRows(hashes, hashCount);
+    hashCount = 0;
+  }
+
+  /** Returns false while the feed may still deliver the changes that the pass has seen. */
+  private boolean finishPass(FeedState feed) throws SQLException {
+    if (passEndPosition == Positions.NONE) {
+      passEndPosition = ServerStatus.readStatus(scanner.getConnection(), "").insertPosition();
+      scanner.close();
+    } else if (feed.position() < passEndPosition) {
+      return false;
+    }
+    // An index that began empty lacks the rows that disappeared, which only their number shows.
+    boolean isDifferent =
+        index.hasUnverifiedRows() || (!index.isComplete() && index.countRows() != feed.rowCount());
+    if (isDifferent && feed.position() < passEndPosition) {
+      return false;
+    }
+    if (isDifferent) {
+      damage = "it holds changes that its change feed did not carry";
+    } else {
+      index.markComplete();
+      needsVerification = false;
+    }
+    isInPass = false;
+    return true;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.catchup.connector.postgresql.server;
+
+import dev.catchup.spi.ConfigurationMismatchException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+/**
+ * The settings of a server that decide whether and how it can be followed.
+ *
+ * @param databaseId differs between any two running servers, also a primary and its standby
+ * @param maxSlotWalMib {@code max_slot_wal_keep_size}; negative if slots may retain any amount
+ */
+public record ServerSettings(String databaseId, long maxSlotWalMib) {
+  private static final String QUERY =
+      """
+      SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), current_database()),
+        (SELECT setting::bigint FROM pg_settings WHERE name = 'max_slot_wal_keep_size'),
+        current_setting('wal_level'),
+        pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool
+      """;
+
+  /** Refuses a server on which a slot would not work. */
+  public static ServerSettings readSettings(Connection connection)
+      throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet result = statement.executeQuery(QUERY);
+      result.next();
+      if (!result.getString(3).equals("logical")) {
+        throw new ConfigurationMismatchException(
+            "wal_level is '%s'; set it to 'logical', and restart the server"
+                .formatted(result.getString(3)));
+      }
+      if (result.getBoolean(4)) {
+        throw new ConfigurationMismatchException(
+            "the standby has hot_standby_feedback = off, so a vacuum on the primary would"
+                + " invalidate the replication slot; set it to on");
+      }
+      return new ServerSettings(result.getString(1), result.getLong(2));
+    }
+  }
+
+  public boolean boundsSlots() {
+    return maxSlotWalMib >= 0;
+  }
+}

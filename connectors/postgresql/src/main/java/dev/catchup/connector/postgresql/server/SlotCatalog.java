@@ -1,0 +1,110 @@
+package dev.catchup.connector.postgresql.server;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import org.postgresql.PGConnection;
+
+/** Names, finds and removes this connector's replication slots. */
+public final class SlotCatalog {
+  private static final int MAX_READABLE_NAME_LENGTH = 38;
+
+  private static final String CANCEL_ORPHANS =
+      """
+      SELECT pg_cancel_backend(a.pid)
+      FROM pg_replication_slots s JOIN pg_stat_activity a ON a.pid = s.active_pid
+      WHERE s.temporary AND s.confirmed_flush_lsn IS NULL AND a.usename = current_user
+        AND starts_with(s.slot_name, 'catchup_temporary_')
+        AND split_part(s.slot_name, '_', 3) NOT IN (SELECT pid::text FROM pg_stat_activity)
+      """;
+
+  /** The sender of a reader that lost its connection holds the slot until its timeout. */
+  private static final String TERMINATE_SENDER =
+      """
+      SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots
+      WHERE slot_name = ? AND active
+      """;
+
+  private static final String POSITION_QUERY =
+      """
+      SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
+      WHERE slot_name = ? AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL
+      """;
+
+  private static final String DROP_SLOT =
+      "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?";
+
+  private static final String UNUSED_SLOT_QUERY =
+      """
+      SELECT slot_name || ' (' || coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), 'invalidated') || ')'
+      FROM pg_replication_slots
+      WHERE starts_with(slot_name, 'catchup_') AND NOT active AND database = current_database()
+      ORDER BY slot_name
+      """;
+
+  private SlotCatalog() {}
+
+  /** Slots are shared by a server's databases, and their names have at most 63 simple letters. */
+  public static String deriveDurableName(Connection connection, String readerName)
+      throws SQLException {
+    String readableName = readerName.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]+", "_");
+    return "catchup_%s_%016x"
+        .formatted(
+            readableName.substring(0, Math.min(readableName.length(), MAX_READABLE_NAME_LENGTH)),
+            Hashing.xxh3_64().hashCharsToLong(readerName + "\0" + connection.getCatalog()));
+  }
+
+  /** Ends the slot's sender. Returns the position above which it has every commit, if usable. */
+  public static OptionalLong acquireSlot(Connection connection, String name) throws SQLException {
+    queryStrings(connection, TERMINATE_SENDER, name);
+    return queryStrings(connection, POSITION_QUERY, name).stream()
+        .mapToLong(Long::parseLong)
+        .findFirst();
+  }
+
+  /** Returns false if the slot does not exist, and fails if it is in use. */
+  public static boolean dropSlot(Connection connection, String name) throws SQLException {
+    return !queryStrings(connection, DROP_SLOT, name).isEmpty();
+  }
+
+  /** Describes each durable slot without a reader, with the WAL that it retains. */
+  public static List<String> listUnusedSlots(Connection connection) throws SQLException {
+    return queryStrings(connection, UNUSED_SLOT_QUERY);
+  }
+
+  static String createTemporaryName(Connection connection) throws SQLException {
+    return "catchup_temporary_%d_%016x"
+        .formatted(
+            connection.unwrap(PGConnection.class).getBackendPID(),
+            ThreadLocalRandom.current().nextLong());
+  }
+
+  /**
+   * Cancels the creation of slots whose agent was killed, which a standby does not notice. The name
+   * of a temporary slot has the process ID of its reader's other connection, which has then ended.
+   */
+  static void cancelOrphans(Connection connection) throws SQLException {
+    queryStrings(connection, CANCEL_ORPHANS);
+  }
+
+  private static List<String> queryStrings(Connection connection, String query, String... values)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      for (int index = 0; index < values.length; index++) {
+        statement.setString(index + 1, values[index]);
+      }
+      List<String> results = new ArrayList<>();
+      for (ResultSet result = statement.executeQuery(); result.next(); ) {
+        results.add(result.getString(1));
+      }
+      return results;
+    }
+  }
+}

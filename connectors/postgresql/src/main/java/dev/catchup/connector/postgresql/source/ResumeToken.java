@@ -1,0 +1,49 @@
+package dev.catchup.connector.postgresql.source;
+
+import dev.catchup.connector.postgresql.follow.FollowerState;
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a reader needs beside a position to continue. Another agent's reader may use it.
+ *
+ * @param horizon see {@link TransactionHorizon}; empty if it is unknown
+ * @param state null if the token has another format, which requires a snapshot
+ */
+record ResumeToken(String horizon, String publication, @Nullable FollowerState state) {
+  /** The first format has only the horizon. */
+  private static final String VERSION_SEPARATOR = ":2:";
+
+  static ResumeToken parseToken(String token) {
+    int separatorIndex = token.indexOf(VERSION_SEPARATOR);
+    if (separatorIndex < 0) {
+      return new ResumeToken(token.matches("\\d+") ? token : "", "", null);
+    }
+    byte[] bytes =
+        Base64.getDecoder().decode(token.substring(separatorIndex + VERSION_SEPARATOR.length()));
+    try (DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes))) {
+      return new ResumeToken(
+          token.substring(0, separatorIndex), input.readUTF(), FollowerState.readState(input));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static String formatToken(String horizon, TableFollower follower) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream output = new DataOutputStream(bytes)) {
+      output.writeUTF(follower.getSchema().publication());
+      follower.createState().writeState(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return horizon + VERSION_SEPARATOR + Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.catchup.connector.postgresql.source;
+
+import dev.catchup.connector.postgresql.feed.Change;
+import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.SourceSink;
+import java.sql.SQLException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the rows and the schema of a session's table to a source agent, as shard 0. */
+record SourceListener(SourceSink sink, TableSession session, TransactionHorizon horizon)
+    implements RowListener {
+  static final int SHARD = 0;
+
+  @Override
+  public void beginSnapshot(TableSnapshot snapshot) {
+    horizon.beginSnapshot(snapshot);
+    TableSchema schema = snapshot.schema();
+    sink.beginSnapshot(
+        SHARD, snapshot.historyId(), snapshot.position(), Set.copyOf(schema.listColumnNames()));
+    sink.setSchema(SHARD, describeSchema(session, schema, snapshot.position()));
+  }
+
+  @Override
+  public void dateRow(byte[] key, int xmin) {
+    if (horizon.isDelivered(xmin)) {
+      sink.markUnchanged(SHARD, key);
+    }
+  }
+
+  @Override
+  public void finishSnapshot(long position) {
+    sink.markCompacted(SHARD, position);
+  }
+
+  @Override
+  public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
+    sink.appendEntry(SHARD, commit.getPosition(), key, document, commit.getTimeMillis());
+  }
+
+  @Override
+  public void putUnreadableRow(Change.Commit commit, byte[] key, byte @Nullable [] laterDocument) {
+    sink.appendUndecodableEntry(
+        SHARD,
+        commit.getPosition(),
+        key,
+        "the feed omitted an unchanged TOAST value, which was replaced before the agent read it;"
+            + " REPLICA IDENTITY FULL avoids this",
+        commit.getTimeMillis());
+  }
+
+  @Override
+  public void deleteAllRows(Change.Commit commit) {
+    sink.deleteAllRecords(SHARD, commit.getPosition(), commit.getTimeMillis());
+  }
+
+  @Override
+  public void changeColumns(TableSchema schema, SchemaSignature.Difference difference)
+      throws SQLException {
+    long position = session.readStatus().head();
+    Set<String> names = Set.copyOf(schema.listColumnNames());
+    sink.updateSchema(SHARD, names, difference.changedNames());
+    sink.addMembers(SHARD, names, difference.addedNames());
+    sink.setSchema(SHARD, describeSchema(session, schema, position));
+  }
+
+  @Override
+  public boolean containsRow(byte[] key, byte[] document) {
+    return sink.containsRecord(SHARD, key, document);
+  }
+
+  @Override
+  public boolean isDelivered(int xmin) {
+    return horizon.isDelivered(xmin);
+  }
+
+  private static SourceSchema describeSchema(
+      TableSession session, TableSchema schema, long position) {
+    return new SourceSchema(
+        session.formatStoreId(schema),
+        position,
+        schema.columns().stream()
+            .map(
+                column ->
+                    new SourceSchema.Member(
+                        column.name(), column.type(), column.initialValue() != null))
+            .toList(),
+        schema.listKeyNames(),
+        schema.initialValues());
+  }
+}

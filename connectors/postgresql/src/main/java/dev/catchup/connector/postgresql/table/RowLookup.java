@@ -1,0 +1,120 @@
+package dev.catchup.connector.postgresql.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.catchup.spi.InvalidKeyException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Reads rows by their keys. */
+public final class RowLookup {
+  private RowLookup() {}
+
+  /** Each element of {@code keys} has the stored text of each key column. */
+  public static List<StoredRow> readRows(
+      Connection connection, TableSchema schema, List<List<String>> keys) throws SQLException {
+    String condition =
+        schema.listKeyColumns().stream()
+            .map(column -> column.quotedName() + " = ?")
+            .collect(Collectors.joining(" AND ", "(", ")"));
+    String conditions = String.join(" OR ", Collections.nCopies(keys.size(), condition));
+    // The limit applies only to a table that has many rows with one key.
+    String query =
+        schema.formatSelect(schema.name() + " WHERE " + conditions + " LIMIT " + 2 * keys.size());
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      int parameterNumber = 1;
+      for (String value : Iterables.concat(keys)) {
+        statement.setObject(parameterNumber++, value, Types.OTHER);
+      }
+      List<StoredRow> rows = new ArrayList<>();
+      for (ResultSet result = statement.executeQuery(); result.next(); ) {
+        rows.add(schema.readRow(result));
+      }
+      return rows;
+    }
+  }
+
+  /** Returns the rows whose key, in the source's form, is exactly {@code key}. */
+  public static List<Row> readRecord(Connection connection, TableSchema schema, byte[] key)
+      throws SQLException {
+    List<Column> columns = schema.listKeyColumns();
+    List<String> values = KeyFormat.splitKey(new String(key, UTF_8), columns.size());
+    if (values.size() != columns.size()) {
+      return List.of();
+    }
+    List<List<String>> storedForms =
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> columns.get(index).conversion().listStoredForms(values.get(index)))
+            .toList();
+    try {
+      return readRows(connection, schema, Lists.cartesianProduct(storedForms)).stream()
+          .map(StoredRow::row)
+          .filter(row -> Arrays.equals(row.encodeKey(), key))
+          .toList();
+    } catch (SQLException e) {
+      if (isInvalidValue(e)) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Converts a key that an operator typed to the text that the table has, or would have, for it.
+   */
+  public static byte[] normalizeKey(Connection connection, TableSchema schema, String typedKey)
+      throws SQLException {
+    List<Column> columns = schema.listKeyColumns();
+    List<String> typedValues = KeyFormat.splitKey(typedKey, columns.size());
+    List<String> values = new ArrayList<>();
+    for (int index = 0; typedValues.size() == columns.size() && index < columns.size(); index++) {
+      castValue(connection, columns.get(index), typedValues.get(index)).ifPresent(values::add);
+    }
+    if (values.size() != columns.size()) {
+      throw new InvalidKeyException(
+          columns.stream()
+              .map(column -> "<%s: %s>".formatted(column.name(), column.type()))
+              .collect(
+                  Collectors.joining(",", "a key of " + schema.name() + " has the form ", "")));
+    }
+    // Equal values of some types have several text forms, such as 1.5 and 1.50.
+    List<StoredRow> rows = readRows(connection, schema.selectKeyColumns(), List.of(values));
+    return rows.isEmpty() ? KeyFormat.joinValues(values) : rows.getFirst().row().encodeKey();
+  }
+
+  /** Returns empty if the column cannot hold {@code text}, or would truncate or round it. */
+  private static Optional<String> castValue(Connection connection, Column column, String text)
+      throws SQLException {
+    String query =
+        "SELECT %s FROM (SELECT CAST(? AS %s) AS %s) typed WHERE %3$s = ?"
+            .formatted(column.formatSelectExpression(), column.type(), column.quotedName());
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setObject(1, text, Types.OTHER);
+      statement.setObject(2, text, Types.OTHER);
+      ResultSet result = statement.executeQuery();
+      return result.next() ? Optional.of(new String(result.getBytes(1), UTF_8)) : Optional.empty();
+    } catch (SQLException e) {
+      if (isInvalidValue(e)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** The classes 22 and 23 are data exceptions and violations of a domain's constraint. */
+  private static boolean isInvalidValue(SQLException exception) {
+    return String.valueOf(exception.getSQLState()).matches("2[23]...");
+  }
+}

@@ -1,0 +1,220 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink;
+import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resumes a source's reader on a server that bounds its slots. */
+class DurableSlotTest {
+  private static final String READER_NAME = "Shop.source-a";
+  private static final String DURABLE_SLOTS = " FROM pg_replication_slots WHERE NOT temporary";
+
+  private static TestServer server;
+
+  private final RecordingSourceSink sink = new RecordingSourceSink();
+  private final Source source =
+      new PostgresConnector()
+          .configure(new MapOptions(Map.of("url", server.getUrl(), "table", "t")));
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = TestServer.startPrimary();
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    server.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    server.setParameter("max_slot_wal_keep_size", "64MB");
+    server.createTable("k int PRIMARY KEY, v int");
+    server.executeSql("INSERT INTO t VALUES (1, 0), (2, 0)");
+  }
+
+  @AfterEach
+  void dropSlot() throws Exception {
+    waitUntilSlotIsIdle();
+    source.dropDurableReader(READER_NAME);
+  }
+
+  @Test
+  void continuesAfterCheckpointAndReleasesNoLaterWal() throws Exception {
+    ResumePoint checkpoint;
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      server.executeSql("UPDATE t SET v = 1 WHERE k = 1");
+      checkpoint = sink.readToHead(reader, 0).getResumePoint();
+      assertThat(readConfirmedPosition()).isLessThan(checkpoint.position());
+      reader.acknowledge(0, checkpoint);
+      server.executeSql("UPDATE t SET v = 2 WHERE k = 1");
+      sink.readToHead(reader, 0);
+      await().until(() -> readConfirmedPosition() == checkpoint.position());
+    }
+    server.executeSql("DELETE FROM t WHERE k = 1");
+
+    RecordingSourceSink restoredSink = new RecordingSourceSink();
+    try (SourceReader reader = openReader(Map.of(0, checkpoint))) {
+      assertThat(restoredSink.readToHead(reader, 0).entries)
+          .containsExactly("1={\"k\":1,\"v\":2}", "1=null");
+    }
+    assertThat(readConfirmedPosition()).isEqualTo(checkpoint.position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fast", "immediate"})
+  void keepsHistoryThroughRestartOfThePrimary(String stopMode) throws Exception {
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      server.executeSql("UPDATE t SET v = 1 WHERE k = 1");
+      sink.readToHead(reader, 0);
+      server.executeSql("UPDATE t SET v = 2 WHERE k = 1");
+      // A shutdown waits for each sender's reply, which only a read sends.
+      FutureTask<Void> restart =
+          new FutureTask<>(
+              () -> {
+                server.stopServer(stopMode);
+                server.startServer();
+                server.executeSql("UPDATE t SET v = 3 WHERE k = 1");
+                return null;
+              });
+      Thread.ofPlatform().start(restart);
+      sink.readUntil(reader, restart::isDone);
+      restart.get();
+
+      assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+      assertThat(shard.entries.stream().skip(2))
+          .containsExactly("1={\"k\":1,\"v\":1}", "1={\"k\":1,\"v\":2}", "1={\"k\":1,\"v\":3}");
+    }
+  }
+
+  @Test
+  void takesSnapshotIfTheSlotIsFurtherOnThanTheDisk() throws Exception {
+    ShardState shard;
+    ResumePoint oldPoint;
+    try (SourceReader reader = openReader(Map.of())) {
+      shard = sink.readToHead(reader, 0);
+      oldPoint = shard.getResumePoint();
+      server.executeSql("DELETE FROM t WHERE k = 1");
+      reader.acknowledge(0, sink.readToHead(reader, 0).getResumePoint());
+      await().until(() -> readConfirmedPosition() > oldPoint.position());
+    }
+
+    try (SourceReader reader = openReader(Map.of(0, oldPoint))) {
+      assertThat(sink.readToHead(reader, 0)).isNotSameAs(shard);
+      assertThat(sink.getShard(0).entries).containsExactly("2={\"k\":2,\"v\":0}");
+    }
+  }
+
+  @Test
+  void takesSnapshotAfterTheServerInvalidatedTheSlot() throws Exception {
+    ShardState shard = readAndClose(Map.of());
+    waitUntilSlotIsIdle();
+    for (int segment = 0; segment < 7; segment++) {
+      server.executeSql("UPDATE t SET v = v + 1", "SELECT pg_switch_wal()");
+    }
+    server.executeSql("CHECKPOINT");
+    assertThat(server.queryText("SELECT wal_status" + DURABLE_SLOTS)).isEqualTo("lost");
+
+    assertThat(readAndClose(Map.of(0, shard.getResumePoint())).entries)
+        .containsExactly("1={\"k\":1,\"v\":7}", "2={\"k\":2,\"v\":7}");
+  }
+
+  @Test
+  void findsDeleteThatTheFeedOmittedWhileTheReaderWasClosed() throws Exception {
+    ShardState shard = readAndClose(Map.of());
+    server.executeSql(
+        "ALTER PUBLICATION p DROP TABLE t; DELETE FROM t WHERE k = 1; ALTER PUBLICATION p ADD TABLE t");
+
+    try (SourceReader reader = openReader(Map.of(0, shard.getResumePoint()))) {
+      sink.readUntil(reader, () -> !sink.getShard(0).equals(shard));
+
+      assertThat(sink.readToHead(reader, 0).entries).containsExactly("2={\"k\":2,\"v\":0}");
+    }
+  }
+
+  @Test
+  void decodesWritesFromBeforeAndAfterColumnWasAdded() throws Exception {
+    ShardState shard = readAndClose(Map.of());
+    server.executeSql(
+        "UPDATE t SET v = 1 WHERE k = 1",
+        "ALTER TABLE t ADD w int DEFAULT 5",
+        "UPDATE t SET w = 6 WHERE k = 1");
+
+    assertThat(readAndClose(Map.of(0, shard.getResumePoint()))).isSameAs(shard);
+    assertThat(shard.entries.stream().skip(2))
+        .containsExactly(
+            "1={\"k\":1,\"v\":1,\"w\":5,\"\\u0000initial\":{\"w\":5}}",
+            "1={\"k\":1,\"v\":1,\"w\":6,\"\\u0000initial\":{\"w\":5}}");
+  }
+
+  @Test
+  void leavesNoSlotOnServerThatDoesNotBoundIt() throws Exception {
+    ShardState shard = readAndClose(Map.of());
+    assertThat(server.queryText("SELECT slot_name" + DURABLE_SLOTS))
+        .startsWith("catchup_shop_source_a_");
+    server.setParameter("max_slot_wal_keep_size", "-1");
+
+    readAndClose(Map.of(0, shard.getResumePoint()));
+
+    await().until(() -> server.countConnectorResources() == 0);
+    assertThat(source.checkStore())
+        .singleElement()
+        .asString()
+        .contains("temporary replication slots");
+  }
+
+  @Test
+  void dropsSlotOfRemovedAgentOnly() throws Exception {
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      assertThat(source.checkStore()).isEmpty();
+      assertThatThrownBy(() -> source.dropDurableReader(READER_NAME))
+          .hasMessageContaining("active");
+    }
+    waitUntilSlotIsIdle();
+
+    assertThat(source.checkStore()).singleElement().asString().contains("catchup_shop_source_a_");
+    assertThat(source.dropDurableReader("shop.source_a")).isEmpty();
+    assertThat(source.dropDurableReader(READER_NAME)).isPresent();
+    assertThat(server.queryLong("SELECT count(*)" + DURABLE_SLOTS)).isZero();
+  }
+
+  private SourceReader openReader(Map<Integer, ResumePoint> resumePoints) throws IOException {
+    return source.openDurableReader(READER_NAME, Set.of(0), resumePoints);
+  }
+
+  private ShardState readAndClose(Map<Integer, ResumePoint> resumePoints) throws IOException {
+    try (SourceReader reader = openReader(resumePoints)) {
+      return sink.readToHead(reader, 0);
+    }
+  }
+
+  private static long readConfirmedPosition() throws SQLException {
+    return server.queryLong("SELECT confirmed_flush_lsn - '0/0'" + DURABLE_SLOTS);
+  }
+
+  private static void waitUntilSlotIsIdle() {
+    await().until(() -> server.queryLong("SELECT count(*)" + DURABLE_SLOTS + " AND active") == 0);
+  }
+}
