@@ -45,6 +45,7 @@ Each file counted as at least 4 MiB of the write budget, to limit fsync calls. T
 with 267 shards had saved 181 after a minute, and one with 2,667 needs 11 minutes, which was also the interval of its
 copy checkpoints. Files under 4 MiB are now not synced, and count as at least 128 KiB. One file for all shards would
 have to be rewritten whole, and would be lost whole when the assignment changes.
+Since checkpoints release a source's log, small files are synced too; see [continuous-history.md](continuous-history.md).
 
 ## Where a restart's time goes
 

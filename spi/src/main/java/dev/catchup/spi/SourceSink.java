@@ -11,7 +11,8 @@ public interface SourceSink {
    * fits the store. A reader calls this before it begins a history, and repeats the call while the
    * result is pending. It does not block.
    *
-   * @param historyId the store's present history
+   * @param historyId the store's present history. The result may also have this ID followed by a
+   *     dot and more, which another reader derived from an event that the store does not record
    * @param minPosition the reader can continue after any point at or above it, and keeps that true
    *     while the result is pending, as far as the store allows
    */

@@ -47,13 +47,9 @@ final class ShardTransfers implements AutoCloseable {
   /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. Called on the reader's thread. */
   TransferResult requestTransfer(int shard, String historyId, long minPosition) {
     getShard(shard).markAwaitingTransfer();
+    TransferRequest present = new TransferRequest(historyId, minPosition, System.nanoTime());
     Request request =
-        requests.computeIfAbsent(
-            shard,
-            _ ->
-                new Request(
-                    new TransferRequest(historyId, minPosition, System.nanoTime()),
-                    new CompletableFuture<>()));
+        requests.computeIfAbsent(shard, _ -> new Request(present, new CompletableFuture<>()));
     if (!request.result().isDone()) {
       return new TransferResult.Pending();
     }
@@ -63,7 +59,7 @@ final class ShardTransfers implements AutoCloseable {
       return new TransferResult.Unavailable();
     }
     ResumePoint point = state.getResumePoint();
-    if (!point.historyId().equals(historyId) || point.position() < minPosition) {
+    if (!present.acceptsHistory(point.historyId()) || point.position() < minPosition) {
       // The store or the peer has changed during the transfer.
       state.releaseMemory();
       return requestTransfer(shard, historyId, minPosition);

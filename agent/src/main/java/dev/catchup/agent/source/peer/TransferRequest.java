@@ -28,14 +28,19 @@ public record TransferRequest(String historyId, long minPosition, long startNano
         && peers.stream().anyMatch(peer -> mayBeSatisfiedBy(peer.status()));
   }
 
+  /** A peer may have seen an event, such as a truncation, of which the store keeps no record. */
+  boolean acceptsHistory(String peerHistoryId) {
+    return peerHistoryId.equals(historyId) || peerHistoryId.startsWith(historyId + ".");
+  }
+
   private boolean isSatisfiedBy(ShardStatus status) {
     return status.phase() == Phase.FOLLOWING
-        && status.historyId().equals(historyId)
+        && acceptsHistory(status.historyId())
         && status.head() >= minPosition;
   }
 
   private boolean mayBeSatisfiedBy(ShardStatus status) {
     return (status.phase() == Phase.RESUMING || status.phase() == Phase.FOLLOWING)
-        && (status.historyId().isEmpty() || status.historyId().equals(historyId));
+        && (status.historyId().isEmpty() || acceptsHistory(status.historyId()));
   }
 }
