@@ -1,5 +1,7 @@
 package dev.catchup.connector.contract;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
@@ -88,6 +90,20 @@ public abstract class SourceConnectorContract implements StoreSafetyContract {
         assertThat(sink.readToHead(reader, 1).entries).containsExactly(formatEntry("b"));
       }
     }
+  }
+
+  @Test
+  protected void readsLatestVersionOfOneRecord() throws Exception {
+    commitEntry(0, "other", DOCUMENT);
+    commitEntry(0, "a", "{\"v\":0}");
+    commitEntry(0, "a", DOCUMENT);
+    long position = readAndClose(Map.of()).lastPosition;
+
+    byte[] key = getSource().normalizeKey("a");
+    byte[] document = getSource().readDocument(0, key, position).orElseThrow();
+
+    assertThat(new String(key, UTF_8) + "=" + new String(document, UTF_8))
+        .isEqualTo(formatEntry("a"));
   }
 
   @Test
