@@ -8,26 +8,27 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs {@code check-config} as a process, because the JDBC driver has a logger of its own. */
+/** Runs {@code check-config} as a process, because drivers have loggers of their own. */
 class SecretOutputTest {
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "jdbc:postgresql://127.0.0.1:1?pasword=${env:SHOP_LOGIN}",
-        "jdbc:postgresql://127.0.0.1:1/shop/orders?password=hunter2",
-        "jdbc:postgresql://catchup:hunter2@127.0.0.1:x/shop"
-      })
-  void printsNoPasswordOfMistypedUrl(String url, @TempDir Path directory) throws Exception {
+  @CsvSource({
+    "postgresql, jdbc:postgresql://127.0.0.1:1?pasword=${env:SHOP_LOGIN}",
+    "postgresql, jdbc:postgresql://127.0.0.1:1/shop/orders?password=hunter2",
+    "postgresql, jdbc:postgresql://catchup:hunter2@127.0.0.1:x/shop",
+    "unreachable, store://127.0.0.1?pasword=${env:SHOP_LOGIN}"
+  })
+  void printsNoPasswordOfMistypedUrl(String connector, String url, @TempDir Path directory)
+      throws Exception {
     String text =
         """
         cluster: shop
-        source: {connector: postgresql, options: {url: "%s", table: orders}}
+        source: {connector: %s, options: {url: "%s", table: orders}}
         views: {replica: {}}
         copies: []
         """
-            .formatted(url);
+            .formatted(connector, url);
     Path file = Files.writeString(directory.resolve("cluster.yaml"), text);
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -45,7 +46,7 @@ class SecretOutputTest {
 
     assertThat(process.getInputStream())
         .asString(UTF_8)
-        .contains("source.options.url")
+        .contains("source.options.")
         .doesNotContain("hunter2", "PARSER_ERROR");
     assertThat(process.waitFor(Duration.ofMinutes(1))).isTrue();
     assertThat(process.exitValue()).isEqualTo(3);

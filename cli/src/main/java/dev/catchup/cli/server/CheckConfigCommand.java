@@ -37,6 +37,7 @@ public final class CheckConfigCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    LibraryLogging.installBridge();
     ClusterConfig config = ConfigLoader.load(file);
     PrintWriter writer = spec.commandLine().getOut();
     printSummary(config, writer);

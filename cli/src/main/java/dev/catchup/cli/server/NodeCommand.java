@@ -22,6 +22,7 @@ abstract class NodeCommand extends ServerCommand {
   @Override
   public final Integer call() throws InterruptedException {
     // The name determines which secrets are required, so the first load requires none.
+    LibraryLogging.installBridge();
     List<String> nodeNames = listNodeNames(ConfigLoader.load(file, _ -> false));
     String nodeName = NodeSelector.selectNode(spec.name(), nodeNames, requestedName);
     return runServer(

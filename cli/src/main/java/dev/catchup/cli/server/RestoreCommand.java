@@ -40,6 +40,7 @@ public final class RestoreCommand implements Runnable {
   @Override
   public void run() {
     // Like a monitor, this needs none of the agents' secrets.
+    LibraryLogging.installBridge();
     try (ConfigWatcher watcher = new ConfigWatcher(configFile, _ -> false)) {
       ClusterConfig config = watcher.getInitialConfig();
       String name =

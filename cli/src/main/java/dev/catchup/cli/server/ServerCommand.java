@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -44,9 +43,8 @@ abstract class ServerCommand implements Callable<Integer> {
   /** Starts a server, passes it each new configuration, and blocks until the JVM shuts down. */
   final int runServer(String label, Predicate<String> isLocalAgent, ServerFactory factory)
       throws InterruptedException {
+    LibraryLogging.installBridge();
     ConfigWatcher watcher = new ConfigWatcher(file, isLocalAgent);
-    SLF4JBridgeHandler.removeHandlersForRootLogger();
-    SLF4JBridgeHandler.install();
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {
       Server server = factory.startServer(watcher.getInitialConfig());

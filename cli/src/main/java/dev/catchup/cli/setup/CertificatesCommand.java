@@ -2,6 +2,7 @@ package dev.catchup.cli.setup;
 
 import static dev.catchup.cli.terminal.TerminalText.formatCount;
 
+import dev.catchup.cli.server.LibraryLogging;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
@@ -41,6 +42,7 @@ final class CertificatesCommand implements Runnable {
 
   @Override
   public void run() {
+    LibraryLogging.installBridge();
     issueCertificates(ConfigLoader.load(file, _ -> false), spec.commandLine().getOut());
   }
 

@@ -1,7 +1,6 @@
 package dev.catchup.connector.contract;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
