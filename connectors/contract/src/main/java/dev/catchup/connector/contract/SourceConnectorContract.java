@@ -95,6 +95,7 @@ public abstract class SourceConnectorContract implements StoreSafetyContract {
   protected void readsLatestVersionOfOneRecord() throws Exception {
     commitEntry(0, "other", DOCUMENT);
     commitEntry(0, "a", "{\"v\":0}");
+    commitEntry(0, "a", null);
     commitEntry(0, "a", DOCUMENT);
     long position = readAndClose(Map.of()).lastPosition;
 
