@@ -146,6 +146,9 @@ public interface SourceSink {
    */
   default void requestCheckpoint(int shard) {}
 
+  /** States, for a metric, how much of a shard's log the store keeps for its slowest agent. */
+  default void setRetainedByteCount(int shard, long byteCount) {}
+
   /** States that a shard cannot be read, until its next {@link #markSynchronized}. */
   void markUnavailable(int shard, String detail);
 

@@ -92,6 +92,11 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void setRetainedByteCount(int shard, long byteCount) {
+    getShard(shard).setRetainedByteCount(byteCount);
+  }
+
+  @Override
   public void requestCheckpoint(int shard) {
     recovery.requestCheckpoint(shard);
   }

@@ -113,6 +113,7 @@ public final class FollowedShard {
   private volatile @Nullable Set<String> memberNames;
 
   private volatile @Nullable SourceSchema schema;
+  private volatile long retainedByteCount;
 
   public FollowedShard(GapLimits limits, Environment environment) {
     this.environment = environment;
@@ -192,6 +193,14 @@ public final class FollowedShard {
   /** Describes a path that the source's schema lacks. */
   Optional<String> findUnknownColumn(SourcePaths paths) {
     return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
+  }
+
+  long getRetainedByteCount() {
+    return retainedByteCount;
+  }
+
+  void setRetainedByteCount(long byteCount) {
+    retainedByteCount = byteCount;
   }
 
   void setSchema(SourceSchema newSchema) {

@@ -24,6 +24,7 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
     SourceStatus.Builder source = status.getSourceBuilder();
     Optional<Problem> replicaProblem = Optional.ofNullable(replica.getProblem());
     long maxHeadAgeMillis = 0;
+    long retainedByteCount = 0;
     for (int number : new TreeSet<>(replica.getDefinition().shards())) {
       FollowedShard shard = Objects.requireNonNull(replica.findShard(number));
       // An operator's pause is no fault of this agent.
@@ -37,6 +38,7 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
         source.setProblem("shard " + number + ": " + problem.get().detail());
       }
       maxHeadAgeMillis = Math.max(maxHeadAgeMillis, shard.getHeadAgeMillis());
+      retainedByteCount += shard.getRetainedByteCount();
     }
     source.setFollowedShardCount(replica.getDefinition().shards().size());
     NodeEndpoint.addGauge(
@@ -59,5 +61,10 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
         "source_history_bytes",
         "The size of the change history, which history_max_size limits.",
         (double) replica.getLayout().pool().getUsedByteCount());
+    NodeEndpoint.addGauge(
+        status,
+        "source_retained_log_bytes",
+        "The log that the source keeps for its slowest agent, which may be a removed one.",
+        (double) retainedByteCount);
   }
 }

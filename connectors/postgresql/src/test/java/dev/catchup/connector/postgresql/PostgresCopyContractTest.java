@@ -18,14 +18,17 @@ import org.junit.jupiter.api.BeforeAll;
 
 class PostgresCopyContractTest extends CopyConnectorContract {
   private static TestServer server;
+  private static ProxiedServer proxy;
 
   @BeforeAll
   static void startServer() throws Exception {
     server = TestServer.startPrimary();
+    proxy = new ProxiedServer(server, false);
   }
 
   @AfterAll
   static void stopServer() throws Exception {
+    proxy.close();
     server.close();
   }
 
@@ -39,13 +42,14 @@ class PostgresCopyContractTest extends CopyConnectorContract {
   private static final class TableFixture implements CopyFixture {
     @Override
     public Set<Capability> getCapabilities() {
-      return Set.of(Capability.STORED_POSITIONS, Capability.STORE_REPLACEMENT);
+      return Set.of(
+          Capability.STORED_POSITIONS, Capability.STORE_REPLACEMENT, Capability.RECORD_READS);
     }
 
     @Override
     public Copy configureCopy(List<Field> fields) {
       Map<String, String> options =
-          Map.of("url", server.getUrl(), "table", "t", "position_column", "position");
+          Map.of("url", proxy.getUrl(), "table", "t", "position_column", "position");
       return new PostgresConnector().configure(new MapOptions(options), fields);
     }
 
@@ -63,7 +67,7 @@ class PostgresCopyContractTest extends CopyConnectorContract {
 
     @Override
     public Optional<ServerProbe> findServerProbe() {
-      return Optional.of(server::countConnectorResources);
+      return Optional.of(proxy);
     }
 
     @Override

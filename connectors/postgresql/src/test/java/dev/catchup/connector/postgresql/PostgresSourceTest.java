@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
-import dev.catchup.connector.contract.SourceConnectorContract;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
@@ -17,67 +15,20 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PostgresSourceTest extends SourceConnectorContract {
+class PostgresSourceTest extends TableSourceContract {
   private static final String LARGE_TEXT = "x".repeat(5000);
   private static final String SLOT_COUNT_QUERY = "SELECT count(*) FROM pg_replication_slots";
-
-  private static TestServer server;
-
-  private final Map<String, Object> options =
-      new HashMap<>(Map.of("url", server.getUrl(), "table", "t"));
-
-  @BeforeAll
-  static void startServer() throws Exception {
-    server = TestServer.startPrimary();
-  }
-
-  @AfterAll
-  static void stopServer() throws Exception {
-    server.close();
-  }
-
-  @BeforeEach
-  @Override
-  protected void recreateStore() throws SQLException {
-    server.createTable("k text PRIMARY KEY, v int");
-  }
-
-  @Override
-  protected Source getSource() {
-    return new PostgresConnector().configure(new MapOptions(options));
-  }
-
-  @Override
-  protected void commitEntry(int shard, String key, String document) throws SQLException {
-    String command =
-        document == null ? "DELETE FROM t WHERE k = '?'" : "INSERT INTO t VALUES ('?', 1)";
-    server.executeSql(command.replace("?", key));
-  }
-
-  @Override
-  protected Optional<ServerProbe> findServerProbe() {
-    return Optional.of(server::countConnectorResources);
-  }
-
-  @Override
-  protected boolean hasMultipleShards() {
-    return false;
-  }
 
   @Override
   protected boolean isResumable() {
@@ -85,8 +36,8 @@ class PostgresSourceTest extends SourceConnectorContract {
   }
 
   @Override
-  protected String formatEntry(String key) {
-    return "%s={\"k\":\"%s\",\"v\":1}".formatted(key, key);
+  protected Optional<ServerProbe> findServerProbe() {
+    return Optional.of(server::countConnectorResources);
   }
 
   @Test
@@ -136,6 +87,9 @@ class PostgresSourceTest extends SourceConnectorContract {
           timestamptz | 2027-01-07 10:00:00+01  | "2027-01-07 09:00:00+00"
           jsonb       | {"b":1,"a":[null]}      | {"a": [null], "b": 1}
           int[]       | {{1,NULL},{3,4}}        | [[1,null],[3,4]]
+          int_list    | {1,2}                   | [1,2]
+          money       | -1234.5                 | -1234.50
+          hstore      | N=>NULL, "a,>"=>N       | {"N":null,"a,>":"N"}
           int[]       | [0:1]={1,2}             | "[0:1]={1,2}"
           text[]      | {"NULL","a,\\"}",""}    | ["NULL","a,\\"}",""]
           """)
@@ -197,6 +151,29 @@ class PostgresSourceTest extends SourceConnectorContract {
             formatToastEntry(2, LARGE_TEXT + "y"),
             formatToastEntry(3, LARGE_TEXT + "y"),
             "1=null");
+  }
+
+  @Test
+  void decodesEveryVersionOfToastValuesThatAreReplacedNonstop() throws Exception {
+    createToastTable();
+    server.executeSql("INSERT INTO t SELECT i, 0, body FROM t, generate_series(2, 200) i");
+
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      try (var _ =
+          new ConcurrentWriters(
+              server,
+              2,
+              0,
+              random ->
+                  "UPDATE t SET v = v + 1 WHERE k = %1$d; COMMIT; UPDATE t SET body = repeat(md5(random()::text), 100) WHERE k = %1$d"
+                      .formatted(1 + random.nextInt(200)))) {
+        sink.readUntil(reader, () -> shard.entries.size() > 3000);
+      }
+
+      assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+      assertThat(shard.entries).noneMatch(entry -> entry.endsWith("="));
+    }
   }
 
   @Test

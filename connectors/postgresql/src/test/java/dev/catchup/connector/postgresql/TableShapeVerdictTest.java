@@ -121,6 +121,23 @@ class TableShapeVerdictTest extends PipelineTestBase {
   }
 
   @Test
+  void opensNoFindingWhileColumnsAreDroppedAndRenamed() throws Exception {
+    startVerifiedSubscriber(CONTIGUOUS);
+
+    primary.executeSql("ALTER TABLE t DROP b", "INSERT INTO t VALUES (11)");
+    cluster.waitUntilVerified(VIEW, primary);
+    copy.executeSql("ALTER TABLE t DROP b");
+    primary.executeSql("ALTER TABLE t RENAME a TO c");
+    cluster.waitForUnknown(VIEW, "lacks the source's column 'c'");
+    copy.executeSql("ALTER TABLE t RENAME a TO c");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
+
+    copy.executeSql("UPDATE t SET c = 'x' WHERE id = 1");
+    cluster.waitForFindings(VIEW, "corrupt:1");
+  }
+
+  @Test
   void comparesPublishedGeneratedColumn() throws Exception {
     primary.executeSql(
         "ALTER TABLE t ADD COLUMN g int GENERATED ALWAYS AS (id * 2) STORED",

@@ -49,6 +49,10 @@ public final class TestServer implements AutoCloseable {
     return standby;
   }
 
+  int getPort() {
+    return port;
+  }
+
   Path getDataDirectory() {
     return directory.resolve("data");
   }
@@ -103,13 +107,13 @@ public final class TestServer implements AutoCloseable {
     return Long.parseLong(queryText(query));
   }
 
-  /** Counts the connector's sessions, WAL senders and slots. */
+  /** Counts the connector's sessions, WAL senders and temporary slots. */
   int countConnectorResources() throws SQLException {
     return (int)
         queryLong(
             """
             SELECT (SELECT count(*) FROM pg_stat_activity WHERE application_name = 'catchup')
-              + (SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'catchup%')
+              + (SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'catchup%' AND temporary)
             """);
   }
 

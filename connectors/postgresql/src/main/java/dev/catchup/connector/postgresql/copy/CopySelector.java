@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,8 @@ final class CopySelector implements TableSchema.Selector {
   private final String positionColumn;
   private @Nullable SourceSchema source;
 
-  /** The names of all columns, as of the last selection. */
-  private List<String> columnNames = List.of();
+  /** As of the last selection. */
+  private List<Column> allColumns = List.of();
 
   CopySelector(List<Field> fields, String positionColumn) {
     this.fields = fields;
@@ -36,7 +37,7 @@ final class CopySelector implements TableSchema.Selector {
   }
 
   List<String> getColumnNames() {
-    return columnNames;
+    return allColumns.stream().map(Column::name).toList();
   }
 
   /** Returns whether {@code storeId} identifies the source's own table. */
@@ -45,8 +46,9 @@ final class CopySelector implements TableSchema.Selector {
   }
 
   /**
-   * Returns a column that the source gave to its existing rows, and that the copy lacks although it
-   * should have it by now. A missing column hashes like its initial value.
+   * Returns a source column that the copy should have by now, and lacks because it has not been
+   * migrated. Its rows would match one that the source added with a default, since a missing column
+   * hashes like its initial value, and would all differ in one that the source renamed.
    *
    * @param watermark empty if the copy has none
    */
@@ -56,16 +58,23 @@ final class CopySelector implements TableSchema.Selector {
         || watermark.orElse(Positions.MAX) < source.position()) {
       return Optional.empty();
     }
+    SourceSchema known = source;
+    Set<String> ownTypes =
+        allColumns.stream()
+            .filter(column -> !column.isGenerated() && known.findMember(column.name()).isEmpty())
+            .map(Column::type)
+            .collect(Collectors.toSet());
     return source.members().stream()
-        .filter(member -> member.hasInitialValue() && !columnNames.contains(member.name()))
+        .filter(member -> !getColumnNames().contains(member.name()))
+        .filter(member -> member.hasInitialValue() || ownTypes.contains(member.type()))
         .map(SourceSchema.Member::name)
         .findFirst();
   }
 
   @Override
   public TableSchema selectColumns(TableSchema schema) throws IOException {
-    columnNames = schema.listColumnNames();
-    if (!positionColumn.isEmpty() && !columnNames.contains(positionColumn)) {
+    allColumns = schema.columns();
+    if (!positionColumn.isEmpty() && !getColumnNames().contains(positionColumn)) {
       throw new ConfigurationMismatchException(
           "position_column is '%s', but %s has no such column"
               .formatted(positionColumn, schema.name()));
@@ -91,7 +100,7 @@ final class CopySelector implements TableSchema.Selector {
     }
     // Otherwise the key's columns have been renamed, which keeps their order.
     if (keyNames.size() != source.keyNames().size()
-        || (fields.isEmpty() && columnNames.containsAll(source.keyNames()))) {
+        || (fields.isEmpty() && getColumnNames().containsAll(source.keyNames()))) {
       throw new ConfigurationMismatchException(
           ("the key of %s is %s, but the source's key is %s; make a unique index on the columns"
                   + " that hold the source's key its REPLICA IDENTITY")

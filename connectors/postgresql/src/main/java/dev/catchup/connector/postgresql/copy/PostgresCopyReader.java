@@ -223,7 +223,7 @@ final class PostgresCopyReader implements CopyReader {
     if (missingColumn.isPresent()) {
       sink.markMisconfigured(
           shard,
-          "%s lacks the source's column '%s'; add it, or list the view's fields"
+          "%s lacks the source's column '%s'; add or rename it, or list the view's fields"
               .formatted(follower.getSchema().name(), missingColumn.get()));
     } else if (subscription.isProgressHidden()) {
       sink.markUnavailable(

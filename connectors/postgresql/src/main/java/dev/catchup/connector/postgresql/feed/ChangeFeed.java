@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
@@ -91,7 +90,7 @@ public final class ChangeFeed implements AutoCloseable {
     messages =
         new MessageReader(
             session.getSlot(),
-            oid -> schemas.getSchema().relations().oids().contains(oid),
+            oid -> schemas.getSchema().relations().mayInclude(oid),
             session.getTable().maxRetainedWalMib());
   }
 
@@ -216,10 +215,8 @@ public final class ChangeFeed implements AutoCloseable {
         transaction = null;
       }
       default -> {
-        Relations relations = schemas.getSchema().relations();
         if (type == 'R'
-            && (relations.hasDescendants()
-                || relations.rootOid() == PgOutputDecoder.peekOid(message))) {
+            && schemas.getSchema().relations().mayInclude(PgOutputDecoder.peekOid(message))) {
           schemas.refreshSchema(listener);
         }
         decodeChange(type, message, requireNonNull(transaction));

@@ -49,16 +49,27 @@ public final class SlotCatalog {
       ORDER BY slot_name
       """;
 
+  private static final String RETAINED_WAL_QUERY =
+      """
+      SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
+      WHERE starts_with(slot_name, 'catchup_')
+      """;
+
   private SlotCatalog() {}
 
-  /** Slots are shared by a server's databases, and their names have at most 63 simple letters. */
-  public static String deriveDurableName(Connection connection, String readerName)
+  /**
+   * A slot's name has at most 63 simple letters. The hash also keeps two clusters with one name
+   * from ending each other's senders, if they audit different tables.
+   */
+  public static String deriveDurableName(Connection connection, String readerName, String tableName)
       throws SQLException {
     String readableName = readerName.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]+", "_");
     return "catchup_%s_%016x"
         .formatted(
             readableName.substring(0, Math.min(readableName.length(), MAX_READABLE_NAME_LENGTH)),
-            Hashing.xxh3_64().hashCharsToLong(readerName + "\0" + connection.getCatalog()));
+            Hashing.xxh3_64()
+                .hashCharsToLong(
+                    String.join("\0", readerName, connection.getCatalog(), tableName)));
   }
 
   /** Ends the slot's sender. Returns the position above which it has every commit, if usable. */
@@ -77,6 +88,11 @@ public final class SlotCatalog {
   /** Describes each durable slot without a reader, with the WAL that it retains. */
   public static List<String> listUnusedSlots(Connection connection) throws SQLException {
     return queryStrings(connection, UNUSED_SLOT_QUERY);
+  }
+
+  /** Returns the most WAL that any slot of this connector retains, also one without a reader. */
+  public static long readMaxRetainedByteCount(Connection connection) throws SQLException {
+    return Long.parseLong(queryStrings(connection, RETAINED_WAL_QUERY).getFirst());
   }
 
   static String createTemporaryName(Connection connection) throws SQLException {

@@ -105,7 +105,8 @@ final class FeedStarter {
     Connection connection = session.getConnection();
     String durableName = null;
     if (!durableReaderName.isEmpty()) {
-      String name = SlotCatalog.deriveDurableName(connection, durableReaderName);
+      String name =
+          SlotCatalog.deriveDurableName(connection, durableReaderName, session.getTable().name());
       OptionalLong confirmedPosition = SlotCatalog.acquireSlot(connection, name);
       // Without the server's bound, the slot of a dead agent would fill the disk.
       durableName = session.getSettings().boundsSlots() ? name : null;

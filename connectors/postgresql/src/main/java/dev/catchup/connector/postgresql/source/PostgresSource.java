@@ -53,7 +53,7 @@ public final class PostgresSource implements Source {
         .database()
         .runQueries(
             connection -> {
-              String name = SlotCatalog.deriveDurableName(connection, readerName);
+              String name = SlotCatalog.deriveDurableName(connection, readerName, table.name());
               return SlotCatalog.dropSlot(connection, name)
                   ? Optional.of("replication slot " + name)
                   : Optional.empty();

@@ -7,6 +7,7 @@ import dev.catchup.connector.postgresql.follow.SlotLostException;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -116,13 +117,21 @@ final class PostgresSourceReader implements SourceReader {
     String token =
         ResumeToken.formatToken(listener.horizon().advanceHorizon(head, status), follower);
     listener.sink().markSynchronized(SHARD, head, requestedNanos, token);
-    long retainedMib = (head - Math.max(releasedPosition, status.slotPosition())) >> 20;
-    long maxMib =
-        Math.min(table.maxRetainedWalMib(), listener.session().getSettings().maxSlotWalMib());
-    if (listener.session().getSlot().isDurable() && retainedMib >= Math.max(1, maxMib / 4)) {
-      listener.sink().requestCheckpoint(SHARD);
-    }
+    reportRetention(
+        listener.session(),
+        listener.sink(),
+        head - Math.max(releasedPosition, status.slotPosition()));
     return true;
+  }
+
+  /** Asks for a checkpoint long before either limit on the slot's WAL is reached. */
+  private void reportRetention(TableSession current, SourceSink sink, long unreleasedByteCount)
+      throws SQLException {
+    sink.setRetainedByteCount(SHARD, SlotCatalog.readMaxRetainedByteCount(current.getConnection()));
+    long maxMib = Math.min(table.maxRetainedWalMib(), current.getSettings().maxSlotWalMib());
+    if (current.getSlot().isDurable() && unreleasedByteCount >> 20 >= Math.max(1, maxMib / 4)) {
+      sink.requestCheckpoint(SHARD);
+    }
   }
 
   private IOException handleFailure(Exception cause) {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One column of a table.
  *
  * @param number its {@code attnum}, which a rename keeps
- * @param type as in SQL, with its modifier
- * @param outputFunction the type's text output function, which a domain shares with its base type
+ * @param type as in SQL, with its modifier; for a domain, its base type
+ * @param outputFunction the type's text output function
  * @param elementOutputFunction that of the elements; empty unless this is a comma-delimited array
  * @param initialValue what ADD COLUMN gave the existing rows without writing them; null for NULL
  * @param conversion turns a copy's value into the text form of the source's type

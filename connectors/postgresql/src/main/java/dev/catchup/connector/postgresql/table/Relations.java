@@ -21,9 +21,9 @@ public record Relations(
   /** {@code fileNode} changes when the relation is truncated or rewritten. */
   public record Leaf(long oid, String name, long fileNode) {}
 
-  /** Returns whether a relation that {@link #oids} lacks may be a new descendant. */
-  public boolean hasDescendants() {
-    return isPartitioned || oids.size() > 1;
+  /** Returns whether {@code oid} is one of {@link #oids}, or may be a new descendant. */
+  public boolean mayInclude(long oid) {
+    return oid == rootOid || isPartitioned || oids.size() > 1;
   }
 
   /** Returns whether a truncation of {@code truncatedOids} leaves no row. */

@@ -113,7 +113,7 @@ public final class RowLookup {
     }
   }
 
-  /** The classes 22 and 23 are data exceptions and violations of a domain's constraint. */
+  /** The classes 22 and 23 are invalid values and violations of a constraint. */
   private static boolean isInvalidValue(SQLException exception) {
     return String.valueOf(exception.getSQLState()).matches("2[23]...");
   }

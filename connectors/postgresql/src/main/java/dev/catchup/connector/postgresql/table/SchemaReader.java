@@ -13,17 +13,25 @@ import java.util.List;
 public final class SchemaReader {
   private record Publication(String name, boolean hasGeneratedColumns) {}
 
-  /** Only a relation that stores rows has the value that ADD COLUMN gave them. */
+  /**
+   * A domain counts as its base type. Only a relation that stores rows has the value that ADD
+   * COLUMN gave them.
+   */
   private static final String COLUMN_QUERY =
       """
-      SELECT a.attnum, a.attname, quote_ident(a.attname), format_type(a.atttypid, a.atttypmod),
+      SELECT a.attnum, a.attname, quote_ident(a.attname), format_type(t.oid, base.modifier),
         (SELECT proname FROM pg_proc WHERE oid = t.typoutput),
         coalesce((SELECT proname FROM pg_type e JOIN pg_proc p ON p.oid = e.typoutput
           WHERE e.oid = t.typelem AND e.typdelim = ',' AND t.typoutput = 'array_out'::regproc), ''),
         (SELECT array_to_string(attmissingval, '') FROM pg_attribute
           WHERE attrelid = ?::oid AND attname = a.attname AND atthasmissing),
         a.attgenerated
-      FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+      FROM pg_attribute a,
+        LATERAL (WITH RECURSIVE chain(oid, modifier) AS (
+          SELECT a.atttypid, a.atttypmod
+          UNION ALL SELECT typbasetype, typtypmod FROM chain JOIN pg_type USING (oid)
+            WHERE typtype = 'd') TABLE chain) base
+        JOIN pg_type t ON t.oid = base.oid AND t.typtype <> 'd'
       WHERE a.attrelid = ?::oid AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
       """;

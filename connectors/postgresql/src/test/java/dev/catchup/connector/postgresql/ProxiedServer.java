@@ -1,0 +1,60 @@
+package dev.catchup.connector.postgresql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.connector.contract.ServerProbe;
+import dev.catchup.connector.contract.StoreProxy;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.Optional;
+
+/** A server behind a proxy that stalls or rejects requests, for the connector contracts. */
+final class ProxiedServer implements ServerProbe, AutoCloseable {
+  /** The fields of the ErrorResponse of a server without a free connection. */
+  private static final byte[] TOO_MANY_CONNECTIONS =
+      "SFATAL\0C53300\0Msorry, too many clients already\0\0".getBytes(UTF_8);
+
+  private final TestServer server;
+  private final StoreProxy proxy;
+  private final boolean hasDurableSlot;
+
+  /** A rejection closes the connection, which only a durable slot survives. */
+  ProxiedServer(TestServer server, boolean hasDurableSlot) throws IOException {
+    this.server = server;
+    this.hasDurableSlot = hasDurableSlot;
+    proxy = new StoreProxy(server.getPort());
+  }
+
+  String getUrl() {
+    return server.getUrl().replace(":" + server.getPort(), ":" + proxy.getPort())
+        + "&sslmode=disable&socketTimeout=5";
+  }
+
+  @Override
+  public int countHeldResources() throws SQLException {
+    return server.countConnectorResources();
+  }
+
+  @Override
+  public Optional<Fault> stallRequests() {
+    return Optional.of(proxy.stallRequests());
+  }
+
+  @Override
+  public Optional<Fault> rejectRequests() {
+    int length = Integer.BYTES + TOO_MANY_CONNECTIONS.length;
+    byte[] response =
+        ByteBuffer.allocate(1 + length)
+            .put((byte) 'E')
+            .putInt(length)
+            .put(TOO_MANY_CONNECTIONS)
+            .array();
+    return hasDurableSlot ? Optional.of(proxy.rejectRequests(response)) : Optional.empty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    proxy.close();
+  }
+}
