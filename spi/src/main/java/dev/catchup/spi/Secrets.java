@@ -34,7 +34,7 @@ public final class Secrets {
       knownSecrets =
           Pattern.compile(
               SECRETS.stream()
-                  .sorted(Comparator.comparing(String::length).reversed())
+                  .sorted(Comparator.comparingInt(String::length).reversed())
                   .map(Pattern::quote)
                   .collect(Collectors.joining("|", "(?<!\\p{Alnum})(?:", ")(?!\\p{Alnum})")));
     }

@@ -22,20 +22,16 @@ public final class SourceShard {
   private final long firstPosition;
   private final KeyIndex index;
   private final ChangeHistory history;
+  private final HistoryRetention retention;
   private final UndecodableReasons reasons = new UndecodableReasons();
   private List<Long> projectionIds;
   private long layoutVersion;
   private long lastPosition = Positions.BEFORE_FIRST;
   private long lastTruncationPosition = Positions.NONE;
-  private long historyFloor = Positions.BEFORE_FIRST;
-  private long floorCommitNanos;
   private long snapshotPosition = Positions.NONE;
 
   /** The index of the shard that a snapshot replaces, until that snapshot ends. */
   private @Nullable KeyIndex previousIndex;
-
-  /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
-  private @Nullable Long retainedDeleteNanos;
 
   /**
    * Creates an empty shard.
@@ -50,6 +46,7 @@ public final class SourceShard {
     this.projectionIds = List.copyOf(projectionIds);
     index = new KeyIndex(projectionIds.size());
     history = new ChangeHistory(pool, projectionIds.size());
+    retention = new HistoryRetention(index, history);
   }
 
   /** Creates an empty shard in which the ID of a projection is its index. */
@@ -98,7 +95,7 @@ public final class SourceShard {
     }
     ChangeHistory detached = history.detachEntries(pool, newIds.size());
     while (history.getEndIndex() < detached.getEndIndex()) {
-      reserveEntry();
+      retention.reserveEntry();
       history.moveFirstEntry(detached, oldProjections);
     }
     detached.releaseMemory();
@@ -118,7 +115,7 @@ public final class SourceShard {
 
   /** Returns the position above which every entry is in the history. */
   public long getHistoryFloor() {
-    return historyFloor;
+    return retention.getFloor();
   }
 
   /**
@@ -166,9 +163,7 @@ public final class SourceShard {
 
   /** Returns when an entry was committed; for a dropped entry, a time that is no earlier. */
   public long getCommitNanos(long entryIndex) {
-    return entryIndex < history.getFirstIndex()
-        ? floorCommitNanos
-        : history.getCommitNanos(entryIndex);
+    return retention.getCommitNanos(entryIndex);
   }
 
   /** Starts loading the slots of keys that are about to be written. */
@@ -186,7 +181,7 @@ public final class SourceShard {
     if (position < lastPosition) {
       return;
     }
-    reserveEntry();
+    retention.reserveEntry();
     writeVersion(index.findOrInsertSlot(key, keyBytes), position, fingerprints, commitNanos);
   }
 
@@ -205,7 +200,7 @@ public final class SourceShard {
     // A truncation has entries only for the keys that the follower knows.
     if (!follower.historyId.equals(historyId)
         || !follower.projectionIds.equals(projectionIds)
-        || Math.max(follower.historyFloor, follower.firstPosition - 1) > lastPosition
+        || Math.max(follower.getHistoryFloor(), follower.firstPosition - 1) > lastPosition
         || follower.lastTruncationPosition > lastPosition) {
       return false;
     }
@@ -242,7 +237,7 @@ public final class SourceShard {
         if (!index.isDeleted(slot)) {
           long high = index.getKeyHigh(slot);
           long low = index.getKeyLow(slot);
-          reserveEntry();
+          retention.reserveEntry();
           writeVersion(index.findSlot(high, low), position, null, commitNanos);
           hasDeleted = true;
         }
@@ -256,28 +251,13 @@ public final class SourceShard {
    * position.
    */
   public void markCompacted(long position) {
-    long end = history.findIndexAbove(position);
-    if (end > history.getFirstIndex()) {
-      dropEntriesBefore(end);
-      retainedDeleteNanos = floorCommitNanos;
-    }
-    historyFloor = Math.max(historyFloor, position);
+    retention.markCompacted(position);
     releasePreviousIndex();
   }
 
   /** Drops history that was committed before {@code cutoffNanos}, up to {@code maxPosition}. */
   public void trimHistory(long cutoffNanos, long maxPosition) {
-    long end = history.getFirstIndex();
-    while (end < history.getEndIndex()
-        && history.getPosition(end) <= maxPosition
-        && history.getCommitNanos(end) - cutoffNanos < 0) {
-      end++;
-    }
-    dropHistoryBefore(end);
-    if (retainedDeleteNanos != null && retainedDeleteNanos - cutoffNanos < 0) {
-      purgeDeletedKeys(Long.MAX_VALUE);
-      retainedDeleteNanos = null;
-    }
+    retention.trimHistory(cutoffNanos, maxPosition);
   }
 
   /** Returns all pooled memory. The shard must not be used afterwards. */
@@ -353,7 +333,7 @@ public final class SourceShard {
    * index, and finds only those that have not been written since.
    */
   public List<KeyId> listKeysAt(long position, int maxCount) {
-    if (position > historyFloor) {
+    if (position > getHistoryFloor()) {
       return LongStream.range(
               history.findIndexAbove(position - 1), history.findIndexAbove(position))
           .limit(maxCount)
@@ -395,11 +375,8 @@ public final class SourceShard {
     return reasons;
   }
 
-  /** Returns the floor of the history that starts at a retained entry, or at the end. */
-  long getFloorBefore(long entryIndex) {
-    return entryIndex > history.getFirstIndex()
-        ? Math.max(historyFloor, history.getPosition(entryIndex - 1))
-        : historyFloor;
+  HistoryRetention getRetention() {
+    return retention;
   }
 
   /** Fills an empty shard with what a {@link SourceShardWriter} saved, as of {@code position}. */
@@ -407,21 +384,8 @@ public final class SourceShard {
     snapshotPosition = input.readPosition();
     reasons.readCheckpoint(input);
     index.readCheckpoint(input);
-    boolean isFirstBlock = true;
-    do {
-      long startIndex = input.readPosition();
-      CheckpointInput.checkValue(startIndex >= history.getEndIndex(), "entry index", startIndex);
-      long floor = input.readPosition();
-      long commitNanos = input.readLong() + shiftNanos;
-      if (isFirstBlock || startIndex > history.getEndIndex()) {
-        history.restartAt(startIndex);
-        historyFloor = floor;
-        floorCommitNanos = commitNanos;
-      }
-      isFirstBlock = false;
-      history.readEntries(input, shiftNanos, () -> raiseFloor(history.getOldestChunkEnd()));
-    } while (input.readBoolean());
-    CheckpointInput.checkValue(historyFloor <= position, "history floor", historyFloor);
+    retention.readBlocks(input, shiftNanos);
+    CheckpointInput.checkValue(getHistoryFloor() <= position, "history floor", getHistoryFloor());
     long endIndex = history.findIndexAbove(position);
     for (long entry = history.getEndIndex() - 1; entry >= endIndex; entry--) {
       undoEntry(entry);
@@ -430,8 +394,7 @@ public final class SourceShard {
     lastPosition = position;
     index.validateSlots(endIndex);
     // Undoing an insert leaves a key that was never written.
-    purgeDeletedKeys(Positions.BEFORE_FIRST);
-    retainedDeleteNanos = floorCommitNanos;
+    retention.purgeDeletedKeys(Positions.BEFORE_FIRST);
   }
 
   /** Returns the index of each of {@code ids}, or -1. */
@@ -457,21 +420,6 @@ public final class SourceShard {
         history.getPreviousPosition(entry),
         history.getPreviousIndex(entry),
         history.wasDeleted(entry));
-  }
-
-  /**
-   * Forgets the keys that were deleted through {@code maxPosition} by an entry that was dropped.
-   */
-  private void purgeDeletedKeys(long maxPosition) {
-    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
-      if (index.isDeleted(slot)
-          && index.getEntryIndex(slot) < history.getFirstIndex()
-          && index.getPosition(slot) <= maxPosition) {
-        index.removeSlot(slot);
-      } else {
-        slot++;
-      }
-    }
   }
 
   private void writeVersion(
@@ -502,42 +450,5 @@ public final class SourceShard {
     history.setDelete(entry, fingerprints == null);
     index.setVersion(slot, position, entry, fingerprints == null);
     lastPosition = position;
-  }
-
-  private void reserveEntry() {
-    while (!history.reserveEntry()) {
-      dropHistoryBefore(history.getOldestChunkEnd());
-    }
-  }
-
-  private void dropHistoryBefore(long end) {
-    if (end <= history.getFirstIndex()) {
-      return;
-    }
-    for (long entry = history.getFirstIndex(); entry < end; entry++) {
-      if (history.isDelete(entry)) {
-        purgeIfDeleted(entry);
-      }
-    }
-    dropEntriesBefore(end);
-  }
-
-  private void dropEntriesBefore(long end) {
-    raiseFloor(end);
-    index.compactKeyNames();
-  }
-
-  private void raiseFloor(long end) {
-    historyFloor = getFloorBefore(end);
-    floorCommitNanos = history.getCommitNanos(end - 1);
-    history.dropEntriesBefore(end);
-  }
-
-  /** Forgets a deleted key together with its last entry, so memory follows the live records. */
-  private void purgeIfDeleted(long entry) {
-    long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
-    if (index.getEntryIndex(slot) == entry && index.isDeleted(slot)) {
-      index.removeSlot(slot);
-    }
   }
 }

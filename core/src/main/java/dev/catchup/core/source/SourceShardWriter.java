@@ -31,7 +31,7 @@ public final class SourceShardWriter {
     layoutVersion = shard.getLayoutVersion();
     endIndex = shard.getHistory().getEndIndex();
     nextIndex = startIndex;
-    savedFloor = shard.getFloorBefore(startIndex);
+    savedFloor = shard.getRetention().getFloorBefore(startIndex);
   }
 
   /**

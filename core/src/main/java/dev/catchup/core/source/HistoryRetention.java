@@ -1,0 +1,132 @@
+package dev.catchup.core.source;
+
+import static dev.catchup.core.index.KeyTable.NO_SLOT;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Where a shard's history begins. It drops the oldest entries, and the keys that they deleted. */
+final class HistoryRetention {
+  private final KeyIndex index;
+  private final ChangeHistory history;
+  private long floor = Positions.BEFORE_FIRST;
+  private long floorCommitNanos;
+
+  /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
+  private @Nullable Long retainedDeleteNanos;
+
+  HistoryRetention(KeyIndex index, ChangeHistory history) {
+    this.index = index;
+    this.history = history;
+  }
+
+  long getFloor() {
+    return floor;
+  }
+
+  /** Returns the floor of the history that starts at a retained entry, or at the end. */
+  long getFloorBefore(long entryIndex) {
+    return entryIndex > history.getFirstIndex()
+        ? Math.max(floor, history.getPosition(entryIndex - 1))
+        : floor;
+  }
+
+  long getCommitNanos(long entryIndex) {
+    return entryIndex < history.getFirstIndex()
+        ? floorCommitNanos
+        : history.getCommitNanos(entryIndex);
+  }
+
+  /** Makes room for one entry. That can purge deleted keys, and so move slots of the index. */
+  void reserveEntry() {
+    while (!history.reserveEntry()) {
+      dropHistoryBefore(history.getOldestChunkEnd());
+    }
+  }
+
+  /** See {@link SourceShard#markCompacted}. */
+  void markCompacted(long position) {
+    long end = history.findIndexAbove(position);
+    if (end > history.getFirstIndex()) {
+      raiseFloor(end);
+      retainedDeleteNanos = floorCommitNanos;
+    }
+    floor = Math.max(floor, position);
+  }
+
+  /** See {@link SourceShard#trimHistory}. */
+  void trimHistory(long cutoffNanos, long maxPosition) {
+    long end = history.getFirstIndex();
+    while (end < history.getEndIndex()
+        && history.getPosition(end) <= maxPosition
+        && history.getCommitNanos(end) - cutoffNanos < 0) {
+      end++;
+    }
+    dropHistoryBefore(end);
+    if (retainedDeleteNanos != null && retainedDeleteNanos - cutoffNanos < 0) {
+      purgeDeletedKeys(Long.MAX_VALUE);
+      retainedDeleteNanos = null;
+    }
+  }
+
+  /** Reads the blocks of a {@link SourceShardWriter}, and keeps the newest that fit the pool. */
+  void readBlocks(CheckpointInput input, long shiftNanos) throws IOException {
+    boolean isFirstBlock = true;
+    do {
+      long startIndex = input.readPosition();
+      CheckpointInput.checkValue(startIndex >= history.getEndIndex(), "entry index", startIndex);
+      long blockFloor = input.readPosition();
+      long commitNanos = input.readLong() + shiftNanos;
+      if (isFirstBlock || startIndex > history.getEndIndex()) {
+        history.restartAt(startIndex);
+        floor = blockFloor;
+        floorCommitNanos = commitNanos;
+      }
+      isFirstBlock = false;
+      history.readEntries(input, shiftNanos, () -> raiseFloor(history.getOldestChunkEnd()));
+    } while (input.readBoolean());
+    retainedDeleteNanos = floorCommitNanos;
+  }
+
+  /** Forgets the keys that a dropped entry at or below {@code maxPosition} deleted. */
+  void purgeDeletedKeys(long maxPosition) {
+    for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
+      if (index.isDeleted(slot)
+          && index.getEntryIndex(slot) < history.getFirstIndex()
+          && index.getPosition(slot) <= maxPosition) {
+        index.removeSlot(slot);
+      } else {
+        slot++;
+      }
+    }
+  }
+
+  private void dropHistoryBefore(long end) {
+    if (end <= history.getFirstIndex()) {
+      return;
+    }
+    for (long entry = history.getFirstIndex(); entry < end; entry++) {
+      if (history.isDelete(entry)) {
+        purgeIfLatest(entry);
+      }
+    }
+    raiseFloor(end);
+    index.compactKeyNames();
+  }
+
+  private void raiseFloor(long end) {
+    floor = getFloorBefore(end);
+    floorCommitNanos = history.getCommitNanos(end - 1);
+    history.dropEntriesBefore(end);
+  }
+
+  /** Forgets a deleted key together with its last entry, so memory follows the live records. */
+  private void purgeIfLatest(long entry) {
+    long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
+    if (index.getEntryIndex(slot) == entry) {
+      index.removeSlot(slot);
+    }
+  }
+}
