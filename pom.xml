@@ -35,7 +35,6 @@
     <module>cli</module>
     <module>distribution</module>
     <module>integration-tests</module>
-    <module>simulation</module>
     <module>testbed/ports</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>

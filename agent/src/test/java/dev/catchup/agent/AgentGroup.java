@@ -19,6 +19,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Projection;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
@@ -62,6 +63,8 @@ public class AgentGroup implements AutoCloseable {
 
   /** The views beside {@link #VIEW}, by name. */
   final Map<String, View> otherViews = new TreeMap<>();
+
+  WatermarkMode watermarkMode = WatermarkMode.CONTIGUOUS;
 
   private final Path directory;
   private final Source source;
@@ -137,7 +140,11 @@ public class AgentGroup implements AutoCloseable {
   }
 
   public List<ViewShardReport> collectReports() {
-    CollectRequest request = CollectRequest.newBuilder().setAgentName(COPY_AGENT).build();
+    CollectRequest request =
+        CollectRequest.newBuilder()
+            .setProtocolVersion(ProtocolVersion.CURRENT)
+            .setAgentName(COPY_AGENT)
+            .build();
     return ReportServiceGrpc.newBlockingStub(channel)
         .withWaitForReady()
         .collectReports(request)
@@ -168,14 +175,14 @@ public class AgentGroup implements AutoCloseable {
         shard,
         report ->
             report.result() != null
-                && report.result().gaps().stream().anyMatch(GapGroup::isConfirmed));
+                && report.result().gaps().groups().stream().anyMatch(GapGroup::isConfirmed));
   }
 
   public static Predicate<ViewShardReport> isVerifiedTo(long position) {
     return report ->
         report.failure() == null
             && report.result() != null
-            && report.result().verifiedPosition() == position;
+            && report.result().progress().verifiedPosition() == position;
   }
 
   public static Predicate<ViewShardReport> hasFailure(Reason reason) {
@@ -200,7 +207,7 @@ public class AgentGroup implements AutoCloseable {
                   name,
                   ShardSet.ofCount(SHARD_COUNT),
                   view.projection(),
-                  WatermarkMode.CONTIGUOUS,
+                  watermarkMode,
                   ViewConfig.DEFAULT_MAX_LAG,
                   gapTimeout,
                   scrubPeriod));
@@ -211,7 +218,15 @@ public class AgentGroup implements AutoCloseable {
         hashSeed,
         audit,
         List.of(),
-        new SourceConfig("memory", SHARD_COUNT, 2, source, sourceSignature, "memory", false),
+        new SourceConfig(
+            "memory",
+            SHARD_COUNT,
+            2,
+            source,
+            sourceSignature,
+            "memory",
+            false,
+            SourceConfig.Scope.COMPLETE),
         viewConfigs,
         List.of(
             createAgent(SOURCE_AGENTS.get(0), List.of()),

@@ -6,11 +6,14 @@ import static dev.catchup.agent.AgentGroup.hasFailure;
 import static dev.catchup.agent.AgentGroup.isVerifiedTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.catchup.config.ShardSet;
+import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import java.io.IOException;
@@ -44,19 +47,21 @@ class AgentTest {
     cluster.source.appendEntry(0, "late", "{}");
     cluster.copy.setWatermark(1, cluster.source.appendEntry(1, "skipped", "{}"));
 
-    GapGroup gap = cluster.waitForFinding(1).result().gaps().getFirst();
-    ViewShardReport lagging = cluster.waitForReport(0, report -> report.result().head() == 10);
+    GapGroup gap = cluster.waitForFinding(1).result().gaps().groups().getFirst();
+    ViewShardReport lagging =
+        cluster.waitForReport(0, report -> report.result().progress().head() == 10);
 
     assertThat(gap.firstKey().name()).isEqualTo("skipped");
     assertThat(gap.fromPosition()).isEqualTo(10);
-    assertThat(lagging.result().gaps()).isEmpty();
-    assertThat(lagging.result().verifiedPosition()).isEqualTo(9);
-    assertThat(lagging.result().lagEntryCount()).isEqualTo(1);
+    assertThat(lagging.result().gaps().groups()).isEmpty();
+    assertThat(lagging.result().progress().verifiedPosition()).isEqualTo(9);
+    assertThat(lagging.result().progress().lag().entryCount()).isEqualTo(1);
   }
 
   @Test
   void reportsNoGapWhileStoreReordersWritesBeyondGapTimeout() throws IOException {
     cluster.copy.storesWatermarks = false;
+    cluster.watermarkMode = WatermarkMode.INFERRED;
     cluster.copy.reorderingWindow = Duration.ofMinutes(1);
     long position = cluster.source.appendEntry(0, "unrefreshed", "{}");
     cluster.replicateWrite(0, "refreshed", "{}");
@@ -78,10 +83,12 @@ class AgentTest {
 
     ViewShardReport report =
         cluster.waitForReport(
-            2, candidate -> candidate.result().gaps().getFirst().firstKey().name() != null);
+            2,
+            candidate -> candidate.result().gaps().groups().getFirst().firstKey().name() != null);
 
-    assertThat(report.result().gaps().getFirst().kind()).isEqualTo(GapKind.UNEXPECTED);
-    assertThat(report.result().gaps().getFirst().firstKey().name()).isEqualTo("uncommitted");
+    assertThat(report.result().gaps().groups().getFirst().kind()).isEqualTo(GapKind.UNEXPECTED);
+    assertThat(report.result().gaps().groups().getFirst().firstKey().name())
+        .isEqualTo("uncommitted");
   }
 
   @Test
@@ -94,9 +101,9 @@ class AgentTest {
     ViewShardReport after =
         cluster.waitForReport(1, report -> !report.sourceAgent().equals(before.sourceAgent()));
 
-    assertThat(after.result().gaps())
+    assertThat(after.result().gaps().groups())
         .extracting(GapGroup::id)
-        .containsExactly(before.result().gaps().getFirst().id());
+        .containsExactly(before.result().gaps().groups().getFirst().id());
     cluster.stopAgent(after.sourceAgent());
     cluster.waitForReport(1, hasFailure(Reason.SOURCE_AGENT_UNREACHABLE));
   }
@@ -152,7 +159,9 @@ class AgentTest {
     ViewShardReport report = cluster.waitForReport(3, candidate -> candidate.result() != null);
 
     assertThat(report.result().problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
-    assertThat(report.result().gaps()).isEmpty();
+    assertThat(report.result().gaps().groups())
+        .extracting(GapGroup::status, gap -> gap.firstKey().name())
+        .containsExactly(tuple(GapStatus.UNDECIDABLE, "broken"));
     cluster.waitForReport(2, isVerifiedTo(9));
   }
 

@@ -11,6 +11,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import java.io.IOException;
@@ -71,7 +72,7 @@ class CheckpointTest {
     cluster.startAgents();
 
     cluster.waitForReport(0, isVerifiedTo(10));
-    GapGroup gap = cluster.waitForFinding(1).result().gaps().getFirst();
+    GapGroup gap = cluster.waitForFinding(1).result().gaps().groups().getFirst();
     assertThat(gap.kind()).isEqualTo(GapKind.CORRUPT);
     assertThat(gap.firstKey().name()).isEqualTo("key-3");
     assertThat(cluster.copy.deliveredCount).hasValue(3);
@@ -135,7 +136,7 @@ class CheckpointTest {
 
     ViewShardReport report = cluster.waitForReport(0, isVerifiedTo(9));
     assertThat(report.result().problem()).isNull();
-    assertThat(report.result().lagMillis()).isGreaterThanOrEqualTo(60_000);
+    assertThat(report.result().progress().lag().millis()).isGreaterThanOrEqualTo(60_000);
     assertThat(cluster.source.deliveredCount).hasValue(0);
   }
 
@@ -156,16 +157,20 @@ class CheckpointTest {
   }
 
   @Test
-  void keepsInferredWatermarkWhenNewestRecordIsLost() throws IOException {
+  void remembersThatCopyWithoutWatermarkHeldALostRecord() throws IOException {
     cluster.copy.storesWatermarks = false;
     runAndStopAgents();
     cluster.copy.dropChanges(2);
 
     cluster.startAgents();
 
-    ViewShardReport report = cluster.waitForFinding(AgentGroup.SHARD_COUNT - 1);
-    assertThat(report.result().watermark()).isEqualTo(9);
-    assertThat(report.result().gaps().getFirst().fromPosition()).isEqualTo(9);
+    ViewShardReport report =
+        cluster.waitForReport(
+            AgentGroup.SHARD_COUNT - 1,
+            each -> each.result() != null && !each.result().gaps().groups().isEmpty());
+    assertThat(report.result().gaps().groups().getFirst().status())
+        .isEqualTo(GapStatus.UNCONFIRMED);
+    assertThat(report.result().gaps().groups().getFirst().fromPosition()).isEqualTo(9);
   }
 
   @Test
@@ -173,12 +178,12 @@ class CheckpointTest {
     runAndStopAgents();
     cluster.copy.putRecord(1, "key-3", "{\"value\": -1}", 3);
     cluster.startAgents();
-    GapGroup expected = cluster.waitForFinding(1).result().gaps().getFirst();
+    GapGroup expected = cluster.waitForFinding(1).result().gaps().groups().getFirst();
     stopAgents();
 
     cluster.startAgents();
 
-    GapGroup gap = cluster.waitForFinding(1).result().gaps().getFirst();
+    GapGroup gap = cluster.waitForFinding(1).result().gaps().groups().getFirst();
     assertThat(gap.id()).isEqualTo(expected.id());
     assertThat(gap.ageMillis()).isGreaterThanOrEqualTo(expected.ageMillis());
   }

@@ -111,17 +111,20 @@ abstract class LaggingCopyTestBase {
   Predicate<ViewShardReport> isIntactAt(long watermark) {
     long head = source.getHead();
     return isVerifiedTo(watermark)
-        .and(report -> report.result().head() == head && report.result().problem() == null);
+        .and(
+            report ->
+                report.result().progress().head() == head && report.result().problem() == null);
   }
 
   /** Asserts that the copy is only lagging, and that a lost record is named at its position. */
   void assertCopyIsDecidable() {
     writeEntries(KEY_COUNT);
-    assertThat(agents.waitForReport(0, isIntactAt(WATERMARK)).result().lagMillis()).isPositive();
+    assertThat(agents.waitForReport(0, isIntactAt(WATERMARK)).result().progress().lag().millis())
+        .isPositive();
 
     copy.deleteRecord(0, "key-3");
 
-    List<GapGroup> gaps = agents.waitForFinding(0).result().gaps();
+    List<GapGroup> gaps = agents.waitForFinding(0).result().gaps().groups();
     assertThat(gaps).hasSize(1);
     assertThat(gaps.getFirst().firstKey().name()).isEqualTo("key-3");
     assertThat(gaps.getFirst().fromPosition()).isEqualTo(3);

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.AgentGroup.View;
 import dev.catchup.agent.ExpiringSource.Retention;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.FieldType;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +45,7 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
     assertCopyIsDecidable();
     source.stallsTemporaryReaders = false;
     agents.waitForReport(TITLES, 0, isIntactAt(WATERMARK));
-    assertTitlesAreJudged(3);
+    assertTitlesAreEvaluated(3);
     assertThat(source.rebuildCount).hasValue(0);
   }
 
@@ -58,12 +61,13 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
     agents.reloadAgent(COPY_AGENT);
 
     // A snapshot does not tell which titles the keys had before it.
-    assertThat(agents.waitForReport(TITLES, 0, IS_UNDECIDABLE).result().gaps()).isEmpty();
+    assertThat(agents.waitForReport(TITLES, 0, IS_UNDECIDABLE).result().gaps().groups())
+        .allMatch(gap -> gap.status() == GapStatus.UNDECIDABLE);
     assertCopyIsDecidable();
     long head = source.getHead();
     replicateEntries(titles, head);
     agents.waitForReport(TITLES, 0, isIntactAt(head));
-    assertTitlesAreJudged(head - KEY_COUNT + 4);
+    assertTitlesAreEvaluated(head - KEY_COUNT + 4);
     assertThat(source.rebuildCount).hasValue(0);
   }
 
@@ -106,7 +110,7 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
 
     writeEntries(1);
     agents.waitForReport(TITLES, 0, isIntactAt(WATERMARK));
-    assertTitlesAreJudged(3);
+    assertTitlesAreEvaluated(3);
     assertCopyIsDecidable();
   }
 
@@ -128,7 +132,7 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
     titles.setWatermark(0, source.appendEntry("key-1", ExpiringSource.UNREADABLE));
     SOURCE_AGENTS.forEach(this::waitForHead);
     agents.waitForReport(TITLES, 0, IS_UNDECIDABLE);
-    assertTitlesAreJudged(head - KEY_COUNT + 3);
+    assertTitlesAreEvaluated(head - KEY_COUNT + 3);
   }
 
   private void addTitlesView() {
@@ -136,12 +140,17 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
   }
 
   /** Corrupts the title of {@code key-3}, which the copy holds at {@code position}. */
-  private void assertTitlesAreJudged(long position) {
+  private void assertTitlesAreEvaluated(long position) {
     titles.putRecord(0, "key-3", "{\"value\": 3, \"title\": \"wrong\"}", position);
     ViewShardReport report =
-        agents.waitForReport(
-            TITLES, 0, each -> each.result() != null && !each.result().gaps().isEmpty());
-    assertThat(report.result().gaps()).hasSize(1);
-    assertThat(report.result().gaps().getFirst().firstKey().name()).isEqualTo("key-3");
+        agents.waitForReport(TITLES, 0, each -> each.result() != null && !listGaps(each).isEmpty());
+    assertThat(listGaps(report)).hasSize(1);
+    assertThat(listGaps(report).getFirst().firstKey().name()).isEqualTo("key-3");
+  }
+
+  private static List<GapGroup> listGaps(ViewShardReport report) {
+    return report.result().gaps().groups().stream()
+        .filter(gap -> gap.status() != GapStatus.UNDECIDABLE)
+        .toList();
   }
 }

@@ -16,6 +16,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CollectRequest;
@@ -179,7 +180,7 @@ final class CopyHostBenchmark {
     while (System.nanoTime() - endNanos < 0) {
       for (ViewShardReport report : collectReports()) {
         Measurements.checkResult(
-            report.result() != null && report.result().gaps().isEmpty(), report);
+            report.result() != null && report.result().gaps().groups().isEmpty(), report);
         maxAgeMillis = Math.max(maxAgeMillis, report.resultAgeMillis());
         maxScrubAgeMillis = Math.max(maxScrubAgeMillis, report.storageCheckedAgeMillis());
         reportCount++;
@@ -247,7 +248,11 @@ final class CopyHostBenchmark {
     return ReportServiceGrpc.newBlockingStub(channel)
         .withWaitForReady()
         .withDeadlineAfter(1, TimeUnit.MINUTES)
-        .collectReports(CollectRequest.newBuilder().setAgentName("copy").build())
+        .collectReports(
+            CollectRequest.newBuilder()
+                .setProtocolVersion(ProtocolVersion.CURRENT)
+                .setAgentName("copy")
+                .build())
         .getReportsList()
         .stream()
         .map(ReportCodec::decodeViewShardReport)
@@ -260,7 +265,8 @@ final class CopyHostBenchmark {
             report ->
                 report.failure() == null
                     && report.result() != null
-                    && report.result().verifiedPosition() == report.result().head());
+                    && report.result().progress().verifiedPosition()
+                        == report.result().progress().head());
   }
 
   private static boolean hasConfirmedGap(List<ViewShardReport> reports, long position) {
@@ -269,7 +275,7 @@ final class CopyHostBenchmark {
             report ->
                 report.result() == null
                     ? Stream.<GapGroup>empty()
-                    : report.result().gaps().stream())
+                    : report.result().gaps().groups().stream())
         .anyMatch(gap -> gap.isConfirmed() && gap.fromPosition() == position);
   }
 

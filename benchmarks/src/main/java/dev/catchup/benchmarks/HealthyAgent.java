@@ -1,14 +1,17 @@
 package dev.catchup.benchmarks;
 
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.Set;
 
 /** Stands in for a copy agent whose view-shards have all caught up. */
 final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
@@ -17,30 +20,27 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
   private final CollectResponse response;
 
   HealthyAgent(List<String> views, int firstShard, int shardCount) {
-    CollectResponse.Builder builder = CollectResponse.newBuilder();
+    CollectResponse.Builder builder =
+        CollectResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT);
     for (String view : views) {
       for (int shard = firstShard; shard < firstShard + shardCount; shard++) {
         AuditResult result =
             new AuditResult(
-                "0123456789abcdefghijkl",
-                HEAD,
-                System.currentTimeMillis(),
-                HEAD,
-                HEAD,
-                0,
-                0,
-                true,
-                false,
-                Set.of(),
-                true,
-                shard,
-                1,
-                List.of(),
-                0,
+                new Round(shard, 1),
+                new Progress(
+                    "0123456789abcdefghijkl",
+                    0,
+                    HEAD,
+                    System.currentTimeMillis(),
+                    HEAD,
+                    HEAD,
+                    Progress.Lag.NONE),
+                GapSummary.createEmpty(HEAD),
                 null);
         builder.addReports(
             ReportCodec.encodeViewShardReport(
-                new ViewShardReport(view, shard, result, 500, "source", null, 0, 1000, null)));
+                new ViewShardReport(
+                    view, shard, result, 500, "source", null, 0, 1000, null, null)));
       }
     }
     response = builder.build();

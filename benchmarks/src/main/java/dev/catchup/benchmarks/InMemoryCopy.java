@@ -7,11 +7,12 @@ import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.projection.DocumentProjector;
 import dev.catchup.projection.RowSink;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
@@ -38,7 +39,7 @@ final class InMemoryCopy {
   private final Channel channel;
   private final AuditRequest header;
   private final DocumentProjector projector;
-  private final List<CopySession> sessions;
+  private final List<CopyShard> copyShards;
   private final IdentityHashMap<byte[], List<Long>> rowHashesByDocument = new IdentityHashMap<>();
   private long endPosition;
   private long byteCount;
@@ -49,12 +50,13 @@ final class InMemoryCopy {
     this.channel = channel;
     header =
         AuditRequest.newBuilder()
+            .setProtocolVersion(ProtocolVersion.CURRENT)
             .setAgentName("copy")
             .setView(view.name())
             .setProjectionFingerprint(view.projection().computeFingerprint(seed))
             .build();
     projector = new DocumentProjector(List.of(view.projection()), seed);
-    sessions = IntStream.range(0, workload.shardCount).mapToObj(CopySession::new).toList();
+    copyShards = IntStream.range(0, workload.shardCount).mapToObj(CopyShard::createShard).toList();
   }
 
   /** Returns the encoded size of all requests and responses so far. */
@@ -63,7 +65,8 @@ final class InMemoryCopy {
   }
 
   void applyEntries(long newEndPosition) {
-    for (CopySession session : sessions) {
+    for (CopyShard shard : copyShards) {
+      CopySession session = shard.session();
       CopyIndex index = session.getIndex();
       for (long position = endPosition; position < newEndPosition; position++) {
         KeyId key = hashKey(position);
@@ -82,30 +85,28 @@ final class InMemoryCopy {
   /** Gives the record that the last entry of each shard wrote a wrong content. */
   void corruptLastRecords() {
     KeyId key = hashKey(endPosition - 1);
-    sessions.forEach(session -> session.getIndex().putRecord(key, endPosition - 1, 0));
+    copyShards.forEach(shard -> shard.session().getIndex().putRecord(key, endPosition - 1, 0));
   }
 
   /** Runs one round of each shard, and returns the results of those that were not refused. */
   List<AuditResult> runRounds() {
     List<AuditResult> results = new ArrayList<>();
     Map<Integer, CopyMessage> messages = new TreeMap<>();
-    for (int shard = 0; shard < sessions.size(); shard++) {
-      messages.put(shard, sessions.get(shard).takeSnapshot(null));
+    for (int shard = 0; shard < copyShards.size(); shard++) {
+      messages.put(shard, copyShards.get(shard).takeSnapshot());
     }
     while (!messages.isEmpty()) {
       AuditResponse response = exchangeMessages(messages);
       List<Integer> shards = List.copyOf(messages.keySet());
       messages.clear();
       for (int index = 0; index < shards.size(); index++) {
-        CopySession session = sessions.get(shards.get(index));
+        CopyShard shard = copyShards.get(shards.get(index));
         switch (AuditCodec.decodeSourceMessage(response.getMessages(index))) {
           case Query query ->
               messages.put(
-                  shards.get(index), session.answerQuery(query, RECORD_BUDGET).orElseThrow());
-          case Judgement judgement -> {
-            session.acceptJudgement(judgement);
-            results.add(judgement.result());
-          }
+                  shards.get(index),
+                  shard.session().answerQuery(query, RECORD_BUDGET).orElseThrow());
+          case Evaluation evaluation -> results.add(shard.acceptEvaluation(evaluation));
           default -> {}
         }
       }

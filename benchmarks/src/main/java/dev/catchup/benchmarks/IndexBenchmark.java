@@ -8,19 +8,18 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.benchmarks.Workload.Distribution;
 import dev.catchup.core.copy.ChangeBatch;
 import dev.catchup.core.copy.ChangeBatch.Operation;
-import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.Fingerprints;
-import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.round.CopyMessage.Snapshot;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.KeyId;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Hash, index and digest update per write, with one round per 30,000 writes of a shard. */
@@ -28,15 +27,16 @@ final class IndexBenchmark {
   private static final Hasher128 HASHER = Hashing.xxh3_128(1);
   private static final int OPERATION_COUNT = 1 << 21;
   private static final int WRITES_PER_ROUND = 30_000;
-  private static final Judgement JUDGEMENT =
-      new Judgement(
-          new AuditResult(
-              "", 0, 0, 0, 0, 0, 0, true, false, Set.of(), true, 0, 0, List.of(), 0, null),
+  private static final Evaluation EVALUATION =
+      new Evaluation(
+          new Progress("", 0, 0, 0, 0, 0, Progress.Lag.NONE),
+          new KeyReport(List.of(), List.of(), true, 0, null, false, true),
+          null,
           List.of(),
           -1);
 
   private final Workload workload;
-  private final CopySession[] sessions;
+  private final CopyShard[] sessions;
   private final ChangeBatch[] batches;
   private final long[] positions;
   private final int keyCount;
@@ -44,12 +44,12 @@ final class IndexBenchmark {
 
   private IndexBenchmark(Workload workload, int shardCount) {
     this.workload = workload;
-    sessions = new CopySession[shardCount];
+    sessions = new CopyShard[shardCount];
     positions = new long[shardCount];
     batches = new ChangeBatch[shardCount];
     Arrays.setAll(batches, _ -> new ChangeBatch());
     keyCount = shardCount * workload.recordsPerShard;
-    Arrays.setAll(sessions, CopySession::new);
+    Arrays.setAll(sessions, CopyShard::createShard);
   }
 
   static void runBenchmark(Workload workload) {
@@ -101,7 +101,7 @@ final class IndexBenchmark {
               }
               Digest root = finishRound(shard).root();
               Measurements.checkResult(root.equals(expected.computeRoot()), root);
-              sessions[shard].reset();
+              sessions[shard].session().reset();
             });
   }
 
@@ -118,7 +118,7 @@ final class IndexBenchmark {
       KeyId id = new KeyId(mixKey(key), key);
       if (batches[shard].addChange(
           Operation.PUT_RECORD, ChangeBatch.NO_ID, id, position, rowHash)) {
-        batches[shard].applyTo(sessions[shard].getIndex());
+        batches[shard].applyTo(sessions[shard].session().getIndex());
       }
       if (position % WRITES_PER_ROUND == 0) {
         finishRound(shard);
@@ -127,10 +127,10 @@ final class IndexBenchmark {
   }
 
   private Snapshot finishRound(int shard) {
-    batches[shard].applyTo(sessions[shard].getIndex());
-    sessions[shard].setWatermark(positions[shard]);
-    Snapshot snapshot = sessions[shard].takeSnapshot(null);
-    sessions[shard].acceptJudgement(JUDGEMENT);
+    batches[shard].applyTo(sessions[shard].session().getIndex());
+    sessions[shard].session().setWatermark(positions[shard]);
+    Snapshot snapshot = sessions[shard].takeSnapshot();
+    sessions[shard].acceptEvaluation(EVALUATION);
     return snapshot;
   }
 

@@ -175,9 +175,9 @@ final class IngestBenchmark {
     long position = topic.getEndPosition() - 1;
     waitForResults(
         result ->
-            result.gaps().size() == 1
-                && result.gaps().getFirst().isConfirmed()
-                && result.gaps().getFirst().fromPosition() == position);
+            result.gaps().groups().size() == 1
+                && result.gaps().groups().getFirst().isConfirmed()
+                && result.gaps().groups().getFirst().fromPosition() == position);
   }
 
   /** Runs rounds until the result of every view-shard satisfies {@code condition}. */
@@ -213,9 +213,9 @@ final class IngestBenchmark {
   }
 
   private static boolean isVerified(AuditResult result) {
-    return result.gaps().isEmpty()
-        && result.isComplete()
-        && result.verifiedPosition() >= result.watermark();
+    return result.gaps().groups().isEmpty()
+        && result.gaps().isComplete()
+        && result.progress().verifiedPosition() >= result.progress().watermark();
   }
 
   private static Path writeConfig(Path directory, String brokerAddress, Set<View> views)

@@ -7,10 +7,10 @@ import dev.catchup.core.audit.RoundContext;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.digest.Fingerprints;
-import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
@@ -33,7 +33,8 @@ final class TrafficBenchmark {
 
   private final SourceShard source;
   private final AuditSession session;
-  private final CopySession copy = new CopySession(1);
+  private final CopyShard shard = CopyShard.createShard(1);
+  private final CopySession copy = shard.session();
   private long head = -1;
   private long byteCount;
 
@@ -46,9 +47,8 @@ final class TrafficBenchmark {
     session =
         new AuditSession(
             source,
-            new ViewPolicy(0, true, Duration.ofSeconds(45)),
-            GapLimits.createForMemory(1 << 20),
-            System::nanoTime);
+            new ViewPolicy(0, Duration.ofSeconds(45)),
+            AuditSession.createKeyLimit(1 << 20));
   }
 
   static void runBenchmark() {
@@ -98,16 +98,14 @@ final class TrafficBenchmark {
     copy.setWatermark(head);
     RoundContext context = new RoundContext(head, System.currentTimeMillis(), 0, 0, null);
     SourceMessage reply =
-        countReply(session.acceptSnapshot(countRequest(copy.takeSnapshot(null)), context, 0));
+        countReply(session.acceptSnapshot(countRequest(shard.takeSnapshot()), context));
     while (reply instanceof Query query) {
       reply =
           countReply(
-              session.acceptAnswer(
-                  countRequest(copy.answerQuery(query, 100_000).orElseThrow()), 0));
+              session.acceptAnswer(countRequest(copy.answerQuery(query, 100_000).orElseThrow())));
     }
-    Judgement judgement = (Judgement) reply;
-    Measurements.checkResult(judgement.result().verifiedPosition() == head, judgement);
-    copy.acceptJudgement(judgement);
+    AuditResult result = shard.acceptEvaluation((Evaluation) reply);
+    Measurements.checkResult(result.progress().verifiedPosition() == head, result);
   }
 
   private <T extends CopyMessage> T countRequest(T message) {

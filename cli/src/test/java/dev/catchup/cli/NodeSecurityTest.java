@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.report.Reason;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.tls.NodeCredentials;
 import dev.catchup.protocol.tls.NodeIdentity;
@@ -158,6 +159,7 @@ class NodeSecurityTest {
       throws IOException {
     AuditRequest request =
         AuditRequest.newBuilder()
+            .setProtocolVersion(ProtocolVersion.CURRENT)
             .setAgentName(claimedName)
             .setView("replica")
             .addMessages(CopyMessageProto.getDefaultInstance())

@@ -63,7 +63,8 @@ public final class ConfigLoader {
   private ClusterConfig parseCluster() {
     String name = root.getValue("cluster").parseScalar(Scalars::parseName);
     YamlMapping source =
-        root.getValue("source").asMapping("connector", "shards", "agents_per_shard", "options");
+        root.getValue("source")
+            .asMapping("connector", "shards", "agents_per_shard", "scope", "options");
     int shardCount =
         source.findScalar("shards", text -> Scalars.parseCount(text, MAX_SHARD_COUNT)).orElse(1);
     Map<String, ViewConfig> views =
@@ -157,7 +158,10 @@ public final class ConfigLoader {
         configured.store(),
         configured.signature() + "/" + shardCount,
         configured.contentSignature() + "/" + shardCount,
-        storeParser.hasCrossShardEntries(source, configured));
+        storeParser.hasCrossShardEntries(source, configured),
+        source
+            .findScalar("scope", text -> Scalars.parseConstant(text, SourceConfig.Scope.values()))
+            .orElse(SourceConfig.Scope.COMPLETE));
   }
 
   private static AuditConfig parseAudit(YamlNode node) {

@@ -17,10 +17,20 @@ public record SourceConfig(
     Source source,
     String signature,
     String contentSignature,
-    boolean hasCrossShardEntries) {
+    boolean hasCrossShardEntries,
+    Scope scope) {
+  /** Which records the audit covers if the log was trimmed before an agent read it. */
+  public enum Scope {
+    /** All of them, so the status is then UNKNOWN. */
+    COMPLETE,
+    /** Those that the retained log names. */
+    RETAINED
+  }
+
   /** Describes a source whose shards are independent. */
   public SourceConfig(
       String connector, int shardCount, int agentsPerShard, Source source, String signature) {
-    this(connector, shardCount, agentsPerShard, source, signature, signature, false);
+    this(
+        connector, shardCount, agentsPerShard, source, signature, signature, false, Scope.COMPLETE);
   }
 }

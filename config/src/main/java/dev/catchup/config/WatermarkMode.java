@@ -5,5 +5,7 @@ public enum WatermarkMode {
   /** The highest applied position; entries below it may still be in flight. */
   MAX_APPLIED,
   /** No entry at or below the watermark is in flight. */
-  CONTIGUOUS
+  CONTIGUOUS,
+  /** As {@link #MAX_APPLIED}, and a copy without a watermark claims the one that is inferred. */
+  INFERRED
 }

@@ -45,8 +45,8 @@ class IdleAuditTest extends RealStoreTestBase {
   }
 
   private static void waitForRounds(AgentGroup agents, int roundCount) {
-    long firstRound = agents.waitForReport(0, _ -> true).result().roundNumber();
-    agents.waitForReport(0, report -> report.result().roundNumber() >= firstRound + roundCount);
+    long firstRound = agents.waitForReport(0, _ -> true).result().round().number();
+    agents.waitForReport(0, report -> report.result().round().number() >= firstRound + roundCount);
   }
 
   private ReadCounts countReads() throws JMException {

@@ -130,17 +130,18 @@ class KafkaHistoryTest extends RealStoreTestBase {
     AuditResult result =
         agents
             .waitForReport(
-                SHARD, isVerifiedTo(WATERMARK).and(report -> report.result().head() == head))
+                SHARD,
+                isVerifiedTo(WATERMARK).and(report -> report.result().progress().head() == head))
             .result();
     assertThat(result.problem()).isNull();
-    assertThat(result.lagMillis()).isGreaterThanOrEqualTo(BACKLOG_AGE.toMillis());
+    assertThat(result.progress().lag().millis()).isGreaterThanOrEqualTo(BACKLOG_AGE.toMillis());
   }
 
   private void assertLostRecordIsNamed() throws Exception {
     String key = Pipeline.createRecord(SHARD, 3).key();
     pipeline.store.deleteRecord(SHARD, key);
 
-    List<GapGroup> gaps = agents.waitForFinding(SHARD).result().gaps();
+    List<GapGroup> gaps = agents.waitForFinding(SHARD).result().gaps().groups();
 
     assertThat(gaps).hasSize(1);
     assertThat(gaps.getFirst().firstKey().name()).isEqualTo(key);

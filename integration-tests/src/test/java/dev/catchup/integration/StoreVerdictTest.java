@@ -33,10 +33,10 @@ class StoreVerdictTest extends RealStoreTestBase {
       AuditResult lagging =
           pipeline
               .agents
-              .waitForReport(SHARD, report -> report.result().lagMillis() > 1000)
+              .waitForReport(SHARD, report -> report.result().progress().lag().millis() > 1000)
               .result();
-      assertThat(lagging.gaps()).isEmpty();
-      assertThat(lagging.verifiedPosition()).isZero();
+      assertThat(lagging.gaps().groups()).isEmpty();
+      assertThat(lagging.progress().verifiedPosition()).isZero();
 
       pipeline.store.setWatermark(SHARD, 1);
       assertFinding(pipeline, GapKind.STALE, 1);
@@ -48,7 +48,7 @@ class StoreVerdictTest extends RealStoreTestBase {
     try (Pipeline pipeline = createPipeline(StoreKind.ROCKSDB)) {
       startVerifiedAgents(pipeline);
       pipeline.commitEntry(SHARD, FIRST_KEY, null);
-      pipeline.agents.waitForReport(SHARD, report -> report.result().head() == 1);
+      pipeline.agents.waitForReport(SHARD, report -> report.result().progress().head() == 1);
 
       pipeline.trimLog(SHARD, 2);
       pipeline.store.setWatermark(SHARD, 1);
@@ -70,8 +70,8 @@ class StoreVerdictTest extends RealStoreTestBase {
       AuditResult result =
           pipeline.agents.waitForReport(SHARD, report -> report.result() != null).result();
       assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
-      assertThat(result.verifiedPosition()).isNegative();
-      assertThat(result.gaps()).isEmpty();
+      assertThat(result.progress().verifiedPosition()).isNegative();
+      assertThat(result.gaps().groups()).isEmpty();
     }
   }
 
@@ -84,11 +84,12 @@ class StoreVerdictTest extends RealStoreTestBase {
       AuditResult result =
           pipeline
               .agents
-              .waitForReport(SHARD, report -> report.result().headTimeMillis() > idleUntilMillis)
+              .waitForReport(
+                  SHARD, report -> report.result().progress().headTimeMillis() > idleUntilMillis)
               .result();
 
-      assertThat(result.verifiedPosition()).isZero();
-      assertThat(result.lagMillis()).isZero();
+      assertThat(result.progress().verifiedPosition()).isZero();
+      assertThat(result.progress().lag().millis()).isZero();
       assertThat(result.problem()).isNull();
     }
   }
@@ -118,7 +119,7 @@ class StoreVerdictTest extends RealStoreTestBase {
       pipeline.commitEntry(SHARD, "purged-by-source", null);
       pipeline.store.setWatermark(SHARD, 3);
       pipeline.agents.waitForReport(
-          SHARD, isVerifiedTo(3).and(report -> report.result().watermark() == 3));
+          SHARD, isVerifiedTo(3).and(report -> report.result().progress().watermark() == 3));
 
       pipeline.store.deleteRecord(SHARD, "live");
       assertFinding(pipeline, GapKind.ABSENT, 0);
@@ -133,7 +134,7 @@ class StoreVerdictTest extends RealStoreTestBase {
 
   private static void assertFinding(
       Pipeline pipeline, GapKind expectedKind, long expectedPosition) {
-    assertThat(pipeline.agents.waitForFinding(SHARD).result().gaps())
+    assertThat(pipeline.agents.waitForFinding(SHARD).result().gaps().groups())
         .singleElement()
         .returns(expectedKind, GapGroup::kind)
         .returns(expectedPosition, GapGroup::fromPosition)

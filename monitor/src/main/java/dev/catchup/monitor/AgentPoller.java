@@ -1,16 +1,18 @@
 package dev.catchup.monitor;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.catchup.config.Address;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
-import dev.catchup.protocol.v1.ViewShardGaps;
+import dev.catchup.protocol.v1.ViewShardBackup;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -80,19 +82,22 @@ final class AgentPoller implements AutoCloseable {
   }
 
   private CollectRequest createRequest() {
-    CollectRequest.Builder request = CollectRequest.newBuilder().setAgentName(agentName);
+    CollectRequest.Builder request =
+        CollectRequest.newBuilder()
+            .setAgentName(agentName)
+            .setProtocolVersion(ProtocolVersion.CURRENT);
     if (++callCount % FULL_CALL_INTERVAL != 0) {
       cursor.ifPresent(request::setSinceCursor);
     }
     state
-        .read(locked -> locked.listKnownGaps(agentName, System.nanoTime()))
+        .read(locked -> locked.listBackups(agentName))
         .forEach(
-            (viewShard, gaps) ->
-                request.addKnownGaps(
-                    ViewShardGaps.newBuilder()
+            (viewShard, backup) ->
+                request.addBackups(
+                    ViewShardBackup.newBuilder()
                         .setView(viewShard.view())
                         .setShard(viewShard.shard())
-                        .setKnownGaps(ReportCodec.encodeKnownGaps(gaps))));
+                        .setBackup(UnsafeByteOperations.unsafeWrap(backup.getBytes()))));
     return request.build();
   }
 
@@ -107,6 +112,7 @@ final class AgentPoller implements AutoCloseable {
     @Override
     public void onNext(CollectResponse response) {
       long responseNanos = System.nanoTime();
+      ProtocolVersion.checkVersion(response.getProtocolVersion());
       List<ViewShardReport> reports = ReportCodec.decodeViewShardReports(response.getReportsList());
       state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
       cursor = OptionalLong.of(response.getCursor());

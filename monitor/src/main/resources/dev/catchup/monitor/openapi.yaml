@@ -107,6 +107,10 @@ paths:
         - {name: id, in: query, schema: {type: string}}
         - $ref: '#/components/parameters/View'
         - $ref: '#/components/parameters/Shard'
+        - name: overdue
+          in: query
+          description: Exports the overdue and the undecidable keys instead
+          schema: {type: boolean, default: false}
         - {name: format, in: query, schema: {type: string, enum: [jsonl, csv], default: jsonl}}
       responses:
         '200':
@@ -316,7 +320,7 @@ components:
       enum: [no_quorum, never_reported, copy_agent_unreachable, copy_unreachable,
         copy_unreadable, source_agent_unreachable, source_unreachable,
         source_agent_behind, rebuilding, configuration_mismatch, no_such_record, disk_full, paused,
-        internal_error, evidence_expired, gap_unconfirmed, scrub_overdue,
+        internal_error, evidence_expired, gap_unconfirmed, scrub_overdue, record_overdue,
         watermark_ahead_of_source, history_unavailable, undecodable_record, unverified,
         null]
     Kind: {type: string, enum: [absent, stale, corrupt, unexpected, duplicate]}
@@ -352,8 +356,9 @@ components:
     UnconfirmedGap:
       type: object
       allOf: [{$ref: '#/components/schemas/Range'}]
-      required: [age_seconds]
+      required: [age_seconds, first_key]
       properties:
+        first_key: {type: [string, 'null']}
         age_seconds: {$ref: '#/components/schemas/Seconds'}
     Finding:
       type: object
@@ -379,7 +384,8 @@ components:
       allOf: [{$ref: '#/components/schemas/ViewShard'}]
       required: [host, status, reason, throttle, source, age_seconds, watermark,
         verified_position, lag_seconds, lag_entries, storage_checked_at,
-        storage_checked_age_seconds, findings, unconfirmed_gaps]
+        storage_checked_age_seconds, findings, unconfirmed_gaps, overdue_records, undecidable_keys,
+        applier_lag_seconds]
       properties:
         host: {type: [string, 'null']}
         status: {$ref: '#/components/schemas/Status'}
@@ -400,6 +406,10 @@ components:
         storage_checked_age_seconds: {$ref: '#/components/schemas/Seconds'}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
         unconfirmed_gaps: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
+        overdue_records: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
+        undecidable_keys: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
+        applier_lag_seconds: {$ref: '#/components/schemas/Seconds'}
+        scope_from_position: {$ref: '#/components/schemas/Position'}
     StatusCounts:
       type: object
       required: [CAUGHT_UP, LAGGING, MISSING, UNKNOWN]
@@ -505,7 +515,7 @@ components:
         kind: {$ref: '#/components/schemas/Kind'}
         expected_position: {$ref: '#/components/schemas/Position'}
         found_position: {$ref: '#/components/schemas/Position'}
-        finding_id: {type: string}
+        finding_id: {type: [string, 'null']}
     FieldReport:
       description: Null if the stores were not read
       type: [object, 'null']

@@ -2,18 +2,27 @@ package dev.catchup.monitor;
 
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Round;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
-import dev.catchup.protocol.v1.ViewShardGaps;
+import dev.catchup.protocol.v1.ViewShardBackup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import io.grpc.Server;
@@ -23,7 +32,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A copy agent that reports every shard of one view as caught up, except for the gaps it is given.
@@ -38,7 +46,8 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private Server server;
   private long roundNumber;
   private boolean isReporting = true;
-  private List<ViewShardGaps> lastKnownGaps = List.of();
+  private final SetMultimap<Integer, Long> endedGroupIds = HashMultimap.create();
+  private List<ViewShardBackup> lastBackups = List.of();
 
   FakeCopyAgent(int shardCount) throws IOException {
     this.shardCount = shardCount;
@@ -58,6 +67,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
 
   /** Replaces the shard's gaps with a confirmed one at each position, in ascending order. */
   synchronized void setGaps(int shard, long... positions) {
+    gapsByShard.getOrDefault(shard, List.of()).forEach(gap -> endedGroupIds.put(shard, gap.id()));
     gapsByShard.put(shard, Arrays.stream(positions).mapToObj(FakeCopyAgent::createGap).toList());
   }
 
@@ -76,42 +86,48 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   }
 
   /** Returns the last non-empty list that a monitor sent. */
-  synchronized List<ViewShardGaps> getKnownGaps() {
-    return lastKnownGaps;
+  synchronized List<ViewShardBackup> getBackups() {
+    return lastBackups;
   }
 
   @Override
   public synchronized void collectReports(
       CollectRequest request, StreamObserver<CollectResponse> observer) {
-    if (request.getKnownGapsCount() > 0) {
-      lastKnownGaps = request.getKnownGapsList();
+    if (request.getBackupsCount() > 0) {
+      lastBackups = request.getBackupsList();
     }
     roundNumber++;
-    CollectResponse.Builder response = CollectResponse.newBuilder();
+    CollectResponse.Builder response =
+        CollectResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT);
     for (int shard = 0; isReporting && shard < shardCount; shard++) {
       List<GapGroup> gaps = gapsByShard.getOrDefault(shard, List.of());
       long verifiedPosition = gaps.isEmpty() ? HEAD : gaps.getFirst().validUntil();
       AuditResult result =
           new AuditResult(
-              "history",
-              HEAD,
-              1_800_000_000_000L,
-              HEAD,
-              verifiedPosition,
-              0,
-              0,
-              true,
-              false,
-              Set.of(),
-              true,
-              7,
-              roundNumber,
-              gaps,
-              0,
+              new Round(7, roundNumber),
+              new Progress(
+                  "history",
+                  0,
+                  HEAD,
+                  1_800_000_000_000L,
+                  HEAD,
+                  verifiedPosition,
+                  Progress.Lag.NONE),
+              new GapSummary(gaps, listEmptyGroups(shard), HEAD, true, true, 0),
               null);
       response.addReports(
           ReportCodec.encodeViewShardReport(
-              new ViewShardReport(VIEW, shard, result, 10, "source-0", null, 0, 5_000, null)));
+              new ViewShardReport(
+                  VIEW,
+                  shard,
+                  result,
+                  10,
+                  "source-0",
+                  null,
+                  0,
+                  5_000,
+                  null,
+                  new TableBackup(new byte[] {(byte) shard}))));
     }
     observer.onNext(response.build());
     observer.onCompleted();
@@ -122,11 +138,15 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     server.shutdownNow();
   }
 
+  /** A group that is listed again takes precedence over its empty predecessor. */
+  private Map<Long, Long> listEmptyGroups(int shard) {
+    return Maps.toMap(endedGroupIds.get(shard), _ -> 1L);
+  }
+
   private static GapGroup createGap(long position) {
     GapKey key =
         new GapKey(
-            new KeyId(0, position), "key-" + position, GapKind.ABSENT, position, Positions.NONE, 0);
-    return new GapGroup(
-        position, GapKind.ABSENT, position, position, 1, position - 1, 0, true, key);
+            new KeyId(0, position), "key-" + position, GapKind.ABSENT, position, Positions.NONE);
+    return GapGroup.createForKey(position + 1, GapStatus.CONFIRMED, key, position - 1, 0);
   }
 }

@@ -3,7 +3,6 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.protocol.v1.ViewShardGaps;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -77,9 +76,20 @@ class MonitorClusterTest extends ClusterFixture {
     }
     cluster.getAgent().start();
     waitForStatus(0, 2, "MISSING");
-    assertThat(cluster.getAgent().getKnownGaps())
-        .extracting(ViewShardGaps::getShard)
-        .containsExactly(2);
+  }
+
+  @Test
+  void returnsItsBackupsToAnAgentThatWasDown() throws Exception {
+    JsonNode findings = openFinding(0, 2);
+    cluster.getAgent().close();
+    assertUnprovenFindings(0, 2, findings);
+
+    cluster.getAgent().start();
+    waitForStatus(0, 2, "MISSING");
+
+    assertThat(cluster.getAgent().getBackups())
+        .isNotEmpty()
+        .allMatch(backup -> backup.getBackup().byteAt(0) == backup.getShard());
   }
 
   @Test

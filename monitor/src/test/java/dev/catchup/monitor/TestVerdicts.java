@@ -3,8 +3,9 @@ package dev.catchup.monitor;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.verdict.Finding;
-import dev.catchup.core.verdict.Round;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
@@ -18,8 +19,8 @@ public final class TestVerdicts {
   /** Returns a verdict with one finding of one record. */
   public static Verdict createMissing(String view, int shard, String host, long firstSeenMillis) {
     ViewShard viewShard = new ViewShard(view, shard);
-    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2, 0);
-    GapGroup group = new GapGroup(1, GapKind.ABSENT, 5, 5, 1, 4, 0, true, key);
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 5, -2);
+    GapGroup group = GapGroup.createForKey(1, GapStatus.CONFIRMED, key, 4, 0);
     Finding finding =
         new Finding(shard, viewShard, "history", new Round(1, 1), group, firstSeenMillis);
     return new Verdict(

@@ -6,18 +6,19 @@ import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.PositionList;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.v1.AnswerProto;
 import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.CopySnapshotProto;
-import dev.catchup.protocol.v1.JudgementProto;
+import dev.catchup.protocol.v1.EvaluationProto;
 import dev.catchup.protocol.v1.QueryProto;
 import dev.catchup.protocol.v1.SessionStartProto;
 import dev.catchup.protocol.v1.SourceMessageProto;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Converts the messages of an audit round. Decoding throws IllegalArgumentException if malformed.
@@ -45,7 +46,7 @@ public final class AuditCodec {
   public static SourceMessageProto encodeSourceMessage(SourceMessage message) {
     SourceMessageProto.Builder proto = SourceMessageProto.newBuilder();
     return switch (message) {
-      case Judgement judgement -> proto.setJudgement(encodeJudgement(judgement)).build();
+      case Evaluation evaluation -> proto.setEvaluation(encodeEvaluation(evaluation)).build();
       case Query query -> proto.setQuery(encodeQuery(query)).build();
       case Restart _ -> proto.setRestart(true).build();
       case Refusal refusal ->
@@ -55,7 +56,7 @@ public final class AuditCodec {
 
   public static SourceMessage decodeSourceMessage(SourceMessageProto proto) {
     return switch (proto.getBodyCase()) {
-      case JUDGEMENT -> decodeJudgement(proto.getJudgement());
+      case EVALUATION -> decodeEvaluation(proto.getEvaluation());
       case QUERY -> decodeQuery(proto.getQuery());
       case RESTART -> new Restart();
       case REFUSAL -> new Refusal(ReportCodec.decodeProblem(proto.getRefusal()));
@@ -79,12 +80,9 @@ public final class AuditCodec {
               .setInstanceId(start.instanceId())
               .setIsWatermarkInferred(start.isWatermarkInferred())
               .setHistoryId(start.historyId())
-              .setIsPositionless(start.isPositionless())
-              .setHasUnreadableRows(start.hasUnreadableRows()));
+              .setIsPositionless(start.isPositionless()));
     }
-    if (snapshot.knownGaps() != null) {
-      proto.setKnownGaps(ReportCodec.encodeKnownGaps(snapshot.knownGaps()));
-    }
+    proto.setRequest(KeyStateCodec.encodeRequest(snapshot.request()));
     return proto.build();
   }
 
@@ -98,14 +96,13 @@ public final class AuditCodec {
                 start.getInstanceId(),
                 start.getIsWatermarkInferred(),
                 start.getHistoryId(),
-                start.getIsPositionless(),
-                start.getHasUnreadableRows())
+                start.getIsPositionless())
             : null,
         proto.getWatermark(),
         decodeFrontier(proto),
         DigestCodec.decodeRecords(proto.getOverrides()),
         DigestCodec.decodeDigest(proto.getRoot()),
-        proto.hasKnownGaps() ? ReportCodec.decodeKnownGaps(proto.getKnownGaps()) : null);
+        KeyStateCodec.decodeRequest(proto.getRequest()));
   }
 
   private static void encodeFrontier(Snapshot snapshot, CopySnapshotProto.Builder proto) {
@@ -161,20 +158,26 @@ public final class AuditCodec {
         Math.max(0, proto.getRecordBudget()));
   }
 
-  private static JudgementProto encodeJudgement(Judgement judgement) {
-    JudgementProto.Builder proto =
-        JudgementProto.newBuilder()
-            .setResult(ReportCodec.encodeAuditResult(judgement.result()))
-            .setHistoryFloor(judgement.historyFloor());
-    if (!judgement.adoptions().isEmpty()) {
-      proto.setAdoptions(DigestCodec.encodeRecords(judgement.adoptions()));
+  private static EvaluationProto encodeEvaluation(Evaluation evaluation) {
+    EvaluationProto.Builder proto =
+        EvaluationProto.newBuilder()
+            .setProgress(ReportCodec.encodeProgress(evaluation.progress()))
+            .setKeys(KeyStateCodec.encodeReport(evaluation.keys()))
+            .setHistoryFloor(evaluation.historyFloor());
+    if (evaluation.problem() != null) {
+      proto.setProblem(ReportCodec.encodeProblem(evaluation.problem()));
+    }
+    if (!evaluation.adoptions().isEmpty()) {
+      proto.setAdoptions(DigestCodec.encodeRecords(evaluation.adoptions()));
     }
     return proto.build();
   }
 
-  private static Judgement decodeJudgement(JudgementProto proto) {
-    return new Judgement(
-        ReportCodec.decodeAuditResult(proto.getResult()),
+  private static Evaluation decodeEvaluation(EvaluationProto proto) {
+    return new Evaluation(
+        ReportCodec.decodeProgress(proto.getProgress(), UnaryOperator.identity()),
+        KeyStateCodec.decodeReport(proto.getKeys()),
+        proto.hasProblem() ? ReportCodec.decodeProblem(proto.getProblem()) : null,
         DigestCodec.decodeRecords(proto.getAdoptions()),
         proto.getHistoryFloor());
   }

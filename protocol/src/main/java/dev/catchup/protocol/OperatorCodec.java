@@ -65,11 +65,7 @@ public final class OperatorCodec {
     KeyInspectionProto.Builder proto =
         KeyInspectionProto.newBuilder()
             .setState(inspection.state().name())
-            .setTrackerId(inspection.trackerId())
             .setLagMillis(inspection.lagMillis());
-    if (inspection.gap() != null) {
-      proto.setGap(ReportCodec.encodeGapGroup(inspection.gap()));
-    }
     if (inspection.problem() != null) {
       proto.setProblem(ReportCodec.encodeProblem(inspection.problem()));
     }
@@ -79,9 +75,8 @@ public final class OperatorCodec {
   public static KeyInspection decodeInspection(KeyInspectionProto proto) {
     return new KeyInspection(
         RecordState.valueOf(proto.getState()),
-        proto.getTrackerId(),
         proto.getLagMillis(),
-        proto.hasGap() ? ReportCodec.decodeGapGroup(proto.getGap()) : null,
+        null,
         proto.hasProblem() ? ReportCodec.decodeProblem(proto.getProblem()) : null);
   }
 

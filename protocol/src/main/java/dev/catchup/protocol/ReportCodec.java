@@ -1,27 +1,30 @@
 package dev.catchup.protocol;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
-import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.Round;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.v1.AuditResultProto;
 import dev.catchup.protocol.v1.GapGroupProto;
 import dev.catchup.protocol.v1.GapKeyProto;
-import dev.catchup.protocol.v1.KnownGapsProto;
 import dev.catchup.protocol.v1.ProblemProto;
+import dev.catchup.protocol.v1.ProgressProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import dev.catchup.spi.Secrets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -49,6 +52,9 @@ public final class ReportCodec {
     if (report.scrubProblem() != null) {
       proto.setScrubProblem(encodeProblem(report.scrubProblem()));
     }
+    if (report.backup() != null) {
+      proto.setBackup(ByteString.copyFrom(report.backup().getBytes()));
+    }
     return proto.build();
   }
 
@@ -74,30 +80,23 @@ public final class ReportCodec {
         proto.hasFailure() ? decodeProblem(proto.getFailure()) : null,
         proto.getFailureAgeMillis(),
         proto.getStorageCheckedAgeMillis(),
-        proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null);
+        proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null,
+        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null);
   }
 
   public static AuditResultProto encodeAuditResult(AuditResult result) {
+    GapSummary gaps = result.gaps();
     AuditResultProto.Builder proto =
         AuditResultProto.newBuilder()
-            .setHistoryId(result.historyId())
-            .setHead(result.head())
-            .setHeadTimeMillis(result.headTimeMillis())
-            .setLagMillis(result.lagMillis())
-            .setLagEntryCount(result.lagEntryCount())
-            .setIsComplete(result.isComplete())
-            .setOmitsOnlyDeferredKeys(result.omitsOnlyDeferredKeys())
-            .addAllInheritedGroupIds(result.inheritedGroupIds())
-            .setIsSettled(result.isSettled())
-            .setTrackerId(result.trackerId())
-            .setRoundNumber(result.roundNumber())
-            .setTransientGapCount(result.transientGapCount());
-    if (result.watermark() == result.head() && result.verifiedPosition() == result.head()) {
-      proto.setIsAtHead(true);
-    } else {
-      proto.setWatermark(result.watermark()).setVerifiedPosition(result.verifiedPosition());
-    }
-    result.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
+            .setTableId(result.round().tableId())
+            .setRoundNumber(result.round().number())
+            .setProgress(encodeProgress(result.progress()))
+            .setAccountedDistance(result.progress().head() - gaps.accountedPosition())
+            .setIsComplete(gaps.isComplete())
+            .setIsSettled(gaps.isSettled())
+            .setTransientGapCount(gaps.transientGapCount());
+    gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
+    gaps.addedCountsOfEmptyGroups().forEach(proto::putAddedCountsOfEmptyGroups);
     if (result.problem() != null) {
       proto.setProblem(encodeProblem(result.problem()));
     }
@@ -111,75 +110,72 @@ public final class ReportCodec {
   private static AuditResult decodeAuditResult(
       AuditResultProto proto, UnaryOperator<String> interner) {
     return new AuditResult(
-        interner.apply(proto.getHistoryId()),
-        proto.getHead(),
-        proto.getHeadTimeMillis(),
-        proto.getIsAtHead() ? proto.getHead() : proto.getWatermark(),
-        proto.getIsAtHead() ? proto.getHead() : proto.getVerifiedPosition(),
-        proto.getLagMillis(),
-        proto.getLagEntryCount(),
-        proto.getIsComplete(),
-        proto.getOmitsOnlyDeferredKeys(),
-        Set.copyOf(proto.getInheritedGroupIdsList()),
-        proto.getIsSettled(),
-        proto.getTrackerId(),
-        proto.getRoundNumber(),
-        // Unlike the result of a stream, an empty copy is shared.
-        List.copyOf(Lists.transform(proto.getGapsList(), ReportCodec::decodeGapGroup)),
-        proto.getTransientGapCount(),
+        new Round(proto.getTableId(), proto.getRoundNumber()),
+        decodeProgress(proto.getProgress(), interner),
+        new GapSummary(
+            // Unlike the result of a stream, an empty copy is shared.
+            List.copyOf(Lists.transform(proto.getGroupsList(), ReportCodec::decodeGapGroup)),
+            Map.copyOf(proto.getAddedCountsOfEmptyGroupsMap()),
+            proto.getProgress().getHead() - proto.getAccountedDistance(),
+            proto.getIsComplete(),
+            proto.getIsSettled(),
+            proto.getTransientGapCount()),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
   }
 
-  public static KnownGapsProto encodeKnownGaps(KnownGaps knownGaps) {
-    KnownGapsProto.Builder proto = KnownGapsProto.newBuilder().setHistoryId(knownGaps.historyId());
-    if (knownGaps.appliedPosition() != Positions.NONE) {
-      proto.setAppliedPosition(knownGaps.appliedPosition());
-    }
-    if (knownGaps.watermark() != Positions.NONE) {
-      proto.setWatermark(knownGaps.watermark());
-    }
-    knownGaps.gaps().forEach(gap -> proto.addGaps(encodeGapGroup(gap)));
-    return proto.build();
+  static ProgressProto encodeProgress(Progress progress) {
+    return ProgressProto.newBuilder()
+        .setHistoryId(progress.historyId())
+        .setFirstPosition(progress.firstPosition())
+        .setHead(progress.head())
+        .setHeadTimeMillis(progress.headTimeMillis())
+        .setWatermarkDistance(progress.head() - progress.watermark())
+        .setVerifiedDistance(progress.head() - progress.verifiedPosition())
+        .setLagMillis(progress.lag().millis())
+        .setLagEntryCount(progress.lag().entryCount())
+        .setApplierLagMillis(progress.lag().applierMillis())
+        .build();
   }
 
-  public static KnownGaps decodeKnownGaps(KnownGapsProto proto) {
-    return new KnownGaps(
-        proto.getHistoryId(),
-        proto.getGapsList().stream().map(ReportCodec::decodeGapGroup).toList(),
-        proto.hasAppliedPosition() ? proto.getAppliedPosition() : Positions.NONE,
-        proto.hasWatermark() ? proto.getWatermark() : Positions.NONE);
+  static Progress decodeProgress(ProgressProto proto, UnaryOperator<String> interner) {
+    return new Progress(
+        interner.apply(proto.getHistoryId()),
+        proto.getFirstPosition(),
+        proto.getHead(),
+        proto.getHeadTimeMillis(),
+        proto.getHead() - proto.getWatermarkDistance(),
+        proto.getHead() - proto.getVerifiedDistance(),
+        new Progress.Lag(
+            proto.getLagMillis(), proto.getLagEntryCount(), proto.getApplierLagMillis()));
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {
-    GapGroupProto.Builder proto =
-        GapGroupProto.newBuilder()
-            .setId(group.id())
-            .setKind(group.kind().name())
-            .setFromPosition(group.fromPosition())
-            .setToPosition(group.toPosition())
-            .setRecordCount(group.recordCount())
-            .setValidUntil(group.validUntil())
-            .setAgeMillis(group.ageMillis())
-            .setIsConfirmed(group.isConfirmed())
-            .setFirstKey(encodeGapKey(group.firstKey()));
-    if (group.searchedPosition() != Positions.NONE) {
-      proto.setSearchedPosition(group.searchedPosition());
-    }
-    return proto.build();
+    return GapGroupProto.newBuilder()
+        .setId(group.id())
+        .setAddedCount(group.addedCount())
+        .setKind(group.kind().name())
+        .setFromPosition(group.fromPosition())
+        .setToPosition(group.toPosition())
+        .setRecordCount(group.recordCount())
+        .setValidUntil(group.validUntil())
+        .setAgeMillis(group.ageMillis())
+        .setIsConfirmed(group.isConfirmed())
+        .setStatus(group.isConfirmed() ? "" : group.status().name())
+        .setFirstKey(encodeGapKey(group.firstKey()))
+        .build();
   }
 
   public static GapGroup decodeGapGroup(GapGroupProto proto) {
     return new GapGroup(
         proto.getId(),
-        GapKind.valueOf(proto.getKind()),
+        proto.getAddedCount(),
+        proto.getIsConfirmed() ? GapStatus.CONFIRMED : GapStatus.valueOf(proto.getStatus()),
         proto.getFromPosition(),
         proto.getToPosition(),
         proto.getRecordCount(),
         proto.getValidUntil(),
         proto.getAgeMillis(),
-        proto.getIsConfirmed(),
-        decodeGapKey(proto.getFirstKey()),
-        proto.hasSearchedPosition() ? proto.getSearchedPosition() : Positions.NONE);
+        decodeGapKey(proto.getFirstKey()));
   }
 
   public static GapKeyProto encodeGapKey(GapKey key) {
@@ -189,8 +185,7 @@ public final class ReportCodec {
             .setIdLow(key.id().low())
             .setKind(key.kind().name())
             .setExpectedPosition(key.expectedPosition())
-            .setFoundPosition(key.foundPosition())
-            .setFoundFingerprint(key.foundFingerprint());
+            .setFoundPosition(key.foundPosition());
     if (key.name() != null) {
       proto.setName(key.name());
     }
@@ -203,8 +198,7 @@ public final class ReportCodec {
         proto.hasName() ? proto.getName() : null,
         GapKind.valueOf(proto.getKind()),
         proto.getExpectedPosition(),
-        proto.getFoundPosition(),
-        proto.getFoundFingerprint());
+        proto.getFoundPosition());
   }
 
   public static ProblemProto encodeProblem(Problem problem) {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.TableRequest;
 import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.spi.KeyId;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AuditCodecTest {
@@ -26,7 +29,13 @@ class AuditCodecTest {
       List<Long> frontier = random.longs(size, 0, 200).sorted().distinct().boxed().toList();
       Snapshot snapshot =
           new Snapshot(
-              7, null, random.nextInt(-1, 200), frontier, overrides, new Digest(1, 2, 3), null);
+              7,
+              null,
+              random.nextInt(-1, 200),
+              frontier,
+              overrides,
+              new Digest(1, 2, 3),
+              TableRequest.createEmpty(256));
 
       assertThat(AuditCodec.decodeCopyMessage(AuditCodec.encodeCopyMessage(0, snapshot)))
           .isEqualTo(snapshot);
@@ -39,8 +48,10 @@ class AuditCodecTest {
       for (long verified = -2; verified <= 9; verified++) {
         AuditResult result =
             new AuditResult(
-                "h", 9, 1, watermark, verified, 0, 0, true, false, Set.of(), true, 2, 3, List.of(),
-                0, null);
+                new Round(2, 3),
+                new Progress("h", 0, 9, 1, watermark, verified, Progress.Lag.NONE),
+                GapSummary.createEmpty(verified),
+                null);
 
         assertThat(ReportCodec.decodeAuditResult(ReportCodec.encodeAuditResult(result)))
             .isEqualTo(result);

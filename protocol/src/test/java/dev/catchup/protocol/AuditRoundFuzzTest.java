@@ -10,14 +10,15 @@ import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
@@ -46,7 +47,7 @@ class AuditRoundFuzzTest {
   private final CopySession copy = new CopySession(1);
   private Random random;
   private AuditSession session;
-  private KnownGaps knownGaps;
+  private GapTable table = createTable();
   private boolean isMutating = true;
   private long head = -1;
   private long skippedCount;
@@ -74,10 +75,13 @@ class AuditRoundFuzzTest {
     }
 
     isMutating = false;
-    knownGaps = null;
+    table = createTable();
     replaceSession();
     runRound();
-    assertThat(runRound().orElseThrow().gaps().stream().mapToLong(GapGroup::recordCount).sum())
+    assertThat(
+            runRound().orElseThrow().gaps().groups().stream()
+                .mapToLong(GapGroup::recordCount)
+                .sum())
         .isEqualTo(skippedCount);
   }
 
@@ -97,17 +101,16 @@ class AuditRoundFuzzTest {
 
   private Optional<AuditResult> runRound() {
     nowNanos += Duration.ofSeconds(1).toNanos();
-    SourceMessage reply = sendMessage(copy.takeSnapshot(copy.isStarting() ? knownGaps : null));
+    SourceMessage reply = sendMessage(copy.takeSnapshot(table, nowNanos, nowNanos));
     for (int step = 0; reply instanceof Query query; step++) {
       assertThat(step).isLessThan(MAX_STEP_COUNT);
       reply = sendMessage(copy.answerQuery(query, 100_000).orElseThrow());
     }
-    if (!(reply instanceof Judgement judgement)) {
+    if (!(reply instanceof Evaluation evaluation)) {
       return Optional.empty();
     }
-    copy.acceptJudgement(judgement);
-    knownGaps = KnownGaps.createFrom(judgement.result());
-    return Optional.of(judgement.result());
+    GapPolicy policy = new GapPolicy(true, false, Duration.ofSeconds(45), Duration.ofSeconds(1));
+    return copy.acceptEvaluation(table, evaluation, policy, true);
   }
 
   private SourceMessage sendMessage(CopyMessage message) {
@@ -115,9 +118,8 @@ class AuditRoundFuzzTest {
     SourceMessage reply =
         switch (AuditCodec.decodeCopyMessage((CopyMessageProto) request)) {
           case Snapshot snapshot ->
-              session.acceptSnapshot(
-                  snapshot, new RoundContext(head, 0, nowNanos, nowNanos, null), nowNanos);
-          case Answer answer -> session.acceptAnswer(answer, nowNanos);
+              session.acceptSnapshot(snapshot, new RoundContext(head, 0, nowNanos, nowNanos, null));
+          case Answer answer -> session.acceptAnswer(answer);
         };
     return AuditCodec.decodeSourceMessage(
         (SourceMessageProto) mutateAtRandom(AuditCodec.encodeSourceMessage(reply)));
@@ -129,10 +131,13 @@ class AuditRoundFuzzTest {
         : message;
   }
 
+  private static GapTable createTable() {
+    return new GapTable(1, GapLimits.createForMemory(1L << 30));
+  }
+
   private void replaceSession() {
-    ViewPolicy policy = new ViewPolicy(0, true, Duration.ofSeconds(45));
-    session =
-        new AuditSession(source, policy, GapLimits.createForMemory(1L << 30), random::nextLong);
+    ViewPolicy policy = new ViewPolicy(0, Duration.ofSeconds(45));
+    session = new AuditSession(source, policy, AuditSession.createKeyLimit(1L << 30));
     copy.endSession();
   }
 

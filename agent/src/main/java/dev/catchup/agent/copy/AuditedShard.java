@@ -6,19 +6,21 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
-import dev.catchup.core.copy.InferredWatermark;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,17 +45,29 @@ public final class AuditedShard {
   private final ShardOutcome outcome;
   private final CopySession session;
   private final Environment environment;
+  private final AtomicBoolean hasViewMatched;
+  private GapPolicy policy;
   private List<AgentConfig> sourceAgents = List.of();
   private int sourceAgentIndex;
   private int consecutiveFailureCount;
   private @Nullable Problem lastRefusal;
   private @Nullable Problem readProblem;
   private boolean isRestored;
+  private boolean isClosed;
   private boolean isInRound;
   private boolean isFlooded;
   private long nextRoundNanos;
 
-  public AuditedShard(int number, ShardOutcome outcome, boolean hasTtl, Environment environment) {
+  /** Creates a shard; all shards of a store share {@code hasViewMatched}. */
+  public AuditedShard(
+      int number,
+      ShardOutcome outcome,
+      boolean hasTtl,
+      GapPolicy policy,
+      AtomicBoolean hasViewMatched,
+      Environment environment) {
+    this.policy = policy;
+    this.hasViewMatched = hasViewMatched;
     this.number = number;
     this.outcome = outcome;
     this.environment = environment;
@@ -122,12 +136,16 @@ public final class AuditedShard {
     session.readCheckpoint(input);
   }
 
-  synchronized Optional<InferredWatermark> findInferredWatermark() {
-    return session.findInferredWatermark();
+  public synchronized void setPolicy(GapPolicy newPolicy) {
+    policy = newPolicy;
   }
 
-  synchronized void restoreInferredWatermark(InferredWatermark watermark) {
-    session.restoreInferredWatermark(watermark);
+  /** Keeps a round that is still open from changing the table, which may have another auditor. */
+  synchronized void close() {
+    isClosed = true;
+    synchronized (outcome.getKeeper()) {
+      outcome.getKeeper().getTable().releaseLimits();
+    }
   }
 
   /** Replaces the source agents. One that does not know the session asks for a restart. */
@@ -136,7 +154,7 @@ public final class AuditedShard {
   }
 
   /** Opens a round unless one is open. Must be called between two reads of the store. */
-  public synchronized Optional<Round> openRound() {
+  public synchronized Optional<Round> openRound(ReadTime readTime) {
     if (readProblem != null) {
       outcome.recordFailure(readProblem);
       readProblem = null;
@@ -150,7 +168,9 @@ public final class AuditedShard {
     if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
-    Snapshot snapshot = session.takeSnapshot(outcome.getKnownGaps(session.isStarting()));
+    Snapshot snapshot =
+        outcome.callTable(
+            table -> session.takeSnapshot(table, readTime.startNanos(), environment.readNanos()));
     isInRound = true;
     return Optional.of(
         new Round(
@@ -164,14 +184,24 @@ public final class AuditedShard {
     return answer;
   }
 
-  public synchronized void finishRound(Judgement judgement, ReadTime readTime, String sourceAgent) {
-    AuditResult result = judgement.result();
-    session.acceptJudgement(judgement);
-    outcome.recordResult(result, readTime, sourceAgent);
-    isFlooded = result.gaps().stream().mapToLong(GapGroup::recordCount).sum() > FLOOD_GAP_COUNT;
-    boolean isConfirmed = result.gaps().stream().anyMatch(GapGroup::isConfirmed);
-    nextRoundNanos =
-        environment.readNanos() + (isFlooded && isConfirmed ? FLOOD_INTERVAL_NANOS : 0);
+  public synchronized void finishRound(
+      Evaluation evaluation, ReadTime readTime, String sourceAgent) {
+    synchronized (outcome.getKeeper()) {
+      GapTable table = outcome.getKeeper().getTable();
+      Optional<AuditResult> result =
+          isClosed
+              ? Optional.empty()
+              : session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
+      result.ifPresent(present -> outcome.recordResult(present, readTime, sourceAgent));
+      hasViewMatched.compareAndSet(false, table.hasMatched());
+      isFlooded = table.getKeyCount() > FLOOD_GAP_COUNT;
+      boolean hasFinding =
+          result.stream()
+              .flatMap(present -> present.gaps().groups().stream())
+              .anyMatch(GapGroup::isConfirmed);
+      nextRoundNanos =
+          environment.readNanos() + (isFlooded && hasFinding ? FLOOD_INTERVAL_NANOS : 0);
+    }
     consecutiveFailureCount = 0;
     lastRefusal = null;
     isInRound = false;

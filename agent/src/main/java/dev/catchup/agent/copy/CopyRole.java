@@ -6,6 +6,7 @@ import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.Transport;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class CopyRole {
   private final SourceAgentClient client;
   private final RateLimiter scrubLimiter =
       RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
+  private final GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 4);
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
   private volatile List<StoreAuditor> auditors = List.of();
@@ -53,6 +55,7 @@ public final class CopyRole {
                 scrubLimiter,
                 checkpoints,
                 new StoreControl(copy.view(), throttles),
+                limits,
                 auditor);
         auditor.start();
       }

@@ -1,11 +1,16 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.core.report.TableBackup;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
-import dev.catchup.protocol.v1.ViewShardGaps;
+import dev.catchup.protocol.v1.ViewShardBackup;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import java.util.OptionalLong;
 
@@ -21,23 +26,34 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
 
   @Override
   public void collectReports(CollectRequest request, StreamObserver<CollectResponse> observer) {
+    UnaryCalls.completeCall(observer, () -> collectReports(request));
+  }
+
+  private CollectResponse collectReports(CollectRequest request) throws StatusException {
+    ProtocolVersion.checkVersion(request.getProtocolVersion());
     if (!request.getAgentName().equals(agentName)) {
       String description = "this is agent %s, not %s".formatted(agentName, request.getAgentName());
-      observer.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
-      return;
+      throw Status.FAILED_PRECONDITION.withDescription(description).asException();
     }
-    for (ViewShardGaps gaps : request.getKnownGapsList()) {
-      role.findOutcome(gaps.getView(), gaps.getShard())
+    for (ViewShardBackup backup : request.getBackupsList()) {
+      role.findOutcome(backup.getView(), backup.getShard())
           .ifPresent(
-              outcome -> outcome.acceptKnownGaps(ReportCodec.decodeKnownGaps(gaps.getKnownGaps())));
+              outcome -> outcome.restoreBackup(new TableBackup(backup.getBackup().toByteArray())));
     }
-    CollectResponse.Builder response = CollectResponse.newBuilder().setCursor(System.nanoTime());
-    role.createReports(
-            request.hasSinceCursor()
-                ? OptionalLong.of(request.getSinceCursor())
-                : OptionalLong.empty())
-        .forEach(report -> response.addReports(ReportCodec.encodeViewShardReport(report)));
-    observer.onNext(response.build());
-    observer.onCompleted();
+    CollectResponse.Builder response =
+        CollectResponse.newBuilder()
+            .setProtocolVersion(ProtocolVersion.CURRENT)
+            .setCursor(System.nanoTime());
+    OptionalLong sinceNanos =
+        request.hasSinceCursor() ? OptionalLong.of(request.getSinceCursor()) : OptionalLong.empty();
+    long backupByteCount = 0;
+    for (ViewShardReport report : role.createReports(sinceNanos)) {
+      TableBackup backup = report.backup();
+      boolean hasBackup = backup != null && backup.fitsAfter(backupByteCount);
+      backupByteCount += backup != null && hasBackup ? backup.getBytes().length : 0;
+      response.addReports(
+          ReportCodec.encodeViewShardReport(hasBackup ? report : report.withoutBackup()));
+    }
+    return response.build();
   }
 }

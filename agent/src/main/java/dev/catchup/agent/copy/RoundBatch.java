@@ -7,11 +7,12 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.CopyMessage.Answer;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The rounds of several shards of one view with one source agent, from snapshot to judgement. */
+/** The rounds of several shards of one view with one source agent, from snapshot to evaluation. */
 final class RoundBatch {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundBatch.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
@@ -48,7 +49,7 @@ final class RoundBatch {
   private static final int MIN_RECORD_BUDGET = 256;
   private static final int LARGE_ANSWER_ITEM_COUNT = 4_096;
 
-  /** A source agent judges the shards of one request one after another. */
+  /** A source agent evaluates the shards of one request one after another. */
   private static final int MAX_SHARD_COUNT = 256;
 
   private static final long MAX_REQUEST_BYTE_COUNT = 4 << 20;
@@ -63,6 +64,9 @@ final class RoundBatch {
   private final Map<AuditedShard, CopyMessage> pendingMessages = new LinkedHashMap<>();
   private long byteCount;
 
+  /** How long the snapshots may have been on their way, which the source takes for lag. */
+  private long delayMillis = -1;
+
   private RoundBatch(AgentConfig sourceAgent, boolean isFlooded) {
     this.sourceAgent = sourceAgent;
     this.isFlooded = isFlooded;
@@ -74,7 +78,9 @@ final class RoundBatch {
     for (Round round : rounds) {
       long byteCount =
           round.snapshot().frontier().size()
-              + OVERRIDE_BYTE_COUNT * round.snapshot().overrides().size();
+              + OVERRIDE_BYTE_COUNT
+                  * (round.snapshot().overrides().size()
+                      + round.snapshot().request().records().size());
       Destination destination =
           new Destination(
               round.sourceAgent().name(),
@@ -130,17 +136,23 @@ final class RoundBatch {
     pendingMessages.forEach(
         (shard, message) ->
             request.addMessages(AuditCodec.encodeCopyMessage(shard.getNumber(), message)));
-    request.setSnapshotAgeMillis(
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readTime.startNanos()));
+    long sentNanos = System.nanoTime();
+    request.setSnapshotAgeMillis(TimeUnit.NANOSECONDS.toMillis(sentNanos - readTime.startNanos()));
     AuditResponse response =
         client.exchangeMessages(
             sourceAgent, request.build(), isSlow ? FLOOD_CALL_TIMEOUT : CALL_TIMEOUT);
+    ProtocolVersion.checkVersion(response.getProtocolVersion());
+    if (delayMillis < 0) {
+      long callMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+      delayMillis = Math.max(0, callMillis - response.getProcessingMillis());
+    }
     Map<AuditedShard, Query> queries = new HashMap<>();
     int index = 0;
     for (AuditedShard shard : List.copyOf(pendingMessages.keySet())) {
       switch (AuditCodec.decodeSourceMessage(response.getMessages(index++))) {
         case Query query -> queries.put(shard, query);
-        case Judgement judgement -> shard.finishRound(judgement, readTime, sourceAgent.name());
+        case Evaluation evaluation ->
+            shard.finishRound(evaluation.subtractDelay(delayMillis), readTime, sourceAgent.name());
         case Restart _ -> shard.abandonRound();
         case Refusal(Problem problem) ->
             shard.failRound(describeProblem(problem.reason(), problem.detail()));
@@ -163,7 +175,7 @@ final class RoundBatch {
     return pendingMessages.values().stream().anyMatch(Answer.class::isInstance);
   }
 
-  /** Few records are judged quickly, so a long wait for them would only delay the failover. */
+  /** Few records are evaluated quickly, so a long wait for them would only delay the failover. */
   private boolean hasLargeAnswers() {
     int itemCount = 0;
     for (CopyMessage message : pendingMessages.values()) {

@@ -1,6 +1,9 @@
 package dev.catchup.agent.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.AuditedShard.Round;
@@ -11,11 +14,17 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
+import dev.catchup.config.WatermarkMode;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.GapTable;
+import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Hashers;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
@@ -29,6 +38,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,25 +91,30 @@ final class StoreAuditor implements AutoCloseable {
       RateLimiter scrubLimiter,
       CheckpointDirectory checkpointDirectory,
       StoreControl control,
+      GapLimits limits,
       @Nullable StoreAuditor predecessor) {
     this.control = control;
     this.client = client;
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
     ViewConfig view = getView(cluster, copy.view());
+    AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
       shards.put(
           number,
           new AuditedShard(
               number,
-              outcome == null ? new ShardOutcome(copy.view(), number, Environment.SYSTEM) : outcome,
+              outcome == null ? createOutcome(number, limits) : outcome,
               view.projection().ttl() != null,
+              createPolicy(cluster, view),
+              hasViewMatched,
               Environment.SYSTEM));
     }
     requestHeader =
         AuditRequest.newBuilder()
             .setAgentName(agent.name())
+            .setProtocolVersion(ProtocolVersion.CURRENT)
             .setView(copy.view())
             .setProjectionFingerprint(identity.projectionFingerprint())
             .build();
@@ -158,6 +173,7 @@ final class StoreAuditor implements AutoCloseable {
     scrubSchedule.setPeriod(view.scrubPeriod());
     reorderingGuard.applySettings(view, roundInterval);
     SourceAssignment assignment = new SourceAssignment(cluster);
+    shards.values().forEach(shard -> shard.setPolicy(createPolicy(cluster, view)));
     shards.forEach((number, shard) -> shard.setSourceAgents(assignment.listAgents(number)));
   }
 
@@ -174,7 +190,7 @@ final class StoreAuditor implements AutoCloseable {
       if (failure != null
           || sinceNanos.isEmpty()
           || shard.getOutcome().hasUpdateSince(sinceNanos.getAsLong())) {
-        reports.add(shard.getOutcome().createReport(failure, scrubSchedule));
+        reports.add(shard.getOutcome().createReport(failure, scrubSchedule, sinceNanos));
       }
     }
     return reports;
@@ -250,7 +266,7 @@ final class StoreAuditor implements AutoCloseable {
     }
     long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
-        shards.values().stream().flatMap(shard -> shard.openRound().stream()).toList();
+        shards.values().stream().flatMap(shard -> shard.openRound(readTime).stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     AuditRequest header =
@@ -282,11 +298,11 @@ final class StoreAuditor implements AutoCloseable {
   private void nameKeys() throws IOException {
     long deadlineNanos = System.nanoTime() + NAMING_NANOS;
     for (AuditedShard shard : shards.values()) {
-      Set<KeyId> keys = shard.getOutcome().listKeysToName();
+      Set<KeyId> keys = Set.copyOf(shard.getOutcome().callTable(GapTable::listKeysToSearch));
       if (!keys.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
         Map<KeyId, String> names =
             Maps.transformValues(reader.findKeys(shard.getNumber(), keys), KeyNames::formatKey);
-        keys.forEach(key -> shard.getOutcome().recordKeyName(key, names.get(key)));
+        shard.getOutcome().recordKeyNames(keys, names);
       }
     }
   }
@@ -319,11 +335,26 @@ final class StoreAuditor implements AutoCloseable {
       }
     } finally {
       reader.closeReader();
+      shards.values().forEach(AuditedShard::close);
       checkpoints.close();
       if (probe != null) {
         probe.close();
       }
     }
+  }
+
+  private ShardOutcome createOutcome(int shard, GapLimits limits) {
+    long storeId = Hashing.sha256().hashString(identity.toString(), UTF_8).asLong();
+    TableKeeper keeper = new TableKeeper(storeId, limits, Environment.SYSTEM::generateId);
+    return new ShardOutcome(identity.view(), shard, keeper, Environment.SYSTEM);
+  }
+
+  private static GapPolicy createPolicy(ClusterConfig cluster, ViewConfig view) {
+    return new GapPolicy(
+        view.watermark() == WatermarkMode.CONTIGUOUS,
+        view.watermark() == WatermarkMode.INFERRED,
+        view.gapTimeout(),
+        cluster.audit().roundInterval());
   }
 
   private static ViewConfig getView(ClusterConfig cluster, String name) {

@@ -21,7 +21,7 @@ final class StoreCheckpoints {
 
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
-  private final ObservationCheckpoint observations;
+  private final GapCheckpoint gaps;
   private boolean hasLoaded;
 
   StoreCheckpoints(
@@ -32,8 +32,7 @@ final class StoreCheckpoints {
     this.directory = directory;
     String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
     indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
-    observations =
-        new ObservationCheckpoint(directory.openFileByBinding("observations", binding), shards);
+    gaps = new GapCheckpoint(directory.openFileByBinding("gaps", binding), shards);
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */
@@ -41,7 +40,7 @@ final class StoreCheckpoints {
     CopyReader reader = null;
     if (!hasLoaded) {
       hasLoaded = true;
-      observations.restoreObservations();
+      gaps.restoreTables();
       reader = indexes.resumeReader(config, hasher);
     }
     return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
@@ -58,7 +57,7 @@ final class StoreCheckpoints {
   }
 
   void continueWriting(CopyReader reader) {
-    observations.writeIfDue(directory.getShortInterval());
+    gaps.writeIfDue(directory.getShortInterval());
     indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
   }
 
@@ -71,7 +70,7 @@ final class StoreCheckpoints {
   }
 
   void close() {
-    observations.close();
+    gaps.close();
     indexes.close();
   }
 }

@@ -2,8 +2,13 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.FindGapRequest;
+import dev.catchup.protocol.v1.FindGapResponse;
 import dev.catchup.protocol.v1.FindKeysRequest;
 import dev.catchup.protocol.v1.FindKeysResponse;
+import dev.catchup.protocol.v1.GapKeysRequest;
+import dev.catchup.protocol.v1.GapKeysResponse;
 import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
@@ -13,13 +18,14 @@ import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
-/** Runs the scans and scrubs that monitors request for an export or a recheck. */
+/** Serves the gap tables, and the scans and scrubs that an operator's request needs. */
 public final class StoreEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -27,6 +33,32 @@ public final class StoreEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
 
   public StoreEndpoint(CopyRole role) {
     this.role = role;
+  }
+
+  @Override
+  public void findGap(FindGapRequest request, StreamObserver<FindGapResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          FindGapResponse.Builder response = FindGapResponse.newBuilder();
+          getOutcome(request.getView(), request.getShard())
+              .callTable(table -> table.findGap(OperatorCodec.decodeKeyId(request.getKey())))
+              .ifPresent(gap -> response.setGap(ReportCodec.encodeGapGroup(gap)));
+          return response.build();
+        });
+  }
+
+  @Override
+  public void listGapKeys(GapKeysRequest request, StreamObserver<GapKeysResponse> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () -> {
+          ShardOutcome outcome = getOutcome(request.getView(), request.getShard());
+          return outcome
+              .callTable(table -> GapKeyPages.createPage(request, table))
+              .setIsComplete(outcome.isComplete())
+              .build();
+        });
   }
 
   @Override
@@ -72,6 +104,10 @@ public final class StoreEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
     } finally {
       lookup.result().cancel(false);
     }
+  }
+
+  private ShardOutcome getOutcome(String view, int shard) throws StatusException {
+    return Objects.requireNonNull(getAuditor(view, shard).findOutcome(shard));
   }
 
   private StoreAuditor getAuditor(String view, int shard) throws StatusException {

@@ -10,6 +10,7 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
@@ -18,6 +19,7 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.spi.SourceSchema;
 import io.grpc.Context;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     long arrivalNanos = System.nanoTime();
     AuditResponse.Builder response = AuditResponse.newBuilder();
     try {
+      ProtocolVersion.checkVersion(request.getProtocolVersion());
       for (CopyMessageProto message : request.getMessagesList()) {
         if (Context.current().isCancelled()) {
           return;
@@ -53,7 +56,13 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       Thread.currentThread().interrupt();
       observer.onError(Status.UNAVAILABLE.withDescription("the agent is stopping").asException());
       return;
+    } catch (StatusRuntimeException e) {
+      observer.onError(e);
+      return;
     }
+    response
+        .setProtocolVersion(ProtocolVersion.CURRENT)
+        .setProcessingMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
     observer.onNext(response.build());
     observer.onCompleted();
   }

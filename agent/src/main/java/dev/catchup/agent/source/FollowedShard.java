@@ -6,7 +6,7 @@ import dev.catchup.core.audit.RoundContext;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
-import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.SharedLimit;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
@@ -65,8 +65,7 @@ public final class FollowedShard {
     boolean isDiscarded;
 
     Session(ViewPolicy policy) {
-      audit =
-          new AuditSession(getState(), policy, limits, environment::generateId, this::yieldLock);
+      audit = new AuditSession(getState(), policy, keyLimit, this::yieldLock);
     }
 
     void discard() {
@@ -92,7 +91,7 @@ public final class FollowedShard {
   private static final long SESSION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long MAX_ENTRY_AGE_MILLIS = Duration.ofDays(3650).toMillis();
 
-  private final GapLimits limits;
+  private final SharedLimit keyLimit;
   private final Environment environment;
   private final Map<SessionKey, Session> sessions = new HashMap<>();
   private final PathUsage pathUsage = new PathUsage();
@@ -115,9 +114,9 @@ public final class FollowedShard {
   private volatile @Nullable SourceSchema schema;
   private volatile long retainedByteCount;
 
-  public FollowedShard(GapLimits limits, Environment environment) {
+  public FollowedShard(SharedLimit keyLimit, Environment environment) {
     this.environment = environment;
-    this.limits = limits;
+    this.keyLimit = keyLimit;
   }
 
   public synchronized void beginHistory(SourceShard newState) {
@@ -293,6 +292,10 @@ public final class FollowedShard {
     compactionAge = age;
   }
 
+  synchronized boolean mayBeCompacted() {
+    return compactionAge != null;
+  }
+
   synchronized Optional<ResumePoint> findResumePoint() {
     return Optional.ofNullable(synchronization)
         .map(last -> new ResumePoint(getState().getHistoryId(), last.head(), last.token()))
@@ -437,9 +440,7 @@ public final class FollowedShard {
           new RoundContext(
               last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
       return callSession(
-          key,
-          openSession(key, policy),
-          audit -> audit.acceptSnapshot(snapshot, context, environment.readNanos()));
+          key, openSession(key, policy), audit -> audit.acceptSnapshot(snapshot, context));
     }
     if (environment.readNanos() - arrivalNanos >= SYNCHRONIZATION_TIMEOUT_NANOS
         || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
@@ -447,7 +448,7 @@ public final class FollowedShard {
           new Problem(
               Reason.SOURCE_AGENT_BEHIND,
               isBusy(key)
-                  ? "it is still judging an earlier round"
+                  ? "it is still evaluating an earlier round"
                   : "it has not reached the source head since position " + last.head()));
     }
     return null;
@@ -457,7 +458,7 @@ public final class FollowedShard {
     Session session = sessions.get(key);
     return session == null || session.isBusy
         ? new Restart()
-        : callSession(key, session, audit -> audit.acceptAnswer(answer, environment.readNanos()));
+        : callSession(key, session, audit -> audit.acceptAnswer(answer));
   }
 
   /**
@@ -572,7 +573,7 @@ public final class FollowedShard {
     session.slice.beginSlice();
     try {
       SourceMessage reply = call.apply(session.audit);
-      if (reply instanceof SourceMessage.Judgement) {
+      if (reply instanceof SourceMessage.Evaluation) {
         requiredPositions.addReport(
             key.view(),
             new RequiredPositions.Report(session.audit.getLastWatermark(), session.lastUseNanos));

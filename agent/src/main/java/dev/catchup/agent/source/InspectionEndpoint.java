@@ -6,20 +6,22 @@ import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.OperatorCodec;
-import dev.catchup.protocol.v1.GapKeysRequest;
-import dev.catchup.protocol.v1.GapKeysResponse;
+import dev.catchup.protocol.v1.FindKeysRequest;
+import dev.catchup.protocol.v1.FindKeysResponse;
 import dev.catchup.protocol.v1.InspectKeyRequest;
 import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.KeyInspectionProto;
 import dev.catchup.protocol.v1.LocateRequest;
 import dev.catchup.protocol.v1.LocateResponse;
+import dev.catchup.protocol.v1.RecordKeyProto;
 import dev.catchup.protocol.v1.SessionProto;
 import dev.catchup.protocol.v1.SourceRecordProto;
+import dev.catchup.spi.KeyId;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.TimeUnit;
 
-/** Answers the monitors' questions about single records and about the keys of findings. */
+/** Answers the monitors' questions about single records and about the names of keys. */
 public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionServiceImplBase {
   /**
    * A half-narrowed model proves nothing, so an inspection waits this long for its round to end.
@@ -46,21 +48,29 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
   }
 
   @Override
-  public void listGapKeys(GapKeysRequest request, StreamObserver<GapKeysResponse> observer) {
-    UnaryCalls.completeCall(
-        observer,
-        () -> {
-          FollowedShard shard = getShard(request.getSession());
-          synchronized (shard) {
-            return GapKeyPages.createPage(
-                request, getSession(shard, request.getSession()), shard.getState());
-          }
-        });
+  public void findKeys(FindKeysRequest request, StreamObserver<FindKeysResponse> observer) {
+    UnaryCalls.completeCall(observer, () -> findKeys(request));
+  }
+
+  /** Takes the shard's lock for each key, so that a large export delays no round. */
+  private FindKeysResponse findKeys(FindKeysRequest request) throws StatusException {
+    FollowedShard shard = getShard(request.getShard());
+    FindKeysResponse.Builder response = FindKeysResponse.newBuilder();
+    for (RecordKeyProto key : request.getKeysList()) {
+      KeyId id = OperatorCodec.decodeKeyId(key);
+      synchronized (shard) {
+        shard
+            .findState()
+            .map(state -> state.findKeyBytes(id))
+            .ifPresent(bytes -> response.addKeys(OperatorCodec.encodeKey(id, bytes)));
+      }
+    }
+    return response.build();
   }
 
   private KeyInspection inspectKey(SessionProto session, SourceRecordProto record)
       throws StatusException, InterruptedException {
-    FollowedShard shard = getShard(session);
+    FollowedShard shard = getShard(session.getShard());
     long deadlineNanos = System.nanoTime() + NARROWING_TIMEOUT_NANOS;
     synchronized (shard) {
       while (getSession(shard, session).isNarrowing() && deadlineNanos - System.nanoTime() > 0) {
@@ -85,10 +95,10 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
     return replica;
   }
 
-  private FollowedShard getShard(SessionProto session) throws StatusException {
-    FollowedShard shard = getReplica().findShard(session.getShard());
+  private FollowedShard getShard(int number) throws StatusException {
+    FollowedShard shard = getReplica().findShard(number);
     if (shard == null) {
-      throw UnaryCalls.createUnavailableError("it does not follow shard " + session.getShard());
+      throw UnaryCalls.createUnavailableError("it does not follow shard " + number);
     }
     return shard;
   }

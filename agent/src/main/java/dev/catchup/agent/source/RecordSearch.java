@@ -1,11 +1,8 @@
 package dev.catchup.agent.source;
 
-import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.explain.RecordLocator;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
-import dev.catchup.core.gap.GapEvidence;
-import dev.catchup.core.gap.TrackedKey;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.OperatorCodec;
@@ -96,12 +93,7 @@ final class RecordSearch {
   private List<SourceRecord> locatePosition(FollowedShard shard, RecordLocator locator) {
     long position = request.getPosition();
     Stream<KeyId> gapKeys =
-        shard
-            .streamSessions()
-            .flatMap(AuditSession::streamGapKeys)
-            .map(TrackedKey::evidence)
-            .filter(gap -> gap.position() == position)
-            .map(GapEvidence::key);
+        shard.streamSessions().flatMap(session -> session.streamGapKeysAt(position));
     return locator.locatePosition(
         position, shard.findResumePoint().orElseThrow().position(), gapKeys);
   }

@@ -40,6 +40,7 @@ final class SourceFollower implements AutoCloseable {
   private final Duration readInterval;
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
+  private final CompactionLookup compactionLookup = new CompactionLookup();
   private EntryIngester sink;
   private Iterator<FollowedShard> unconvertedShards = Collections.emptyIterator();
   private @Nullable SourceReader reader;
@@ -95,6 +96,7 @@ final class SourceFollower implements AutoCloseable {
       for (Map.Entry<Integer, ResumePoint> synced : recovery.drainSyncedPoints().entrySet()) {
         reader.acknowledge(synced.getKey(), synced.getValue());
       }
+      compactionLookup.runLookups(reader, shards);
       lastFailure = null;
     } catch (ConfigurationMismatchException e) {
       failShards(new Problem(Reason.CONFIGURATION_MISMATCH, String.valueOf(e.getMessage())), null);

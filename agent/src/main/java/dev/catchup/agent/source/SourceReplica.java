@@ -14,7 +14,8 @@ import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
-import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.gap.SharedLimit;
 import dev.catchup.core.report.Problem;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
@@ -74,7 +75,8 @@ final class SourceReplica implements AutoCloseable {
   private final CheckpointDirectory checkpointDirectory;
   private final SourceCheckpoints checkpoints;
   private final RowHasher keyHasher;
-  private final GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 3);
+  private final SharedLimit keyLimit =
+      AuditSession.createKeyLimit(Runtime.getRuntime().maxMemory() / 3);
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
   private final SourceFollower follower;
   private final PeerExchange exchange;
@@ -229,6 +231,6 @@ final class SourceReplica implements AutoCloseable {
   }
 
   private FollowedShard createShard() {
-    return new FollowedShard(limits, Environment.SYSTEM);
+    return new FollowedShard(keyLimit, Environment.SYSTEM);
   }
 }

@@ -8,8 +8,8 @@ import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
-import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
@@ -75,9 +75,9 @@ public final class SourceRole {
       ViewPolicy policy =
           new ViewPolicy(
               replica.getLayout().projections().indexOf(view.projection()),
-              view.watermark() == WatermarkMode.CONTIGUOUS,
               view.gapTimeout(),
-              ttl == null ? null : ttl.clockTolerance());
+              ttl == null ? null : ttl.clockTolerance(),
+              cluster.source().scope() == SourceConfig.Scope.RETAINED);
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
       views.put(
           view.name(),

@@ -3,6 +3,7 @@ package dev.catchup.agent.support;
 import dev.catchup.spi.Secrets;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 
 /** Completes unary gRPC calls. */
@@ -18,7 +19,7 @@ public final class UnaryCalls {
     try {
       observer.onNext(handler.createResponse());
       observer.onCompleted();
-    } catch (StatusException e) {
+    } catch (StatusException | StatusRuntimeException e) {
       observer.onError(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

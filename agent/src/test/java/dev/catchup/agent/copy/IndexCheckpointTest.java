@@ -6,7 +6,6 @@ import dev.catchup.agent.InMemoryCopy;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.agent.copy.RowChange.Kind;
-import dev.catchup.agent.support.Environment;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.CopyConfig;
@@ -162,8 +161,7 @@ class IndexCheckpointTest {
     AgentConfig source = new AgentConfig("source", address, address, directory, true, 1, List.of());
     Map<Integer, AuditedShard> shards = new TreeMap<>();
     for (int number = 0; number < SHARD_COUNT; number++) {
-      ShardOutcome outcome = new ShardOutcome("view", number, Environment.SYSTEM);
-      AuditedShard shard = new AuditedShard(number, outcome, false, Environment.SYSTEM);
+      AuditedShard shard = TestShards.createShard(number);
       shard.setSourceAgents(List.of(source));
       shards.put(number, shard);
     }
@@ -173,7 +171,7 @@ class IndexCheckpointTest {
   private static List<Map.Entry<Long, Digest>> listStates(Map<Integer, AuditedShard> shards) {
     shards.values().forEach(AuditedShard::abandonRound);
     return shards.values().stream()
-        .map(shard -> shard.openRound().orElseThrow().snapshot())
+        .map(shard -> TestShards.openRound(shard).snapshot())
         .map(snapshot -> Map.entry(snapshot.watermark(), snapshot.root()))
         .toList();
   }

@@ -2,11 +2,11 @@ package dev.catchup.agent.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.agent.support.Environment;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
@@ -38,7 +38,10 @@ class RoundBatchTest {
       }
       Query query = new Query(true, List.of(), List.of(), List.of());
       observer.onNext(
-          AuditResponse.newBuilder().addMessages(AuditCodec.encodeSourceMessage(query)).build());
+          AuditResponse.newBuilder()
+              .setProtocolVersion(ProtocolVersion.CURRENT)
+              .addMessages(AuditCodec.encodeSourceMessage(query))
+              .build());
       observer.onCompleted();
     }
   }
@@ -49,14 +52,12 @@ class RoundBatchTest {
         Transport.PLAINTEXT.startServer("127.0.0.1", 0, (_, _) -> true, new LossyEndpoint());
     SourceAgentClient client = new SourceAgentClient(Transport.PLAINTEXT);
     Address address = Address.parse("127.0.0.1:" + server.getPort());
-    AuditedShard shard =
-        new AuditedShard(
-            0, new ShardOutcome("view", 0, Environment.SYSTEM), false, Environment.SYSTEM);
+    AuditedShard shard = TestShards.createShard(0);
     shard.setSourceAgents(
         List.of(new AgentConfig("source", address, address, Path.of(""), true, 1, List.of())));
     try {
       while (narrowingTimeoutsSeconds.size() < 2) {
-        RoundBatch.createBatches(List.of(shard.openRound().orElseThrow()))
+        RoundBatch.createBatches(List.of(TestShards.openRound(shard)))
             .getFirst()
             .runRounds(
                 client,

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.source.FollowedShard.SessionKey;
 import dev.catchup.agent.support.Environment;
+import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.GapTable;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
@@ -28,21 +32,22 @@ import org.junit.jupiter.api.Test;
 /** Another thread uses the shard while one view's round iterates over a flood. */
 class FollowedShardTest {
   private static final int GAP_COUNT = 50_000;
-  private static final ViewPolicy POLICY = new ViewPolicy(0, true, Duration.ofSeconds(45));
+  private static final ViewPolicy POLICY = new ViewPolicy(0, Duration.ofSeconds(45));
   private static final SessionKey KEY = new SessionKey("view", "agent");
 
   private final AtomicLong clockNanos = new AtomicLong();
   private final AtomicReference<Runnable> nextClockAction = new AtomicReference<>();
+  private final GapTable table = createTable();
   private final CopySession copy = new CopySession(1);
   private final FollowedShard shard =
-      new FollowedShard(GapLimits.createForMemory(1L << 30), new SteppingEnvironment());
+      new FollowedShard(AuditSession.createKeyLimit(1L << 30), new SteppingEnvironment());
 
   @BeforeEach
   void skipEveryEntry() {
     shard.beginHistory(createState());
     copy.setWatermark(-1);
     shard.markSynchronized(-1, 0, "");
-    copy.acceptJudgement((Judgement) runRound(copy, KEY));
+    finishRound();
     for (int position = 0; position < GAP_COUNT; position++) {
       KeyId key = new KeyId((position + 1) * 0x9E3779B97F4A7C15L, position);
       shard.appendEntry(position, key, new byte[1], new long[] {Fingerprints.computeRowTerm(1)}, 0);
@@ -76,20 +81,35 @@ class FollowedShardTest {
                 shard.markSynchronized(GAP_COUNT - 1, nowNanos, "");
                 assertThat(
                         shard.tryAcceptSnapshot(
-                            KEY, POLICY, otherCopy.takeSnapshot(null), nowNanos, nowNanos))
+                            KEY,
+                            POLICY,
+                            otherCopy.takeSnapshot(createTable(), 0, 0),
+                            nowNanos,
+                            nowNanos))
                     .isNull();
                 return runRound(otherCopy, new SessionKey("other", "agent"));
               }
             });
 
-    Judgement judgement = (Judgement) runRound(copy, KEY);
+    AuditResult result = finishRound();
 
-    assertThat(judgement.result().gaps().getFirst().recordCount()).isEqualTo(GAP_COUNT);
-    assertThat(otherReply.join()).isInstanceOf(Judgement.class);
+    assertThat(result.gaps().groups().getFirst().recordCount()).isEqualTo(GAP_COUNT);
+    assertThat(otherReply.join()).isInstanceOf(Evaluation.class);
   }
 
   private SourceMessage runRound(CopySession session, SessionKey key) {
-    return shard.tryAcceptSnapshot(key, POLICY, session.takeSnapshot(null), 0, 0);
+    return shard.tryAcceptSnapshot(
+        key, POLICY, session.takeSnapshot(key.equals(KEY) ? table : createTable(), 0, 0), 0, 0);
+  }
+
+  private AuditResult finishRound() {
+    GapPolicy policy = new GapPolicy(true, false, POLICY.gapTimeout(), Duration.ofSeconds(1));
+    return copy.acceptEvaluation(table, (Evaluation) runRound(copy, KEY), policy, true)
+        .orElseThrow();
+  }
+
+  private static GapTable createTable() {
+    return new GapTable(1, GapLimits.createForMemory(1L << 30));
   }
 
   /** The round reads the clock under the shard's lock, which starts {@code call}. */

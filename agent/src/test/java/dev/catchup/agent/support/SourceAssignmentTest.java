@@ -30,7 +30,14 @@ class SourceAssignmentTest {
             .toList();
     SourceConfig source =
         new SourceConfig(
-            "test", SHARD_COUNT, 2, new InMemorySource(), "test", "test", hasCrossShardEntries);
+            "test",
+            SHARD_COUNT,
+            2,
+            new InMemorySource(),
+            "test",
+            "test",
+            hasCrossShardEntries,
+            SourceConfig.Scope.COMPLETE);
     SourceAssignment assignment =
         new SourceAssignment(
             new ClusterConfig(

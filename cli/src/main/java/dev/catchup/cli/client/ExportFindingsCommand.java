@@ -66,10 +66,18 @@ final class ExportFindingsCommand implements Runnable {
   @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.")
   @Nullable Path outputFile;
 
+  @Option(
+      names = "--overdue",
+      description = "Export the overdue and the undecidable keys instead, which are in no finding.")
+  boolean isOverdue;
+
   @Override
   public void run() {
     Map<String, String> parameters = options.createParameters();
     parameters.put("format", format.name());
+    if (isOverdue) {
+      parameters.put("overdue", "true");
+    }
     if (id != null) {
       parameters.put("id", id);
     }

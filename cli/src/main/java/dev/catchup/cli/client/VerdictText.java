@@ -56,7 +56,14 @@ final class VerdictText {
         "finding",
         finding -> "Finding " + finding.path("id").asString());
     addRanges(lines, verdict.path("unconfirmed_gaps"), "unconfirmed gap", _ -> "Unconfirmed gap");
+    addRanges(lines, verdict.path("overdue_records"), "overdue range", _ -> "Overdue");
+    addRanges(lines, verdict.path("undecidable_keys"), "undecidable range", _ -> "Undecidable");
     lines.add(describePositions(verdict));
+    if (verdict.hasNonNull("scope_from_position")) {
+      lines.add(
+          "The source log is trimmed: only the keys written from position %s on are audited."
+              .formatted(verdict.path("scope_from_position").asString()));
+    }
     if (verdict.hasNonNull("throttle")) {
       lines.add(describeThrottle(verdict.path("throttle")));
     }

@@ -1,102 +1,108 @@
 package dev.catchup.core.audit;
 
+import dev.catchup.core.audit.KeyReporter.SentState;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.gap.GapLimits;
-import dev.catchup.core.gap.GapRules;
-import dev.catchup.core.gap.GapTracker;
-import dev.catchup.core.gap.TrackedKey;
-import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.gap.SharedLimit;
+import dev.catchup.core.inference.WatermarkInference;
 import dev.catchup.core.report.KeyNames;
-import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Restart;
+import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
-import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The source's side of the audit rounds of one view-shard. Not thread-safe. */
+/**
+ * The source's side of the audit rounds of one view-shard. It evaluates keys, and remembers no
+ * decision: all of its state is a cache that a new session rebuilds. Not thread-safe.
+ */
 public final class AuditSession {
-  /** A round whose judgement is outstanding. */
-  private record Round(
-      Snapshot snapshot, RoundContext context, CopyModel model, Narrowing narrowing) {}
-
   /**
-   * A running copy passes the start of a new history within this time. Until it has, the round
-   * cannot rediscover the gaps of keys that the history lacks.
+   * A round whose evaluation is outstanding.
+   *
+   * @param watermark stored or inferred; may exceed the head
+   * @param heldPosition see {@link KeyEvaluator#heldPosition}
    */
-  private static final Duration HISTORY_CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+  private record Round(
+      Snapshot snapshot,
+      RoundContext context,
+      long watermark,
+      long heldPosition,
+      CopyModel model,
+      Narrowing narrowing) {
+    boolean isModelProven() {
+      return model.getDigests().computeRoot().equals(snapshot.root());
+    }
+  }
+
+  /** The heap that one incorrect key occupies, with its deviation and its last state. */
+  private static final long BYTES_PER_KEY = 400;
 
   private final SourceShard source;
   private final ViewPolicy policy;
-  private final GapLimits limits;
-  private final LongSupplier trackerIdSupplier;
+  private final SharedLimit.Share keyShare;
   private final BooleanSupplier lockYielder;
   private final LagMeter lagMeter;
-  private final WatermarkInference inference;
+  private final LagMeter applierLagMeter;
   private final ExpiryRule expiry;
-  private GapTracker tracker;
+  private final LogChecks logChecks = new LogChecks();
+  private Map<KeyId, SentState> sentStates = new HashMap<>();
+  private @Nullable WatermarkInference inference;
   private @Nullable SessionStart start;
   private @Nullable CopyModel model;
   private @Nullable Round round;
   private long sequence;
-  private long startNanos;
   private long lastWatermark = Positions.BEFORE_FIRST;
-  private long undecidedCount;
-  private @Nullable AuditResult lastResult;
+  private long lastVerifiedPosition = Positions.NONE;
+  private long differingCount;
+  private boolean hasMatched;
 
-  /** Whether the model is as the round of {@code lastResult} left it. */
-  private boolean isModelJudged;
-
-  /**
-   * Whether a deferred key may belong to an untracked range, whose keys the tracker cannot tell.
-   */
-  private boolean mayDeferUntrackedKey;
+  /** The head of the last round while the model is the copy's state as of it; otherwise NONE. */
+  private long exactModelHead = Positions.NONE;
 
   /** Creates a session whose source does not change during a call. */
-  public AuditSession(
-      SourceShard source, ViewPolicy policy, GapLimits limits, LongSupplier trackerIdSupplier) {
-    this(source, policy, limits, trackerIdSupplier, () -> false);
+  public AuditSession(SourceShard source, ViewPolicy policy, SharedLimit keyLimit) {
+    this(source, policy, keyLimit, () -> false);
   }
 
   /**
    * Creates a session. After a {@link CancellationException} it must be discarded.
    *
-   * @param trackerIdSupplier must never repeat a value in the cluster
    * @param lockYielder is called per key of a round, and returns whether it let other threads
    *     append entries above the head or trim the history. It must keep them from this session
    */
   public AuditSession(
-      SourceShard source,
-      ViewPolicy policy,
-      GapLimits limits,
-      LongSupplier trackerIdSupplier,
-      BooleanSupplier lockYielder) {
+      SourceShard source, ViewPolicy policy, SharedLimit keyLimit, BooleanSupplier lockYielder) {
     this.lockYielder = lockYielder;
     this.source = source;
     this.policy = policy;
-    this.limits = limits;
-    this.trackerIdSupplier = trackerIdSupplier;
+    keyShare = keyLimit.new Share();
     expiry = new ExpiryRule(policy.ttlClockTolerance());
     lagMeter = new LagMeter(source);
-    inference = new WatermarkInference(source, policy.projection());
-    tracker = createTracker();
+    applierLagMeter = new LagMeter(source);
+  }
+
+  /** Returns a limit under which the incorrect keys of all sessions occupy {@code byteCount}. */
+  public static SharedLimit createKeyLimit(long byteCount) {
+    return new SharedLimit(GapLimits.GUARANTEED_KEY_COUNT, byteCount / BYTES_PER_KEY);
   }
 
   public ViewPolicy getPolicy() {
@@ -108,17 +114,21 @@ public final class AuditSession {
     return lastWatermark;
   }
 
-  public Stream<TrackedKey> streamGapKeys() {
-    return tracker.streamKeys();
+  public LogChecks getLogChecks() {
+    return logChecks;
   }
 
+  /** Returns whether the last round found {@code key} incorrect or undecidable. */
   public boolean hasGap(KeyId key) {
-    return tracker.isTracked(key);
+    return sentStates.containsKey(key);
   }
 
-  /** Returns the result of the last round of the present tracker. */
-  public Optional<AuditResult> findLastResult() {
-    return Optional.ofNullable(lastResult).filter(result -> result.trackerId() == tracker.getId());
+  /** Lists the keys that the last round found not to reflect the entry at {@code position}. */
+  public Stream<KeyId> streamGapKeysAt(long position) {
+    return sentStates.values().stream()
+        .map(sent -> sent.state)
+        .filter(state -> state != null && state.position() == position)
+        .map(KeyState::getKey);
   }
 
   /** Returns the number of keys that the model holds on the heap. */
@@ -135,62 +145,55 @@ public final class AuditSession {
    * round.
    */
   public KeyInspection inspectKey(KeyId key, long position, long nowNanos) {
-    AuditResult proof =
-        findLastResult().filter(result -> isModelJudged && result.isComplete()).orElse(null);
-    return new KeyInspector(
-            source,
-            policy.projection(),
-            tracker,
-            proof == null ? null : model,
-            proof == null ? Positions.NONE : proof.head())
+    CopyModel exactModel = exactModelHead == Positions.NONE ? null : model;
+    return new KeyInspector(source, policy.projection(), exactModel, exactModelHead)
         .inspectKey(key, position, nowNanos);
   }
 
-  /** Returns the session's share of the limits. It must not be used afterwards. */
+  /** Returns the session's share of the limit. It must not be used afterwards. */
   public void releaseLimits() {
-    tracker.releaseLimits();
+    keyShare.setUsedCount(0);
   }
 
   /** Opens a round. The history floor must not exceed {@code context.head()}. */
-  public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context, long nowNanos) {
-    isModelJudged = false;
+  public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context) {
+    exactModelHead = Positions.NONE;
     SessionStart newStart = snapshot.start();
-    if (newStart != null && isNewer(newStart, snapshot.sequence())) {
-      startSession(newStart, snapshot, context.head(), nowNanos);
-    } else if (snapshot.sequence() != sequence + 1 || round != null) {
-      return new Restart();
-    }
-    CopyModel current = model;
-    if (current == null || !current.isUsable()) {
+    boolean isStarting = newStart != null && isNewer(newStart, snapshot.sequence());
+    if (newStart != null && isStarting) {
+      startSession(newStart);
+    } else if (model == null
+        || !model.isUsable()
+        || snapshot.sequence() != sequence + 1
+        || round != null) {
       return new Restart();
     }
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
-    if (snapshot.knownGaps() != null && isThisHistory(snapshot.knownGaps().historyId())) {
-      tracker.acceptKnownGaps(
-          snapshot.knownGaps(), source.getSnapshotPosition(), context.arrivalNanos());
-    }
+    boolean isThisHistory = newStart == null || newStart.historyId().equals(source.getHistoryId());
+    long watermark = findWatermark(snapshot, isThisHistory);
+    long heldPosition =
+        inference != null && isThisHistory ? snapshot.request().verifiedPosition() : Positions.NONE;
+    CopyModel current =
+        model != null ? model : createModel(watermark, heldPosition, context.head());
+    model = current;
     current.applyFrontier(snapshot.frontier(), context.head());
-    current.advanceCursor(Math.min(getWatermark(snapshot.watermark()), context.head()));
+    current.advanceCursor(Math.min(Math.max(watermark, heldPosition), context.head()));
     for (StoredRecord override : snapshot.overrides()) {
       yieldLock();
       current.setHeldRecord(override, true);
-      inferWatermark(override, true);
     }
-    Round opened =
-        new Round(
-            snapshot,
-            context,
-            current,
-            new Narrowing(current, record -> inferWatermark(record, false), this::yieldLock));
-    if (isModelProven(opened)) {
-      return judgeRound(opened, nowNanos);
+    acceptRequest(snapshot.request(), current);
+    Narrowing narrowing = new Narrowing(current, this::yieldLock);
+    Round opened = new Round(snapshot, context, watermark, heldPosition, current, narrowing);
+    if (opened.isModelProven()) {
+      return evaluateRound(opened, false);
     }
     round = opened;
-    return opened.narrowing().createQuery(1);
+    return narrowing.createQuery(1);
   }
 
-  public SourceMessage acceptAnswer(Answer answer, long nowNanos) {
+  public SourceMessage acceptAnswer(Answer answer) {
     Round current = round;
     if (current == null || answer.sequence() != sequence + 1 || !current.model().isUsable()) {
       return new Restart();
@@ -198,18 +201,13 @@ public final class AuditSession {
     sequence = answer.sequence();
     Narrowing narrowing = current.narrowing();
     narrowing.applyAnswer(answer);
-    if (isModelProven(current)) {
-      return judgeRound(current, nowNanos);
+    if (current.isModelProven() || answer.recordBudget() == 0) {
+      return evaluateRound(current, false);
     }
-    long usedCount = undecidedCount + narrowing.getCorrectionCount();
-    long recordBudget = tracker.reserveCapacity(usedCount, answer.recordBudget());
-    if (recordBudget > 0) {
-      return narrowing.createQuery(recordBudget);
-    }
-    if (answer.recordBudget() > 0) {
-      reportRemainingMismatches(narrowing.getRootMismatches(), current.context().head());
-    }
-    return judgeRound(current, nowNanos);
+    long capacity = getKeyLimit(current) - differingCount - narrowing.getCorrectionCount();
+    return capacity > 0
+        ? narrowing.createQuery(Math.min(capacity, answer.recordBudget()))
+        : evaluateRound(current, true);
   }
 
   /** Rejects a start that was delayed past a later message, since its snapshot is outdated. */
@@ -217,194 +215,176 @@ public final class AuditSession {
     return start == null || start.instanceId() != newStart.instanceId() || newSequence > sequence;
   }
 
-  private void startSession(SessionStart newStart, Snapshot snapshot, long head, long nowNanos) {
-    long watermark = snapshot.watermark();
-    // The snapshots of two instances have no known order, so one tracker must not judge both.
-    boolean isNewInstance = start != null && start.instanceId() != newStart.instanceId();
-    // After a failover and back, the positions that this tracker froze contradict newer findings.
-    boolean isOutdated =
-        snapshot.knownGaps() != null
-            && isThisHistory(snapshot.knownGaps().historyId())
-            && tracker.isOutdatedBy(snapshot.knownGaps().gaps());
-    if (isNewInstance || isOutdated) {
-      GapTracker previous = tracker;
-      tracker = createTracker();
-      List<GapGroup> groups = previous.listGroups(nowNanos, this::findKeyName);
-      tracker.acceptKnownGaps(
-          new KnownGaps(source.getHistoryId(), groups, Positions.NONE, lastWatermark),
-          source.getSnapshotPosition(),
-          nowNanos);
-      previous.releaseLimits();
-    }
-    tracker.beginSession();
+  private void startSession(SessionStart newStart) {
     start = newStart;
-    startNanos = nowNanos;
+    model = null;
     round = null;
-    undecidedCount = 0;
-    if (newStart.isWatermarkInferred() && isThisHistory(newStart.historyId())) {
-      inference.raiseWatermark(watermark);
+    sentStates = new HashMap<>();
+    differingCount = 0;
+    hasMatched = false;
+    lastVerifiedPosition = Positions.NONE;
+    inference =
+        newStart.isWatermarkInferred() ? new WatermarkInference(source, policy.projection()) : null;
+  }
+
+  private long findWatermark(Snapshot snapshot, boolean isThisHistory) {
+    if (inference == null) {
+      return snapshot.watermark();
     }
-    model = createModel(newStart, Math.min(getWatermark(watermark), head));
+    for (StoredRecord write : snapshot.overrides()) {
+      long position = write.position() < 0 ? Positions.NONE : write.position();
+      inference.observeWrite(write.key(), position, write.fingerprint());
+    }
+    long previous = isThisHistory ? snapshot.watermark() : Positions.BEFORE_FIRST;
+    return inference.inferWatermark(previous, lastVerifiedPosition);
   }
 
-  private CopyModel createModel(SessionStart sessionStart, long position) {
+  /** A copy without a watermark that was never verified is most likely near the head. */
+  private CopyModel createModel(long watermark, long heldPosition, long head) {
+    boolean isLocated = inference == null || heldPosition > source.getHistoryFloor();
     return new CopyModel(
-        source, policy.projection(), position, sessionStart.isPositionless(), expiry);
+        source,
+        policy.projection(),
+        isLocated ? Math.min(Math.max(watermark, heldPosition), head) : head,
+        start != null && start.isPositionless(),
+        expiry);
   }
 
-  private Judgement judgeRound(Round current, long nowNanos) {
+  private void acceptRequest(TableRequest request, CopyModel current) {
+    Set<KeyId> removedKeys = Set.copyOf(request.removedKeys());
+    for (StoredRecord record : request.records()) {
+      yieldLock();
+      current.setHeldRecord(record, true);
+      SentState sent = sentStates.computeIfAbsent(record.key(), _ -> new SentState());
+      sent.state = null;
+      sent.wasRemoved = removedKeys.contains(record.key());
+    }
+  }
+
+  private long getKeyLimit(Round current) {
+    return Math.min(keyShare.getAllowance(), current.snapshot().request().keyLimit());
+  }
+
+  /** Ends a round; {@code isAtKeyLimit} if narrowing has stopped for lack of capacity. */
+  private Evaluation evaluateRound(Round current, boolean isAtKeyLimit) {
     round = null;
     RoundContext context = current.context();
-    boolean isModelProven = isModelProven(current);
-    if (isModelProven) {
-      inference.checkCandidate(current.model(), context.head());
+    CopyModel evaluated = current.model();
+    long watermark = Math.min(current.watermark(), context.head());
+    boolean isProven = current.isModelProven();
+    KeyEvaluator evaluator =
+        new KeyEvaluator(
+            source,
+            policy,
+            expiry,
+            context,
+            watermark,
+            current.heldPosition(),
+            evaluated.getCursor());
+    KeyReporter reporter =
+        new KeyReporter(
+            evaluated, evaluator, logChecks, sentStates, sequence, getKeyLimit(current), isProven);
+    reporter.evaluateKeys(this::yieldLock);
+    differingCount = reporter.getDifferingCount();
+    keyShare.setUsedCount(differingCount);
+    if (sentStates.isEmpty()) {
+      sentStates = new HashMap<>(); // Releases the table of a flood.
     }
-    long claimedWatermark = getWatermark(current.snapshot().watermark());
-    long watermark = Math.min(claimedWatermark, context.head());
-    CopyModel judged = isModelProven ? current.model() : relocateModel(current);
-    DeviationJudge judge =
-        new DeviationJudge(source, policy.projection(), watermark, context, expiry);
-    Assessment assessment = new Assessment(judged, tracker, judge, watermark, isModelProven);
-
-    SessionStart newStart = current.snapshot().start();
-    boolean hasUnreadableRows = newStart != null && newStart.hasUnreadableRows();
-    tracker.beginRound(
-        context.arrivalNanos(), watermark, context.head(), isModelProven, hasUnreadableRows);
-    assessment.assessDeviations(this::yieldLock);
-    boolean isComplete =
-        tracker.finishRound(key -> judged.findValidUntil(judged.getState(key), true), nowNanos);
-    if (!isAwaitingCatchUp(judge, watermark, nowNanos)) {
-      tracker.updateSettlement(isComplete);
-    }
-    undecidedCount = judge.getUndecidedCount();
+    long recordCount = current.snapshot().root().count();
+    hasMatched |= reporter.hasMatch(isProven ? recordCount : current.narrowing().getAgreedCount());
     lastWatermark = watermark;
+    lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
+    exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
+    // Behind the history, the remaining differences may all be lag.
+    boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= watermark;
+    KeyReport keys =
+        reporter.createReport(
+            current.snapshot().request(),
+            hasOverflow ? current.narrowing().findRemainingMismatches(context.head()) : null,
+            recordCount,
+            hasMatched);
+    Progress progress = measureProgress(current, watermark);
+    return new Evaluation(
+        progress,
+        keys,
+        findProblem(progress, reporter.getUndecidableState()),
+        reporter.getAdoptions(),
+        source.getHistoryFloor());
+  }
 
-    // An omitted row reads as absent, which would be correct until its key was first written.
-    boolean hasUnknownContent = start != null && start.hasUnreadableRows() && tracker.hasDamage();
-    long verified =
-        source.getFirstPosition() > 0 || hasUnknownContent || tracker.hasUntrackedRange()
-            ? Positions.NONE
-            : assessment.findVerifiedPosition(context.head());
-    inference.raiseWatermark(isWatermarkInferred() ? verified : Positions.NONE);
-    // A deferred key may belong to a finding of which this tracker was never told.
-    boolean coversEveryKey = isComplete && !judge.hasDeferredKey();
-    mayDeferUntrackedKey = tracker.hasUntrackedRange() || (mayDeferUntrackedKey && !coversEveryKey);
-    boolean omitsOnlyDeferredKeys =
-        !coversEveryKey && tracker.coversOwnGroups() && !mayDeferUntrackedKey;
+  private Progress measureProgress(Round current, long watermark) {
+    RoundContext context = current.context();
+    long verified = isTrimmedWithoutScope() ? Positions.NONE : lastVerifiedPosition;
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
-    List<GapGroup> gaps = tracker.listGroups(context.arrivalNanos(), this::findKeyName);
+    LagMeter.Lag applierLag = applierLagMeter.measureLag(Math.max(watermark, verified), context);
     // An incorrect key refutes the watermark, so the lag behind it would understate the true one.
-    boolean isWatermarkRefuted = !gaps.isEmpty() || judge.hasDeferredKey();
-    boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || !isWatermarkRefuted);
-    AuditResult result =
-        new AuditResult(
-            source.getHistoryId(),
-            context.head(),
-            context.headTimeMillis(),
-            getWatermark(claimedWatermark),
-            verified,
+    boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || differingCount == 0);
+    return new Progress(
+        source.getHistoryId(),
+        source.getFirstPosition(),
+        context.head(),
+        context.headTimeMillis(),
+        inference == null ? current.watermark() : watermark,
+        verified,
+        new Progress.Lag(
             isLagKnown ? lag.millis() : -1,
             isLagKnown ? lag.entryCount() : -1,
-            coversEveryKey,
-            omitsOnlyDeferredKeys,
-            omitsOnlyDeferredKeys || hasUnconfirmedRange(gaps)
-                ? tracker.listJudgedInheritedGroupIds()
-                : Set.of(),
-            tracker.isSettled(),
-            tracker.getId(),
-            tracker.getRoundNumber(),
-            gaps,
-            tracker.getTransientGapCount(),
-            findProblem(claimedWatermark, context.head(), judge, lag));
-    lastResult = result;
-    isModelJudged = true;
-    return new Judgement(result, assessment.getAdoptions(), source.getHistoryFloor());
+            applierLag.isExact() ? applierLag.millis() : -1));
   }
 
-  private static boolean hasUnconfirmedRange(List<GapGroup> gaps) {
-    return gaps.stream().anyMatch(group -> !group.isConfirmed() && group.recordCount() > 1);
+  private boolean isTrimmedWithoutScope() {
+    return source.getFirstPosition() > 0 && !policy.isScopeRetained();
   }
 
-  private boolean isAwaitingCatchUp(DeviationJudge judge, long watermark, long nowNanos) {
-    return judge.hasDeferredKey()
-        && watermark < source.getHistoryFloor()
-        && nowNanos - startNanos < HISTORY_CATCH_UP_TIMEOUT.toNanos();
-  }
-
-  /** A model that began far behind a positionless copy restarts where narrowing found the copy. */
-  private CopyModel relocateModel(Round current) {
-    SessionStart newStart = current.snapshot().start();
-    if (newStart == null || !newStart.isPositionless() || !newStart.isWatermarkInferred()) {
-      return current.model();
-    }
-    CopyModel relocated =
-        createModel(newStart, Math.min(inference.getEstimate(), current.context().head()));
-    model = relocated;
-    return relocated;
-  }
-
-  private @Nullable Problem findProblem(
-      long watermark, long head, DeviationJudge judge, LagMeter.Lag lag) {
-    if (watermark > head && !isWatermarkInferred()) {
+  private @Nullable Problem findProblem(Progress progress, @Nullable KeyState undecidable) {
+    if (progress.watermark() > progress.head()) {
       return new Problem(
           Reason.WATERMARK_AHEAD_OF_SOURCE,
-          "the copy claims position %d, but the source head is %d".formatted(watermark, head));
+          "the copy claims position %d, but the source head is %d"
+              .formatted(progress.watermark(), progress.head()));
     }
-    if (judge.getProblem() == null && !lag.isExact()) {
+    if (isTrimmedWithoutScope()) {
       return new Problem(
           Reason.HISTORY_UNAVAILABLE,
-          "the lag is unknown, because the source agent's history starts after position %d"
-              .formatted(source.getHistoryFloor()));
+          ("the source log was trimmed below position %d before an agent read it; set 'scope:"
+                  + " retained' on the source to audit the keys that the log still has")
+              .formatted(source.getFirstPosition()));
     }
-    return judge.getProblem();
-  }
-
-  private void reportRemainingMismatches(List<Narrowing.Mismatch> mismatches, long head) {
-    if (!mismatches.isEmpty()) {
-      tracker.observeUntrackedRange(
-          Math.min(mismatches.getFirst().range().position(), head),
-          Math.min(mismatches.getLast().range().getLastPosition(), head),
-          mismatches.stream().mapToLong(Narrowing.Mismatch::minDifferenceCount).sum());
+    if (undecidable != null) {
+      return describeUndecidable(undecidable);
     }
+    boolean hasPosition = progress.verifiedPosition() != Positions.NONE || differingCount == 0;
+    return hasPosition && progress.lag().millis() < 0
+        ? new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            "the lag is unknown, because the source agent's history starts after position %d"
+                .formatted(source.getHistoryFloor()))
+        : null;
   }
 
-  private void inferWatermark(StoredRecord record, boolean isChange) {
-    if (isWatermarkInferred()) {
-      inference.observeRecord(record, isChange);
-    }
+  private Problem describeUndecidable(KeyState state) {
+    byte[] bytes = source.findKeyBytes(state.getKey());
+    String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
+    return state.hasTrait(KeyState.Trait.BEFORE_HISTORY)
+        ? new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            ("%s cannot be checked until the copy reaches position %d, where the source agent's"
+                    + " history starts")
+                .formatted(key, source.getHistoryFloor()))
+        : new Problem(
+            Reason.UNDECODABLE_RECORD,
+            "%s at position %d cannot be checked: %s"
+                .formatted(
+                    key,
+                    state.position(),
+                    source.describeUndecodable(state.getKey(), policy.projection())));
   }
 
-  private long getWatermark(long storedWatermark) {
-    return isWatermarkInferred() ? inference.getWatermark() : storedWatermark;
-  }
-
-  private boolean isWatermarkInferred() {
-    return start != null && start.isWatermarkInferred();
-  }
-
-  private boolean isThisHistory(String historyId) {
-    return historyId.equals(source.getHistoryId());
-  }
-
-  private @Nullable String findKeyName(KeyId key) {
-    byte[] bytes = source.findKeyBytes(key);
-    return bytes == null ? null : KeyNames.formatKey(bytes);
-  }
-
-  private GapTracker createTracker() {
-    GapRules rules = new GapRules(policy.isWatermarkContiguous(), policy.gapTimeout());
-    return new GapTracker(trackerIdSupplier.getAsLong(), rules, limits, this::yieldLock);
-  }
-
-  /** Each key is judged from one state of the source, but different keys need not share it. */
+  /** Each key is evaluated from one state of the source, but different keys need not share it. */
   private void yieldLock() {
     if (lockYielder.getAsBoolean() && model != null && !model.isUsable()) {
       throw new CancellationException("the history was trimmed past the copy during the round");
     }
-  }
-
-  private static boolean isModelProven(Round round) {
-    return round.model().getDigests().computeRoot().equals(round.snapshot().root());
   }
 }

@@ -5,7 +5,6 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
-import dev.catchup.core.gap.Gap;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -31,17 +30,17 @@ final class CopyModel {
   private final boolean isPositionless;
   private final BucketDigests digests = new BucketDigests();
   private final ExpiryRule expiry;
-  private final ExpiredKeys expiredKeys = new ExpiredKeys();
+  private final OffloadedKeys offloadedKeys = new OffloadedKeys();
   private Map<KeyId, Deviation> deviations = new HashMap<>();
   private int peakDeviationCount;
   private long cursor;
   private long nextEntry;
 
-  /** The watermark and the end of the history at the last {@link #invalidateStableGaps}. */
+  /** The watermark and the end of the history at the last {@link #invalidateStableKeys}. */
   private long stableWatermark = Positions.MAX;
 
   private long stableEndEntry;
-  private boolean hasStableGap;
+  private boolean hasStableKey;
 
   /**
    * Models a copy that is exact as of {@code position}, or as of the floor if that is higher.
@@ -67,6 +66,14 @@ final class CopyModel {
   /** Returns false once the history no longer reaches back to the cursor. */
   boolean isUsable() {
     return cursor >= source.getHistoryFloor();
+  }
+
+  long getCursor() {
+    return cursor;
+  }
+
+  long getOffloadedCount() {
+    return offloadedKeys.getSize();
   }
 
   BucketDigests getDigests() {
@@ -124,10 +131,10 @@ final class CopyModel {
     setHeldVersion(deviation, version.position(), version.fingerprint());
   }
 
-  /** Moves a deviation that is due to expiry off the heap, until either side changes its key. */
+  /** Moves a harmless deviation off the heap, until either side changes its key. */
   void offloadDeviation(Deviation deviation) {
     deviations.remove(deviation.key);
-    expiredKeys.addDeviation(deviation);
+    offloadedKeys.addDeviation(deviation);
   }
 
   /** Returns the deviation of a key, or a detached one that is correct as of the cursor. */
@@ -143,11 +150,12 @@ final class CopyModel {
   /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
   Deviation copyState(KeyId key) {
     Deviation state = getState(key);
-    Deviation copy = new Deviation(key, state.cursorVersion, isPositionless, expiry);
+    Deviation copy = createDeviation(key, state.cursorVersion);
     copy.setHeldVersion(state.heldPosition, state.heldFingerprint);
     // The held version may have left the history since the model found where it ends.
     if (findValidUntil(copy, true) == Positions.NONE) {
       copy.validUntil = Math.min(state.validUntil, cursor);
+      copy.isWrittenVersion = state.isWrittenVersion;
     }
     return copy;
   }
@@ -186,29 +194,29 @@ final class CopyModel {
       yieldPoint.run();
       visitDeviation(deviation, visitor);
     }
-    expiredKeys.forEachKey(key -> visitDeviation(getState(key), visitor));
+    offloadedKeys.forEachKey(key -> visitDeviation(getState(key), visitor));
   }
 
-  void setStableGap(Deviation deviation, Gap gap) {
-    deviation.stableGap = gap;
-    hasStableGap = true;
+  void setStableState(Deviation deviation, KeyReporter.@Nullable SentState state) {
+    deviation.stableState = state;
+    hasStableKey |= state != null;
   }
 
-  /** Clears each {@code stableGap} that the source or the watermark may have changed. */
-  void invalidateStableGaps(long watermark) {
-    if (hasStableGap
+  /** Clears each {@code stableState} that the source or the watermark may have changed. */
+  void invalidateStableKeys(long watermark) {
+    if (hasStableKey
         && (watermark < stableWatermark
             || watermark < source.getHistoryFloor()
             || stableEndEntry < history.getFirstIndex()
             || history.getEndIndex() - stableEndEntry > deviations.size())) {
-      deviations.values().forEach(deviation -> deviation.stableGap = null);
-      hasStableGap = false;
+      deviations.values().forEach(deviation -> deviation.stableState = null);
+      hasStableKey = false;
     }
-    for (long entry = stableEndEntry; hasStableGap && entry < history.getEndIndex(); entry++) {
+    for (long entry = stableEndEntry; hasStableKey && entry < history.getEndIndex(); entry++) {
       Deviation deviation =
           deviations.get(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
       if (deviation != null) {
-        deviation.stableGap = null;
+        deviation.stableState = null;
       }
     }
     stableWatermark = watermark;
@@ -237,9 +245,13 @@ final class CopyModel {
   }
 
   private Deviation createState(KeyId key, SourceVersion cursorVersion) {
-    Deviation state = new Deviation(key, cursorVersion, isPositionless, expiry);
-    expiredKeys.restoreHeldVersion(state);
+    Deviation state = createDeviation(key, cursorVersion);
+    offloadedKeys.restoreHeldVersion(state);
     return state;
+  }
+
+  private Deviation createDeviation(KeyId key, SourceVersion version) {
+    return new Deviation(key, version, isPositionless, source.getFirstPosition() > 0, expiry);
   }
 
   private boolean hasEntryThrough(long position) {
@@ -255,7 +267,7 @@ final class CopyModel {
     Deviation deviation = deviations.get(key);
     if (deviation == null) {
       SourceVersion replaced = source.getReplacedVersion(entry, projection);
-      if (isHeld && !expiredKeys.containsKey(key)) {
+      if (isHeld && !offloadedKeys.containsKey(key)) {
         replaceRecord(
             key,
             replaced.position(),
@@ -265,7 +277,7 @@ final class CopyModel {
         return null;
       }
       deviation = createState(key, replaced);
-      expiredKeys.removeKey(key);
+      offloadedKeys.removeKey(key);
       deviations.put(key, deviation);
     }
     deviation.passVersion(version);
@@ -295,7 +307,7 @@ final class CopyModel {
   }
 
   private void setHeldVersion(Deviation deviation, long position, long fingerprint) {
-    expiredKeys.removeKey(deviation.key);
+    offloadedKeys.removeKey(deviation.key);
     replaceRecord(
         deviation.key, deviation.heldPosition, deviation.heldFingerprint, position, fingerprint);
     deviation.setHeldVersion(

@@ -1,7 +1,7 @@
 package dev.catchup.core.audit;
 
 import dev.catchup.core.digest.Fingerprints;
-import dev.catchup.core.gap.Gap;
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -18,6 +18,7 @@ final class Deviation {
 
   final KeyId key;
   private final boolean isPositionless;
+  private final boolean isLogTrimmed;
   private final ExpiryRule expiry;
   SourceVersion cursorVersion;
   long heldPosition;
@@ -35,14 +36,29 @@ final class Deviation {
   /** The oldest version that the search could reach; meaningful if nothing matched. */
   SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
 
-  /** The key's gap, while only a write on either side can change its evidence. */
-  @Nullable Gap stableGap;
+  /** The highest position at which an undecodable version that the search passed is valid. */
+  long undecodableUntil = Positions.NONE;
+
+  /** The key's last state, while only a write on either side can change it. */
+  KeyReporter.@Nullable SentState stableState;
+
+  /** The latest question whether compaction has removed an entry that the copy lacks. */
+  LogChecks.@Nullable Check logCheck;
+
+  /** Whether an answer has shown that it did. */
+  boolean isRemovedFromLog;
 
   /** {@code validUntil} accounts for the versions through this position; they may be trimmed. */
   private long searchedThrough = Positions.NONE;
 
   /** Creates the deviation of a copy that holds {@code version}. */
-  Deviation(KeyId key, SourceVersion version, boolean isPositionless, ExpiryRule expiry) {
+  Deviation(
+      KeyId key,
+      SourceVersion version,
+      boolean isPositionless,
+      boolean isLogTrimmed,
+      ExpiryRule expiry) {
+    this.isLogTrimmed = isLogTrimmed;
     this.expiry = expiry;
     this.key = key;
     this.isPositionless = isPositionless;
@@ -60,16 +76,30 @@ final class Deviation {
     return holdsVersion(cursorVersion.position(), cursorVersion.fingerprint());
   }
 
-  /** Returns whether the copy and the cursor's version differ only by the purge of a record. */
-  boolean isDueToExpiry() {
+  StoredRecord getHeldRecord() {
+    return heldFingerprint == Fingerprints.ABSENT
+        ? StoredRecord.createAbsent(key)
+        : new StoredRecord(key, heldPosition, heldFingerprint);
+  }
+
+  /** Returns whether {@code validUntil} only says that a trimmed log has no entry until then. */
+  boolean isAssumed() {
+    return isLogTrimmed && validUntil != Positions.NONE && !isWrittenVersion;
+  }
+
+  /** Returns whether the two differ only by an expiry, or by a key that a trimmed log lacks. */
+  boolean isEquivalentToCursorVersion() {
     return heldFingerprint != cursorVersion.fingerprint() && matchesContent(cursorVersion);
   }
 
   void setHeldVersion(long position, long fingerprint) {
-    stableGap = null;
+    stableState = null;
     if (fingerprint != heldFingerprint) {
       validUntil = Positions.NONE;
       searchedThrough = Positions.NONE;
+      undecodableUntil = Positions.NONE;
+      logCheck = null;
+      isRemovedFromLog = false;
     }
     heldPosition = position;
     heldFingerprint = fingerprint;
@@ -84,7 +114,7 @@ final class Deviation {
       searchedThrough = version.position();
     }
     cursorVersion = version;
-    stableGap = null;
+    stableState = null;
     isStated = false;
   }
 
@@ -103,7 +133,12 @@ final class Deviation {
         expiry.isTimeDependent(heldFingerprint)
             ? Math.min(validUntil, searchedThrough)
             : searchedThrough;
+    boolean hasPassedUndecodable = false;
     for (int stepCount = 0; !matchesContent(version); stepCount++) {
+      if (version.isUndecodable() && !hasPassedUndecodable) {
+        hasPassedUndecodable = true;
+        undecodableUntil = versionEnd;
+      }
       if (version.position() <= searchFloor || !source.hasPreviousVersion(version)) {
         finishWithoutMatch(source, projection, version, hasSkipped ? cursorVersion : latest);
         return;
@@ -125,7 +160,9 @@ final class Deviation {
   }
 
   private boolean matchesContent(SourceVersion version) {
-    return expiry.areEquivalent(heldFingerprint, version.fingerprint());
+    // The trimmed part of a log may have written anything.
+    return expiry.areEquivalent(heldFingerprint, version.fingerprint())
+        || (isLogTrimmed && !version.isWritten());
   }
 
   private void finishWithoutMatch(

@@ -3,8 +3,6 @@ package dev.catchup.core.audit;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.explain.RecordState;
-import dev.catchup.core.gap.GapTracker;
-import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.SourceShard;
@@ -17,22 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers for single keys from the state that the last round left. Changes nothing.
  *
- * @param provenModel null unless the last round was complete, and no other has opened since
+ * @param provenModel null unless the last round proved it, and no other has opened since
  * @param head of that round
  */
 record KeyInspector(
-    SourceShard source,
-    int projection,
-    GapTracker tracker,
-    @Nullable CopyModel provenModel,
-    long head) {
+    SourceShard source, int projection, @Nullable CopyModel provenModel, long head) {
 
   /** Decides whether the copy reflects the entry of {@code key} at {@code position}. */
   KeyInspection inspectKey(KeyId key, long position, long nowNanos) {
-    GapGroup gap = tracker.findGap(key, nowNanos).orElse(null);
-    if (gap != null) {
-      return new KeyInspection(RecordState.fromGapKind(gap.kind()), tracker.getId(), -1, gap, null);
-    }
     if (provenModel == null) {
       return createUnknown(
           Reason.UNVERIFIED,
@@ -44,9 +34,8 @@ record KeyInspector(
           "the last audit round is older than the source agent's history");
     }
     SourceVersion latest = source.getLatestVersion(key, projection);
-    if (latest.fingerprint() == Fingerprints.UNDECODABLE) {
-      return createUnknown(
-          Reason.UNDECODABLE_RECORD, "the source record does not fit the view's projection");
+    if (latest.isUndecodable()) {
+      return createUnknown(Reason.UNDECODABLE_RECORD, source.describeUndecodable(key, projection));
     }
     Deviation state = provenModel.copyState(key);
     if (state.validUntil == Positions.NONE) {
@@ -54,12 +43,17 @@ record KeyInspector(
           Reason.HISTORY_UNAVAILABLE,
           "the copy's version is older than the source agent's history");
     }
+    if (state.isAssumed() && !latest.isWritten()) {
+      return createUnknown(
+          Reason.HISTORY_UNAVAILABLE,
+          "the source log was trimmed below position %d, and has no later entry of the key"
+              .formatted(source.getFirstPosition()));
+    }
     // The position may come from another source agent, which has read further than this one.
     long validUntil = Math.min(state.validUntil, Math.max(head, latest.position()));
     return validUntil < position
-        ? new KeyInspection(
-            RecordState.BEHIND, tracker.getId(), measureLagMillis(validUntil, nowNanos), null, null)
-        : new KeyInspection(classifyCorrectKey(state, latest), tracker.getId(), -1, null, null);
+        ? new KeyInspection(RecordState.BEHIND, measureLagMillis(validUntil, nowNanos), null, null)
+        : new KeyInspection(classifyCorrectKey(state, latest), -1, null, null);
   }
 
   private RecordState classifyCorrectKey(Deviation state, SourceVersion latest) {

@@ -6,6 +6,7 @@ import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.round.CopyMessage.Answer;
+import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
 import java.util.ArrayDeque;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Corrects a model by descending through mismatched ranges, against one snapshot of the copy. */
 final class Narrowing {
@@ -31,18 +32,18 @@ final class Narrowing {
   private static final int MAX_QUERIED_KEY_COUNT = 256;
 
   private final CopyModel model;
-  private final Consumer<StoredRecord> statedRecordConsumer;
   private final Runnable yieldPoint;
   private final Deque<Mismatch> pendingMismatches = new ArrayDeque<>();
   private List<Mismatch> rootMismatches = List.of();
   private Query query = new Query(true, List.of(), List.of(), List.of());
   private long correctionCount;
+  private long rootCorrectionCount;
+  private long agreedCount;
+  private long maxAgreedCount;
 
-  /** Creates a narrowing; {@code statedRecordConsumer} gets each record that corrects the model. */
-  Narrowing(CopyModel model, Consumer<StoredRecord> statedRecordConsumer, Runnable yieldPoint) {
+  Narrowing(CopyModel model, Runnable yieldPoint) {
     this.yieldPoint = yieldPoint;
     this.model = model;
-    this.statedRecordConsumer = statedRecordConsumer;
   }
 
   /** Returns the number of keys for which the model was wrong. */
@@ -50,9 +51,20 @@ final class Narrowing {
     return correctionCount;
   }
 
-  /** Returns the mismatched buckets of the whole shard, in ascending order. */
-  List<Mismatch> getRootMismatches() {
-    return rootMismatches;
+  /** Returns the extent of the differences, unless the model has changed since it was measured. */
+  @Nullable Overflow findRemainingMismatches(long head) {
+    if (rootMismatches.isEmpty() || correctionCount != rootCorrectionCount) {
+      return null;
+    }
+    return new Overflow(
+        Math.min(rootMismatches.getFirst().range().position(), head),
+        Math.min(rootMismatches.getLast().range().getLastPosition(), head),
+        rootMismatches.stream().mapToLong(Mismatch::minDifferenceCount).sum());
+  }
+
+  /** Returns how many of the copy's records were seen to be as the model has them. */
+  long getAgreedCount() {
+    return maxAgreedCount;
   }
 
   /** Chooses what to ask next, deepest ranges first. */
@@ -70,7 +82,8 @@ final class Narrowing {
         remainingBudget -= RecordRange.BUCKET_COUNT;
       }
     }
-    // If the round ends before the roots match, only what the copy has stated can be a finding.
+    // If the round ends before the roots match, the copy agent discards the states of wrong
+    // guesses.
     List<KeyId> keys =
         model.getDeviations().stream()
             .filter(deviation -> !deviation.isStated)
@@ -98,7 +111,9 @@ final class Narrowing {
           model.getDigests().copyWidened(answer.digests().getFirst().getRange().positionBits());
       BucketDigests found =
           answer.digests().getFirst().copyWidened(expected.getRange().positionBits());
+      agreedCount = 0; // A new descent counts the same records again.
       rootMismatches = findMismatches(expected, found);
+      rootCorrectionCount = correctionCount;
       pendingMismatches.addAll(rootMismatches);
     }
     for (int index = summary.getDigests().size() - 1; index >= 0; index--) {
@@ -106,14 +121,16 @@ final class Narrowing {
           .reversed()
           .forEach(pendingMismatches::push);
     }
+    maxAgreedCount = Math.max(maxAgreedCount, agreedCount);
   }
 
   private void applyRecords(List<StoredRecord> found, Map<KeyId, StoredRecord> expected) {
     for (StoredRecord record : found) {
       yieldPoint.run();
-      if (!record.equals(expected.remove(record.key())) && model.setHeldRecord(record, true)) {
+      if (record.equals(expected.remove(record.key()))) {
+        agreedCount++;
+      } else if (model.setHeldRecord(record, true)) {
         correctionCount++;
-        statedRecordConsumer.accept(record);
       }
     }
     // The copy may hold these keys under another position; that range then mismatches too.
@@ -124,12 +141,14 @@ final class Narrowing {
     }
   }
 
-  private static List<Mismatch> findMismatches(BucketDigests expected, BucketDigests found) {
+  private List<Mismatch> findMismatches(BucketDigests expected, BucketDigests found) {
     List<Mismatch> mismatches = new ArrayList<>();
     for (int index = 0; index < RecordRange.BUCKET_COUNT; index++) {
       Digest left = expected.getDigest(index);
       Digest right = found.getDigest(index);
-      if (!left.equals(right)) {
+      if (left.equals(right)) {
+        agreedCount += left.count();
+      } else {
         mismatches.add(
             new Mismatch(
                 expected.getRange().getBucket(index),

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param head read after the snapshot arrived; every entry through it is in the source shard
  * @param headTimeMillis the wall clock at that read
- * @param snapshotNanos when the snapshot was taken, by its stated age; used for lag only
+ * @param snapshotNanos when the snapshot was taken, by its stated age
  * @param arrivalNanos when the snapshot arrived
  * @param compactionAge the age from which the source may drop an overwritten entry; null if never
  */

@@ -4,19 +4,18 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The declarations by which one view is judged.
+ * The declarations by which the keys of one view are evaluated.
  *
  * @param projection the index of the view's projection in the source shard
- * @param isWatermarkContiguous the copy promises that nothing at or below its watermark is in
- *     flight
  * @param ttlClockTolerance how long before its expiry a record may be purged; null without a TTL
+ * @param isScopeRetained whether the operator limits the audit to what a trimmed log still has
  */
 public record ViewPolicy(
     int projection,
-    boolean isWatermarkContiguous,
     Duration gapTimeout,
-    @Nullable Duration ttlClockTolerance) {
-  public ViewPolicy(int projection, boolean isWatermarkContiguous, Duration gapTimeout) {
-    this(projection, isWatermarkContiguous, gapTimeout, null);
+    @Nullable Duration ttlClockTolerance,
+    boolean isScopeRetained) {
+  public ViewPolicy(int projection, Duration gapTimeout) {
+    this(projection, gapTimeout, null, false);
   }
 }

@@ -10,7 +10,6 @@ import java.lang.foreign.MemorySegment;
 
 /** Reads what {@link CheckpointOutput} wrote, and limits allocations to the size of the input. */
 public final class CheckpointInput extends DataInputStream {
-  private final byte[] block = new byte[CheckpointOutput.BLOCK_BYTE_COUNT];
   private long unallocatedByteCount;
 
   public CheckpointInput(InputStream stream, long byteCount) {
@@ -42,6 +41,7 @@ public final class CheckpointInput extends DataInputStream {
 
   /** Fills {@code segment}. */
   public void readSegment(MemorySegment segment) throws IOException {
+    byte[] block = new byte[Math.clamp(segment.byteSize(), 1, CheckpointOutput.BLOCK_BYTE_COUNT)];
     for (long offset = 0; offset < segment.byteSize(); offset += block.length) {
       int length = (int) Math.min(block.length, segment.byteSize() - offset);
       readFully(block, 0, length);

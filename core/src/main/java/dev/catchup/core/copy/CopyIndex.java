@@ -26,9 +26,15 @@ import java.util.Map;
  * update per changed key and round, however often the key is written.
  */
 public final class CopyIndex {
-  /** Receives the net change of one key between two snapshots. */
+  /** Receives each key that was written between two snapshots, even if it ends as it began. */
   interface ChangeConsumer {
-    void acceptChange(long keyHigh, long keyLow, long oldPosition, long position, long fingerprint);
+    void acceptChange(
+        long keyHigh,
+        long keyLow,
+        long oldPosition,
+        long oldFingerprint,
+        long position,
+        long fingerprint);
   }
 
   /** The position shifted left; the low bit is set while the key is in the undo log. */
@@ -207,8 +213,8 @@ public final class CopyIndex {
       settleSlot(slot);
       if (position != oldPosition || fingerprint != oldFingerprint) {
         digests.replaceRecord(high, low, oldPosition, oldFingerprint, position, fingerprint);
-        consumer.acceptChange(high, low, oldPosition, position, fingerprint);
       }
+      consumer.acceptChange(high, low, oldPosition, oldFingerprint, position, fingerprint);
     }
     undoLog.clear();
     if (!hasSnapshot) {

@@ -1,18 +1,24 @@
 package dev.catchup.core.copy;
 
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.BucketDigests;
-import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
-import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.GapTable;
+import dev.catchup.core.gap.StoreRead;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.PositionList;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -21,23 +27,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The copy's side of the audit rounds of one view-shard. Not thread-safe.
  *
- * <p>A round that does not end in {@link #acceptJudgement} makes the next one start a new session.
+ * <p>A round that does not end in {@link #acceptEvaluation} makes the next one start a new session,
+ * and so does another gap table.
  */
 public final class CopySession {
+  /** The last snapshot, and the table that it was taken for. */
+  private record Round(GapTable table, StoreRead read) {}
+
   private final CopyIndex index;
   private final long instanceId;
   private long sequence;
-  private boolean isJudged;
+  private @Nullable Round round;
+  private boolean isEvaluated;
   private boolean isPositionless;
   private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
-  private long inferredWatermark = Positions.BEFORE_FIRST;
-  private String historyId = "";
   private long historyFloor = Positions.BEFORE_FIRST;
 
   /** Creates a session; {@code instanceId} must differ from that of any earlier one. */
@@ -56,7 +66,6 @@ public final class CopySession {
   }
 
   public void setWatermark(long position) {
-    isJudged &= !isWatermarkInferred();
     storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
   }
 
@@ -72,51 +81,49 @@ public final class CopySession {
     hasUnreadableRows = true;
   }
 
-  /** Returns whether the next round starts a new session. */
-  public boolean isStarting() {
-    return !isJudged || !index.hasSnapshot() || isPositionless != index.isPositionless();
-  }
-
   /** Makes the next round start a new session, as one with another source agent must. */
   public void endSession() {
-    isJudged = false;
+    isEvaluated = false;
   }
 
-  /** Opens a round. The index must be at a state that is at least as new as the watermark. */
-  public Snapshot takeSnapshot(@Nullable KnownGaps knownGaps) {
-    long watermark = isWatermarkInferred() ? inferredWatermark : storedWatermark;
-    PositionList frontier = new PositionList();
-    List<StoredRecord> overrides = new ArrayList<>();
+  /**
+   * Opens a round. The index must be at a state that is at least as new as the watermark.
+   *
+   * @param readStartNanos when the read of the store began that brought it to that state
+   */
+  public Snapshot takeSnapshot(GapTable table, long readStartNanos, long nowNanos) {
+    boolean hasStoredWatermark = storedWatermark != Positions.NONE;
+    boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
+    boolean isStarting =
+        !isEvaluated
+            || !hasSeenEveryWrite
+            || isPositionless != index.isPositionless()
+            || (round != null && round.read().hasStoredWatermark() != hasStoredWatermark);
+    round =
+        new Round(
+            table, new StoreRead(readStartNanos, nowNanos, hasStoredWatermark, hasUnreadableRows));
+    isEvaluated = false;
+    isPositionless = index.isPositionless();
+    ChangeCollector changes = new ChangeCollector(table, isStarting, hasStoredWatermark);
+    index.takeSnapshot(changes);
     SessionStart start = null;
-    if (isStarting()) {
-      isPositionless = index.isPositionless();
+    if (isStarting) {
       start =
-          new SessionStart(
-              instanceId, isWatermarkInferred(), historyId, isPositionless, hasUnreadableRows);
-      index.takeSnapshot((high, low, oldPosition, position, fingerprint) -> {});
-      if (!isWatermarkInferred() && index.getPositionBound() > watermark) {
-        index.scanSnapshot(new FrontierCollector(watermark, frontier));
+          new SessionStart(instanceId, !hasStoredWatermark, table.getHistoryId(), isPositionless);
+      table.beginSession(!hasSeenEveryWrite);
+      if (hasStoredWatermark && index.getPositionBound() > storedWatermark) {
+        index.scanSnapshot(new FrontierCollector(storedWatermark, changes.frontier));
       }
-    } else {
-      index.takeSnapshot(
-          (high, low, oldPosition, position, fingerprint) -> {
-            if (isOrdinaryWrite(oldPosition, position, fingerprint)) {
-              frontier.addPosition(position);
-            } else {
-              overrides.add(new StoredRecord(new KeyId(high, low), position, fingerprint));
-            }
-          });
     }
-    isJudged = false;
-    frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
+    changes.frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
     return new Snapshot(
         ++sequence,
         start,
-        watermark,
-        frontier,
-        overrides,
+        hasStoredWatermark ? storedWatermark : table.getWatermark(),
+        changes.frontier,
+        changes.overrides,
         index.getDigests().computeRoot(),
-        knownGaps);
+        table.createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values())));
   }
 
   /** Returns empty if the snapshot of this round is no longer pinned. */
@@ -136,27 +143,29 @@ public final class CopySession {
         new Answer(++sequence, digests, List.copyOf(records.values()), recordBudget));
   }
 
-  public void acceptJudgement(Judgement judgement) {
-    if (index.hasSnapshot()) {
-      index.adoptPositions(judgement.adoptions());
-      isJudged = true;
+  /**
+   * Ends the round by advancing {@code table}.
+   *
+   * @param hasViewMatched whether a record of another shard of the same store has matched
+   * @return empty if the round was opened for another table, or its states cannot be checked
+   */
+  public Optional<AuditResult> acceptEvaluation(
+      GapTable table, Evaluation evaluation, GapPolicy policy, boolean hasViewMatched) {
+    KeyReport keys = evaluation.keys();
+    if (round == null
+        || !round.table().equals(table)
+        || !(keys.isProven() || index.hasSnapshot())) {
+      return Optional.empty();
     }
-    historyFloor = judgement.historyFloor();
-    historyId = judgement.result().historyId();
-    inferredWatermark = judgement.result().watermark();
-  }
-
-  /** Returns empty if the copy stores its watermark, or no round has been judged. */
-  public Optional<InferredWatermark> findInferredWatermark() {
-    return isWatermarkInferred() && !historyId.isEmpty()
-        ? Optional.of(new InferredWatermark(historyId, inferredWatermark))
-        : Optional.empty();
-  }
-
-  /** Continues from the watermark of an earlier process. Must precede the first round. */
-  public void restoreInferredWatermark(InferredWatermark watermark) {
-    historyId = watermark.historyId();
-    inferredWatermark = watermark.position();
+    Predicate<KeyState> isHeld = keys.isProven() ? _ -> true : createSnapshotCheck(keys.states());
+    AuditResult result =
+        table.applyEvaluation(evaluation, isHeld, round.read(), policy, hasViewMatched);
+    if (index.hasSnapshot()) {
+      index.adoptPositions(evaluation.adoptions());
+      isEvaluated = true;
+    }
+    historyFloor = evaluation.historyFloor();
+    return Optional.of(result);
   }
 
   /** Writes what the store's reader has delivered: the rows and the stored watermark. */
@@ -171,15 +180,52 @@ public final class CopySession {
     index.readCheckpoint(input);
   }
 
-  /** Returns whether the source can tell the key and the content from the position alone. */
-  private boolean isOrdinaryWrite(long oldPosition, long position, long fingerprint) {
-    return fingerprint != Fingerprints.ABSENT
-        && position > Math.max(oldPosition, historyFloor)
-        && !isWatermarkInferred();
+  /** While the roots differ, the source only guesses what the copy holds. */
+  private Predicate<KeyState> createSnapshotCheck(List<KeyState> states) {
+    Map<KeyId, StoredRecord> records =
+        index.findSnapshotRecords(states.stream().map(KeyState::getKey).toList());
+    return state -> {
+      StoredRecord record = records.get(state.getKey());
+      return record != null && record.fingerprint() == state.held().fingerprint();
+    };
   }
 
-  private boolean isWatermarkInferred() {
-    return storedWatermark == Positions.NONE;
+  /** Describes the writes since the last snapshot to the source, and to the gap table. */
+  private final class ChangeCollector implements CopyIndex.ChangeConsumer {
+    final PositionList frontier = new PositionList();
+    final List<StoredRecord> overrides = new ArrayList<>();
+    private final GapTable table;
+    private final boolean isStarting;
+    private final boolean hasStoredWatermark;
+
+    ChangeCollector(GapTable table, boolean isStarting, boolean hasStoredWatermark) {
+      this.table = table;
+      this.isStarting = isStarting;
+      this.hasStoredWatermark = hasStoredWatermark;
+    }
+
+    @Override
+    public void acceptChange(
+        long keyHigh,
+        long keyLow,
+        long oldPosition,
+        long oldFingerprint,
+        long position,
+        long fingerprint) {
+      boolean isRemoval = fingerprint == ABSENT && oldFingerprint != ABSENT;
+      table.markWritten(keyHigh, keyLow, isRemoval && !hasStoredWatermark);
+      if (isStarting || (position == oldPosition && fingerprint == oldFingerprint)) {
+        return;
+      }
+      // The source can tell the key and the content of an ordinary write from its position alone.
+      if (hasStoredWatermark
+          && fingerprint != ABSENT
+          && position > Math.max(oldPosition, historyFloor)) {
+        frontier.addPosition(position);
+      } else {
+        overrides.add(new StoredRecord(new KeyId(keyHigh, keyLow), position, fingerprint));
+      }
+    }
   }
 
   private record FrontierCollector(long watermark, PositionList frontier) implements RecordVisitor {

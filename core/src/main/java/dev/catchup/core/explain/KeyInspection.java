@@ -5,21 +5,21 @@ import dev.catchup.core.report.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an audit session knows of one key.
+ * What the two agents of a view-shard know of one key.
  *
  * @param lagMillis if {@code state} is BEHIND, the age of the oldest write that the copy lacks;
  *     otherwise -1
- * @param gap the key's gap, as a group of one
+ * @param gap from the copy agent's gap table, as a group of one
  * @param problem set if and only if {@code state} is UNKNOWN
  */
 public record KeyInspection(
-    RecordState state,
-    long trackerId,
-    long lagMillis,
-    @Nullable GapGroup gap,
-    @Nullable Problem problem) {
+    RecordState state, long lagMillis, @Nullable GapGroup gap, @Nullable Problem problem) {
+
+  public KeyInspection withGap(@Nullable GapGroup newGap) {
+    return new KeyInspection(state, lagMillis, newGap, problem);
+  }
 
   public static KeyInspection createUnknown(Problem problem) {
-    return new KeyInspection(RecordState.UNKNOWN, 0, -1, null, problem);
+    return new KeyInspection(RecordState.UNKNOWN, -1, null, problem);
   }
 }

@@ -1,6 +1,8 @@
 package dev.catchup.core.explain;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Finding;
@@ -32,7 +34,8 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
       GapGroup group = gap == null || finding.group().recordCount() == 1 ? finding.group() : gap;
       return ViewAnswer.createMissing(finding, group.firstKey());
     }
-    if (gap != null) {
+    // For an undecidable key, the source agent knows the cause.
+    if (gap != null && gap.status() != GapStatus.UNDECIDABLE) {
       return judgeUncommittedGap(gap);
     }
     if (!verdict.canProveKeys()) {
@@ -48,16 +51,23 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
         .filter(
             finding ->
                 (key != null && finding.group().firstKey().id().equals(key.getId()))
-                    || (gap != null && gap.isConfirmed() && gap.id() == finding.group().id()))
+                    || (gap != null && gap.id() == finding.group().id()))
         .findFirst();
   }
 
   private static ViewAnswer judgeUncommittedGap(GapGroup gap) {
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
-    if (isMissedWrite && !gap.isConfirmed() && gap.ageMillis() <= Verdict.GAP_GRACE_MILLIS) {
+    if (isMissedWrite
+        && gap.status() == GapStatus.UNCONFIRMED
+        && gap.ageMillis() <= GapSummary.GRACE_MILLIS) {
       return ViewAnswer.createBehind(gap.ageMillis());
     }
-    Problem problem = new Problem(Reason.GAP_UNCONFIRMED, "the gap is not yet a finding");
+    Problem problem =
+        gap.status() == GapStatus.OVERDUE
+            ? new Problem(
+                Reason.RECORD_OVERDUE,
+                "the copy has no watermark, so the record may be late or lost")
+            : new Problem(Reason.GAP_UNCONFIRMED, "the gap is not yet a finding");
     return new ViewAnswer(
         RecordState.fromGapKind(gap.kind()),
         Status.UNKNOWN,
@@ -72,19 +82,13 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     if (inspection.problem() != null) {
       return ViewAnswer.createUnknown(inspection.problem(), -1);
     }
+    if (inspection.gap() != null) {
+      return ViewAnswer.createUnknown(
+          new Problem(Reason.HISTORY_UNAVAILABLE, "the source agent lacks a version of the key"),
+          -1);
+    }
     if (inspection.state() == RecordState.BEHIND) {
       return ViewAnswer.createBehind(inspection.lagMillis());
-    }
-    // Only the tracker that a range came from can tell which keys in the range belong to it.
-    for (Finding finding : verdict.findings()) {
-      GapGroup range = finding.group();
-      if (finding.round().trackerId() != inspection.trackerId()
-          && range.fromPosition() <= Math.max(record.position(), record.latestPosition())
-          && record.position() <= range.toPosition()) {
-        Problem problem =
-            new Problem(Reason.UNVERIFIED, "a finding of another source agent covers the position");
-        return ViewAnswer.createUnknown(problem, -1).withFinding(finding);
-      }
     }
     return ViewAnswer.createCorrect(inspection.state());
   }

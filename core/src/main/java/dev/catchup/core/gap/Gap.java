@@ -1,80 +1,53 @@
 package dev.catchup.core.gap;
 
-import dev.catchup.spi.Positions;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 
-/** One key that a tracker follows from round to round. Opaque outside this package. */
-public final class Gap {
-  /** The latest evidence; frozen once the gap is confirmed, so that its position is stable. */
-  GapEvidence evidence;
-
-  long validUntil;
-  long searchedPosition;
-  long firstSeenNanos;
-  long lastSeenRound;
-  final long firstSeenRound;
-
-  /** The rounds that showed the gap, rather than presumed it. */
-  long readCount;
-
-  /** Whether the previous complete round found the key correct at this gap's position. */
-  final boolean wasVerified;
-
-  /** The watermark of the round that first showed the gap. */
-  final long firstWatermark;
-
-  /** Whether an earlier tracker saw the entry at this gap's position applied. */
-  boolean wasApplied;
-
-  /** Whether the gap appeared with a scan that omitted damaged rows. */
-  boolean isAfterDamagedScan;
-
-  /** Whether the gap appeared with a fall of the watermark, so that its entry may be in flight. */
-  boolean isAfterRewind;
-
-  boolean isConfirmed;
-
-  /** Meaningful once the gap is confirmed. */
-  long groupId;
-
-  Gap(GapEvidence evidence, long round, long watermark, long firstSeenNanos, boolean wasVerified) {
-    this.evidence = evidence;
-    this.firstSeenNanos = firstSeenNanos;
-    this.wasVerified = wasVerified;
-    validUntil = evidence.validUntil();
-    searchedPosition = evidence.searchedPosition();
-    firstWatermark = watermark;
-    readCount = evidence.isPresumed() ? 0 : 1;
-    firstSeenRound = round;
-    lastSeenRound = round;
+/**
+ * A key that was read incorrect. Its kind and position no longer change once it has a group.
+ *
+ * @param validUntil as of the last incorrect read
+ * @param fingerprint of the record that this read found
+ * @param isOlderVersion that record was once seen to be an older version, which the history may
+ *     have dropped since
+ * @param groupId {@link GapGroup#NO_ID} until the gap is confirmed
+ */
+record Gap(
+    Stage stage,
+    GapKind kind,
+    long position,
+    long validUntil,
+    long fingerprint,
+    boolean isOlderVersion,
+    long ageNanos,
+    long groupId) {
+  /** How far a gap is from being a finding. The order is part of the stored format. */
+  enum Stage {
+    /** Compaction may still turn out to excuse it. */
+    PROVISIONAL,
+    /** It comes from a file or a backup, and has not been read since. */
+    RESTORED,
+    /** The next incorrect read may confirm it. */
+    OPEN,
+    CONFIRMED
   }
 
-  long getPosition() {
-    return evidence.position();
+  boolean hasGroup() {
+    return groupId != GapGroup.NO_ID;
   }
 
-  TrackedKey toTrackedKey() {
-    return new TrackedKey(evidence, isConfirmed, groupId);
+  Gap withStage(Stage newStage) {
+    return new Gap(
+        newStage, kind, position, validUntil, fingerprint, isOlderVersion, ageNanos, groupId);
   }
 
-  /** Takes over the evidence of a later round in which the key has not moved forward. */
-  void updateEvidence(GapEvidence later) {
-    readCount = later.isPresumed() ? 0 : readCount + 1;
-    if (isConfirmed) {
-      validUntil = later.validUntil();
-    } else {
-      evidence = later;
-    }
-    // A search without a match says nothing about the versions below its position.
-    boolean coversPosition =
-        later.position() <= getPosition()
-            || (later.validUntil() != Positions.NONE && later.validUntil() < getPosition());
-    if (coversPosition && later.foundFingerprint() == evidence.foundFingerprint()) {
-      searchedPosition = later.searchedPosition();
-    }
+  Gap withGroupId(long newGroupId) {
+    return new Gap(
+        stage, kind, position, validUntil, fingerprint, isOlderVersion, ageNanos, newGroupId);
   }
 
-  void confirm(long newGroupId) {
-    isConfirmed = true;
-    groupId = newGroupId;
+  Gap withPosition(long newPosition, long newValidUntil) {
+    return new Gap(
+        stage, kind, newPosition, newValidUntil, fingerprint, isOlderVersion, ageNanos, groupId);
   }
 }

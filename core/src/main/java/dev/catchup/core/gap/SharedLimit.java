@@ -5,6 +5,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Bounds a count over all view-shards of an agent. Each has a guaranteed allowance, so a flood that
  * exhausts the shared part cannot hide a lone fault elsewhere. Thread-safe.
+ *
+ * <p>Nothing is reserved in advance, so rounds that run at the same time can together exceed the
+ * limit by what each of them adds.
  */
 public final class SharedLimit {
   private final long guaranteedCount;
@@ -15,25 +18,20 @@ public final class SharedLimit {
     availableCount = new AtomicLong(sharedCount);
   }
 
-  /** The part of the limit that one view-shard holds. Not thread-safe. */
-  final class Share {
+  /** The part of the limit that one view-shard uses. Not thread-safe. */
+  public final class Share {
     private long heldCount;
 
-    /** Raises the allowance toward {@code count}, as far as the limit permits, and returns it. */
-    long requestAllowance(long count) {
-      long missing = count - guaranteedCount - heldCount;
-      if (missing > 0) {
-        heldCount += Math.min(missing, availableCount.getAndUpdate(n -> Math.max(0, n - missing)));
-      }
-      return guaranteedCount + heldCount;
+    /** Returns the count that the view-shard may reach now. */
+    public long getAllowance() {
+      return guaranteedCount + heldCount + Math.max(0, availableCount.get());
     }
 
-    /** Returns to the limit what is held beyond {@code count}. */
-    void reduceAllowance(long count) {
-      long surplus = heldCount - Math.max(0, count - guaranteedCount);
-      if (surplus > 0) {
-        heldCount -= surplus;
-        availableCount.addAndGet(surplus);
+    public void setUsedCount(long count) {
+      long newHeldCount = Math.max(0, count - guaranteedCount);
+      if (newHeldCount != heldCount) {
+        availableCount.addAndGet(heldCount - newHeldCount);
+        heldCount = newHeldCount;
       }
     }
   }

@@ -1,8 +1,80 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.Positions;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One gap of a tracker.
+ * One row of the gap table.
  *
- * @param groupId meaningful if {@code isConfirmed}
+ * @param state the last one that a source agent reported
+ * @param isStateCurrent whether {@code state} is of this session, and of the record now stored
+ * @param gap null for a key that is only undecidable, excused by compaction, or not yet evaluated
  */
-public record TrackedKey(GapEvidence evidence, boolean isConfirmed, long groupId) {}
+record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, KeyFacts facts) {
+  /** Returns whether the source would not report a change of the state without being asked. */
+  boolean needsState() {
+    return !isStateCurrent || state.type() == KeyState.Type.CORRECT;
+  }
+
+  /** Returns the position through which the key is known to be correct now. */
+  long getValidUntil() {
+    return isStateCurrent ? state.validUntil() : Positions.NONE;
+  }
+
+  long getGroupId() {
+    return gap == null ? GapGroup.NO_ID : gap.groupId();
+  }
+
+  TrackedKey withGap(@Nullable Gap newGap) {
+    return new TrackedKey(state, isStateCurrent, newGap, facts);
+  }
+
+  /** Returns the row of a key whose state must be requested again. */
+  TrackedKey invalidateState(KeyFacts newFacts) {
+    return new TrackedKey(state, false, gap, newFacts);
+  }
+
+  /** Returns the key as a group of one, or null if it is only late or not yet evaluated. */
+  @Nullable GapGroup describeKey(GapRule rule, boolean hasStoredWatermark) {
+    GapStatus status = findStatus(rule, hasStoredWatermark);
+    if (status == null) {
+      return null;
+    }
+    long foundPosition = state.held().position() < 0 ? Positions.NONE : state.held().position();
+    GapKey key =
+        new GapKey(
+            state.getKey(),
+            null,
+            gap == null ? state.kind() : gap.kind(),
+            gap == null ? state.position() : gap.position(),
+            foundPosition);
+    // An assumed or outdated validUntil must not place a gap's key above its own position.
+    long validUntil = gap == null ? getValidUntil() : Math.min(getValidUntil(), gap.position() - 1);
+    long ageMillis = gap == null ? 0 : Math.max(0, TimeUnit.NANOSECONDS.toMillis(gap.ageNanos()));
+    return GapGroup.createForKey(
+        getGroupId(), status, key, Math.max(validUntil, Positions.NONE), ageMillis);
+  }
+
+  private @Nullable GapStatus findStatus(GapRule rule, boolean hasStoredWatermark) {
+    if (gap != null && gap.hasGroup()) {
+      return gap.stage() == Gap.Stage.CONFIRMED ? GapStatus.CONFIRMED : GapStatus.UNCONFIRMED;
+    }
+    if (state.type() == KeyState.Type.UNDECIDABLE) {
+      return !hasStoredWatermark && state.hasTrait(KeyState.Trait.BEFORE_HISTORY)
+          ? GapStatus.OVERDUE
+          : GapStatus.UNDECIDABLE;
+    }
+    if (gap == null) {
+      return null;
+    }
+    if (rule.isClaimed(gap, facts)) {
+      return GapStatus.UNCONFIRMED;
+    }
+    return rule.hasTimedOut(gap) ? GapStatus.OVERDUE : null;
+  }
+}

@@ -108,6 +108,13 @@ public final class KeyTable {
     return slot;
   }
 
+  /** Grows the table at once. Keys that arrive in order would pile up while it grows in steps. */
+  public void reserveCapacity(long keyCount) {
+    if (keyCount > capacity * MAX_LOAD) {
+      resize((long) (keyCount / MAX_LOAD) + 1);
+    }
+  }
+
   /** Removes a key, and closes the hole so that no probe sequence is broken. */
   public void removeSlot(long slot) {
     long hole = slot;

@@ -1,89 +1,60 @@
 package dev.catchup.core.report;
 
-import dev.catchup.spi.Positions;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gaps of one kind in one view-shard: a single key, or a range of positions with a count.
+ * Keys of one kind and status in one view-shard: a single key, or a range with a count.
  *
- * <p>A confirmed group is what a finding records. Within one {@link AuditResult#trackerId} its
- * {@code id} is stable, and it is listed until each of its keys is correct through that key's
- * position, whatever the watermark does.
+ * <p>Keys get a group ID when they are confirmed. A finding records such a group. Each key stays in
+ * it until it is read correct through its own position, whatever the watermark does.
  *
+ * @param id {@link #NO_ID} if the keys were never confirmed
+ * @param addedCount how many keys have joined the group with this ID; it never falls
  * @param fromPosition the lowest position of a gap in the group
  * @param toPosition the highest, inclusive
  * @param validUntil the lowest position through which one of the keys is correct; {@code
  *     Positions.NONE} if one is correct at no known position
- * @param ageMillis when the evidence was read, the age of the oldest gap if {@code isConfirmed},
- *     and otherwise of the youngest
+ * @param ageMillis the age of the oldest gap. A gap stops ageing once it is confirmed
  * @param firstKey the key at {@code fromPosition}; the only one if {@code recordCount} is 1
- * @param searchedPosition no version of {@code firstKey} from its expected position through this
- *     one matches the found record; {@code Positions.NONE} if that is not known
  */
 public record GapGroup(
     long id,
-    GapKind kind,
+    long addedCount,
+    GapStatus status,
     long fromPosition,
     long toPosition,
     long recordCount,
     long validUntil,
     long ageMillis,
-    boolean isConfirmed,
-    GapKey firstKey,
-    long searchedPosition) {
-  /** Creates a group without a {@code searchedPosition}. */
-  public GapGroup(
-      long id,
-      GapKind kind,
-      long fromPosition,
-      long toPosition,
-      long recordCount,
-      long validUntil,
-      long ageMillis,
-      boolean isConfirmed,
-      GapKey firstKey) {
-    this(
+    GapKey firstKey) {
+  public static final long NO_ID = 0;
+
+  /** Returns a group of one key. */
+  public static GapGroup createForKey(
+      long id, GapStatus status, GapKey key, long validUntil, long ageMillis) {
+    long position = key.expectedPosition();
+    return new GapGroup(
+        id, id == NO_ID ? 0 : 1, status, position, position, 1, validUntil, ageMillis, key);
+  }
+
+  public GapKind kind() {
+    return firstKey.kind();
+  }
+
+  public boolean isConfirmed() {
+    return status == GapStatus.CONFIRMED;
+  }
+
+  public GapGroup withKeyName(@Nullable String name) {
+    return new GapGroup(
         id,
-        kind,
+        addedCount,
+        status,
         fromPosition,
         toPosition,
         recordCount,
         validUntil,
         ageMillis,
-        isConfirmed,
-        firstKey,
-        Positions.NONE);
-  }
-
-  /** Returns whether the positions alone do not tell which records belong to the group. */
-  public boolean isSparse() {
-    return recordCount != toPosition - fromPosition + 1;
-  }
-
-  public GapGroup withAge(long newAgeMillis) {
-    return copyWith(newAgeMillis, firstKey);
-  }
-
-  public GapGroup advanceAge(long elapsedNanos) {
-    return withAge(ageMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
-  }
-
-  public GapGroup withKeyName(@Nullable String name) {
-    return copyWith(ageMillis, firstKey.withName(name));
-  }
-
-  private GapGroup copyWith(long newAgeMillis, GapKey newFirstKey) {
-    return new GapGroup(
-        id,
-        kind,
-        fromPosition,
-        toPosition,
-        recordCount,
-        validUntil,
-        newAgeMillis,
-        isConfirmed,
-        newFirstKey,
-        searchedPosition);
+        firstKey.withName(name));
   }
 }

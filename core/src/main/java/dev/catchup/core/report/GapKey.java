@@ -10,21 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param expectedPosition the position of the entry that the copy should reflect
  * @param foundPosition the position that the stored record claims; {@code Positions.NONE} if the
  *     copy holds no record, or one without a position
- * @param foundFingerprint of the stored record; {@code Fingerprints.ABSENT} if there is none
  */
 public record GapKey(
-    KeyId id,
-    @Nullable String name,
-    GapKind kind,
-    long expectedPosition,
-    long foundPosition,
-    long foundFingerprint) {
+    KeyId id, @Nullable String name, GapKind kind, long expectedPosition, long foundPosition) {
   public GapKey withName(@Nullable String newName) {
-    return new GapKey(id, newName, kind, expectedPosition, foundPosition, foundFingerprint);
-  }
-
-  /** Returns whether the copy held a record with these values when the gap was seen. */
-  public boolean hasFoundRecord(long position, long fingerprint) {
-    return foundPosition == position && foundFingerprint == fingerprint;
+    return new GapKey(id, newName, kind, expectedPosition, foundPosition);
   }
 }

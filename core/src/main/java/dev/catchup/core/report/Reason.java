@@ -30,7 +30,18 @@ public enum Reason {
   GAP_UNCONFIRMED,
   SCRUB_OVERDUE,
   WATERMARK_AHEAD_OF_SOURCE,
+  /** A record has long been late in a copy that has no watermark. */
+  RECORD_OVERDUE,
   HISTORY_UNAVAILABLE,
   UNDECODABLE_RECORD,
-  UNVERIFIED
+  UNVERIFIED;
+
+  /** Returns whether the evidence still proves the keys that this reason is not about. */
+  public boolean concernsSingleKeys() {
+    return switch (this) {
+      case GAP_UNCONFIRMED, RECORD_OVERDUE, HISTORY_UNAVAILABLE, UNDECODABLE_RECORD, UNVERIFIED ->
+          true;
+      default -> false;
+    };
+  }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param storageCheckedAgeMillis every stored byte was verified at most this long ago, and {@code
  *     result} reflects that; -1 if never
  * @param scrubProblem set while the scrub is overdue; a finding takes precedence
+ * @param backup null if the monitor already has the latest one
  */
 public record ViewShardReport(
     String view,
@@ -24,4 +25,19 @@ public record ViewShardReport(
     @Nullable Problem failure,
     long failureAgeMillis,
     long storageCheckedAgeMillis,
-    @Nullable Problem scrubProblem) {}
+    @Nullable Problem scrubProblem,
+    @Nullable TableBackup backup) {
+  public ViewShardReport withoutBackup() {
+    return new ViewShardReport(
+        view,
+        shard,
+        result,
+        resultAgeMillis,
+        sourceAgent,
+        failure,
+        failureAgeMillis,
+        storageCheckedAgeMillis,
+        scrubProblem,
+        null);
+  }
+}

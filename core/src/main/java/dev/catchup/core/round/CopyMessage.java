@@ -3,7 +3,6 @@ package dev.catchup.core.round;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.StoredRecord;
-import dev.catchup.core.report.KnownGaps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public sealed interface CopyMessage {
       List<Long> frontier,
       List<StoredRecord> overrides,
       Digest root,
-      @Nullable KnownGaps knownGaps)
+      TableRequest request)
       implements CopyMessage {
     /** Bounds a message. Narrowing finds the records whose positions do not fit. */
     public static final int MAX_FRONTIER_SIZE = 1 << 22;
@@ -52,14 +51,10 @@ public sealed interface CopyMessage {
    *
    * @param instanceId distinguishes the sequences of a restarted copy agent
    * @param isWatermarkInferred the copy stores no watermark; the snapshot carries the last one that
-   *     a source agent inferred, in the history {@code historyId}
+   *     a source agent inferred
+   * @param historyId of the inferred watermark and of {@link TableRequest#verifiedPosition}
    * @param isPositionless no record claims a position, so the digests are computed without them
-   * @param hasUnreadableRows the last scan of the store omitted rows whose storage is damaged
    */
   record SessionStart(
-      long instanceId,
-      boolean isWatermarkInferred,
-      String historyId,
-      boolean isPositionless,
-      boolean hasUnreadableRows) {}
+      long instanceId, boolean isWatermarkInferred, String historyId, boolean isPositionless) {}
 }

@@ -2,21 +2,36 @@ package dev.catchup.core.round;
 
 import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.digest.StoredRecord;
-import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.spi.KeyId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A source agent's reply to a {@link CopyMessage}. */
 public sealed interface SourceMessage {
   /**
    * Ends the round.
    *
+   * @param problem what prevents a healthy status even without a gap
    * @param adoptions records with the right content, and the position that the source has for it
    * @param historyFloor the source cannot interpret a frontier position at or below this one
    */
-  record Judgement(AuditResult result, List<StoredRecord> adoptions, long historyFloor)
-      implements SourceMessage {}
+  record Evaluation(
+      Progress progress,
+      KeyReport keys,
+      @Nullable Problem problem,
+      List<StoredRecord> adoptions,
+      long historyFloor)
+      implements SourceMessage {
+    /** See {@link Progress.Lag#subtractDelay}. */
+    public Evaluation subtractDelay(long delayMillis) {
+      Progress corrected =
+          progress.withVerifiedPosition(
+              progress.verifiedPosition(), progress.lag().subtractDelay(delayMillis));
+      return new Evaluation(corrected, keys, problem, adoptions, historyFloor);
+    }
+  }
 
   /**
    * Asks for the next level of narrowing.
@@ -33,6 +48,6 @@ public sealed interface SourceMessage {
   /** The source no longer has the previous snapshot, and needs a new session. */
   record Restart() implements SourceMessage {}
 
-  /** The source cannot judge now, and has ignored the message. */
+  /** The source cannot evaluate the copy now, and has ignored the message. */
   record Refusal(Problem problem) implements SourceMessage {}
 }

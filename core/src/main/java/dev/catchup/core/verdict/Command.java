@@ -1,6 +1,8 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Round;
+import java.util.List;
 
 /** One change to the replicated state. */
 public sealed interface Command {
@@ -28,7 +30,10 @@ public sealed interface Command {
   /** States that the findings of a view-shard reflect a settled result. */
   record FinishRebuild(ViewShard viewShard) implements Command {}
 
-  /** Closes a finding on the evidence of {@code round}. */
-  record CloseFinding(ViewShard viewShard, long findingId, Resolution resolution, Round round)
+  /**
+   * Closes a finding on the evidence of {@code round}; the findings {@code heirIds} get its notes.
+   */
+  record CloseFinding(
+      ViewShard viewShard, long findingId, Resolution resolution, Round round, List<Long> heirIds)
       implements Command {}
 }

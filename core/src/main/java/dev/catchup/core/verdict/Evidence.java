@@ -25,8 +25,8 @@ record Evidence(
    * qualifies, because the commands of one result may span several batches.
    */
   boolean isAtLeastAsNewAs(FindingTable.Change change) {
-    return result.trackerId() == change.round().trackerId()
-        ? result.roundNumber() >= change.round().number()
+    return result.round().tableId() == change.round().tableId()
+        ? result.round().number() >= change.round().number()
         : earliestNanos - change.appliedNanos() > 0;
   }
 }

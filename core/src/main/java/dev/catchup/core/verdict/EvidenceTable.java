@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.Positions;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ final class EvidenceTable {
       new Observation(-1, 0, false, null, null, null, null);
 
   private final Map<ViewShard, Observation> observations = new HashMap<>();
+  private final Map<ViewShard, TableBackup> backups = new HashMap<>();
   private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
 
   /** Ignores a report that was requested before the one that the table holds. */
@@ -30,6 +34,9 @@ final class EvidenceTable {
     Observation previous = observations.getOrDefault(viewShard, NO_OBSERVATION);
     if (previous.epoch() == epoch && requestNanos - previous.requestNanos() < 0) {
       return;
+    }
+    if (report.backup() != null) {
+      backups.put(viewShard, report.backup());
     }
     AuditResult result = report.result();
     Evidence evidence =
@@ -74,6 +81,7 @@ final class EvidenceTable {
 
   void removeViewShard(ViewShard viewShard) {
     observations.remove(viewShard);
+    backups.remove(viewShard);
   }
 
   @Nullable Observation getObservation(ViewShard viewShard) {
@@ -86,6 +94,26 @@ final class EvidenceTable {
     return evidence != null && evidence.epoch() == assignment.epoch() ? evidence : null;
   }
 
+  /** Returns the backups of those of an agent's view-shards for which it has no result now. */
+  Map<ViewShard, TableBackup> listBackups(String agent, Map<ViewShard, Assignment> assignments) {
+    boolean hasCallFailed = getCallFailure(agent) != null;
+    Map<ViewShard, TableBackup> selected = new LinkedHashMap<>();
+    long byteCount = 0;
+    for (Map.Entry<ViewShard, Assignment> entry : assignments.entrySet()) {
+      ViewShard viewShard = entry.getKey();
+      TableBackup backup = backups.get(viewShard);
+      boolean isNeeded =
+          getOwnerEvidence(viewShard, entry.getValue()) != null
+              && (hasCallFailed
+                  || !observations.getOrDefault(viewShard, NO_OBSERVATION).hasResult());
+      if (backup != null && isNeeded && backup.fitsAfter(byteCount)) {
+        selected.put(viewShard, backup);
+        byteCount += backup.getBytes().length;
+      }
+    }
+    return selected;
+  }
+
   @Nullable Failure getCallFailure(String agent) {
     return callFailuresByAgent.get(agent);
   }
@@ -94,15 +122,11 @@ final class EvidenceTable {
     if (result.problem() != null) {
       return result.problem();
     }
-    if (result.watermark() > result.head()) {
-      return new Problem(
-          Reason.WATERMARK_AHEAD_OF_SOURCE,
-          "watermark " + result.watermark() + " exceeds the source head " + result.head());
-    }
-    if (result.verifiedPosition() == Positions.NONE) {
+    Progress progress = result.progress();
+    if (progress.verifiedPosition() == Positions.NONE) {
       return new Problem(Reason.UNVERIFIED, "no position of the copy can be proven correct");
     }
-    if (result.lagMillis() < 0) {
+    if (progress.lag().millis() < 0) {
       return new Problem(Reason.UNVERIFIED, "the lag of the copy cannot be determined");
     }
     return null;

@@ -1,6 +1,7 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Round;
 
 /**
  * A confirmed group of gaps, as committed to the monitors' quorum.

@@ -40,7 +40,7 @@ final class FindingPlanner {
   }
 
   void recordResult(ViewShard viewShard, AuditResult result) {
-    if (result.gaps().stream().anyMatch(GapGroup::isConfirmed)
+    if (result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed)
         || !replicated.get().getFindings().getOpenFindings(viewShard).isEmpty()
         || replicated.get().getRebuilds().isPending(viewShard)) {
       unreconciled.add(viewShard);
@@ -106,7 +106,7 @@ final class FindingPlanner {
     }
     List<Command> commands =
         new ArrayList<>(
-            FindingReconciler.reconcile(
+            FindingRule.planCommands(
                 viewShard,
                 evidence.result(),
                 replicated.get().getFindings().getOpenFindings(viewShard),
@@ -133,7 +133,7 @@ final class FindingPlanner {
   private boolean canFinishRebuild(ViewShard viewShard, Evidence evidence) {
     RebuildTable rebuilds = replicated.get().getRebuilds();
     return rebuilds.isPending(viewShard)
-        && evidence.result().isSettled()
+        && evidence.result().gaps().isSettled()
         && evidence.earliestNanos() - rebuilds.getStartNanos() > 0
         && inventoryReconciler.isInventoryEqual();
   }

@@ -1,14 +1,17 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.report.Round;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated open findings, and a bounded history of the closed ones. */
@@ -56,6 +59,11 @@ final class FindingTable {
     }
     if (findings.isEmpty()) {
       openFindings.remove(command.viewShard());
+    }
+    for (long heirId : command.heirIds()) {
+      if (findings.containsKey(heirId)) {
+        inheritNotes(heirId, getAnnotation(finding.id()).notes());
+      }
     }
     appendToHistory(new ClosedFinding(finding, command.resolution(), timeMillis));
     lastChanges.put(command.viewShard(), new Change(command.round(), nowNanos));
@@ -125,6 +133,18 @@ final class FindingTable {
 
   private @Nullable Finding findOpenFinding(ViewShard viewShard, long findingId) {
     return openFindings.getOrDefault(viewShard, Collections.emptySortedMap()).get(findingId);
+  }
+
+  private void inheritNotes(long findingId, List<Annotation.Note> notes) {
+    if (!notes.isEmpty()) {
+      Annotation own = getAnnotation(findingId);
+      List<Annotation.Note> merged =
+          Stream.concat(own.notes().stream(), notes.stream())
+              .distinct()
+              .sorted(Comparator.comparingLong(Annotation.Note::timeMillis))
+              .toList();
+      annotations.put(findingId, new Annotation(own.grewAtMillis(), merged));
+    }
   }
 
   private void appendToHistory(ClosedFinding closedFinding) {

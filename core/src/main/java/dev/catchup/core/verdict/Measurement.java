@@ -1,5 +1,7 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.report.Progress;
+
 /**
  * The figures of a verdict, as of its evidence. An unknown position is {@code Positions.NONE}, and
  * any other unknown figure is -1. After a move, only the source's figures are known until the new
@@ -7,6 +9,7 @@ package dev.catchup.core.verdict;
  *
  * @param ageMillis an upper bound on the age of the evidence
  * @param verifiedPosition never covers an open finding
+ * @param firstPosition 0, or the position below which the audit covers no entry of a trimmed log
  */
 public record Measurement(
     long ageMillis,
@@ -16,7 +19,15 @@ public record Measurement(
     long headTimeMillis,
     long watermark,
     long verifiedPosition,
-    long lagMillis,
-    long lagEntryCount,
+    Progress.Lag lag,
     long storageCheckedAgeMillis,
-    long transientGapCount) {}
+    long transientGapCount,
+    long firstPosition) {
+  public long lagMillis() {
+    return lag.millis();
+  }
+
+  public long lagEntryCount() {
+    return lag.entryCount();
+  }
+}

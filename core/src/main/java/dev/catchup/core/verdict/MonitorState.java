@@ -2,8 +2,8 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.KnownGaps;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,9 +69,9 @@ public final class MonitorState {
     evidenceTable.recordCallFailure(agent, detail, requestNanos);
   }
 
-  /** Returns the gaps to send with the next call to {@code agent}. */
-  public Map<ViewShard, KnownGaps> listKnownGaps(String agent, long nowNanos) {
-    return KnownGapsPlanner.listKnownGaps(agent, replicated, evidenceTable, nowNanos);
+  /** Returns the backups to send with the next call to {@code agent}, if it may have restarted. */
+  public Map<ViewShard, TableBackup> listBackups(String agent) {
+    return evidenceTable.listBackups(agent, replicated.getInventory().getAssignments(agent));
   }
 
   /** Returns the settings if they differ from the committed inventory. */
@@ -301,6 +301,7 @@ public final class MonitorState {
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
-    return new VerdictEvaluator(settings, evidenceTable, replicated, recovery, time);
+    return new VerdictEvaluator(
+        settings, evidenceTable, replicated, recovery, getLastFindingId() > 0, time);
   }
 }

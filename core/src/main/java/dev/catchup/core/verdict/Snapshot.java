@@ -1,6 +1,7 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Round;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package dev.catchup.core.verdict;
 
-import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Progress;
 import dev.catchup.spi.Positions;
 
 /**
@@ -11,12 +11,12 @@ import dev.catchup.spi.Positions;
 public record SourceRead(
     String sourceAgent, String historyId, long head, long headTimeMillis, long earliestNanos) {
   static SourceRead of(Evidence evidence) {
-    AuditResult result = evidence.result();
+    Progress progress = evidence.result().progress();
     return new SourceRead(
         evidence.sourceAgent(),
-        result.historyId(),
-        result.head(),
-        result.headTimeMillis(),
+        progress.historyId(),
+        progress.head(),
+        progress.headTimeMillis(),
         evidence.earliestNanos());
   }
 
@@ -29,9 +29,9 @@ public record SourceRead(
         headTimeMillis,
         Positions.NONE,
         Positions.NONE,
+        Progress.Lag.UNKNOWN,
         -1,
         -1,
-        -1,
-        -1);
+        0);
   }
 }

@@ -1,12 +1,11 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem set if and only if {@code status} is UNKNOWN
  * @param problemAgeMillis how long {@code problem} has lasted; 0 without one
  * @param measurement null if no result ever arrived at this monitor
- * @param unconfirmedGaps the groups that are over two seconds old or confirmed, and not yet
- *     findings
+ * @param otherGroups the groups that are not findings, except for entries that are likely in flight
  * @param evidenceProblem whatever the status, the problem that affects the most keys; never null if
  *     {@code problem} is set
  * @param throttle the strictest one that applies to the view
@@ -30,20 +28,9 @@ public record Verdict(
     long problemAgeMillis,
     @Nullable Measurement measurement,
     List<Finding> findings,
-    List<GapGroup> unconfirmedGaps,
+    List<GapGroup> otherGroups,
     @Nullable EvidenceProblem evidenceProblem,
     @Nullable Throttle throttle) {
-
-  /** A younger gap is taken for an entry in flight. */
-  public static final long GAP_GRACE_MILLIS = 2_000;
-
-  /** The reasons that concern some keys only, so that the evidence still proves the others. */
-  private static final Set<Reason> KEY_REASONS =
-      EnumSet.of(
-          Reason.GAP_UNCONFIRMED,
-          Reason.HISTORY_UNAVAILABLE,
-          Reason.UNDECODABLE_RECORD,
-          Reason.UNVERIFIED);
 
   /** Orders by status, then by descending lag. */
   public static final Comparator<Verdict> WORST_FIRST =
@@ -57,14 +44,26 @@ public record Verdict(
    */
   public boolean hasCurrentEvidence() {
     return problem == null
-        || KEY_REASONS.contains(problem.reason())
+        || problem.reason().concernsSingleKeys()
         || problem.reason() == Reason.SCRUB_OVERDUE
         || problem.reason() == Reason.WATERMARK_AHEAD_OF_SOURCE;
   }
 
+  /** Returns the gaps that are about to become findings, or may still end. */
+  public List<GapGroup> unconfirmedGaps() {
+    return listGroups(GapStatus.UNCONFIRMED, GapStatus.CONFIRMED);
+  }
+
+  /** Returns those of {@code otherGroups} that have one of {@code statuses}. */
+  public List<GapGroup> listGroups(GapStatus... statuses) {
+    return otherGroups.isEmpty()
+        ? otherGroups
+        : otherGroups.stream().filter(group -> List.of(statuses).contains(group.status())).toList();
+  }
+
   /** Returns whether the evidence can prove any key correct. */
   public boolean canProveKeys() {
-    return evidenceProblem == null || KEY_REASONS.contains(evidenceProblem.problem().reason());
+    return evidenceProblem == null || evidenceProblem.problem().reason().concernsSingleKeys();
   }
 
   /** Returns whether current evidence proves every key correct through {@code position}. */

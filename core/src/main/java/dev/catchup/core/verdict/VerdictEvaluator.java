@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -25,6 +27,7 @@ final class VerdictEvaluator {
   private final ThrottleTable throttleTable;
   private final RebuildTable rebuildTable;
   private final RecoveryState recovery;
+  private final boolean hasIssuedFinding;
   private final ReadTime time;
 
   VerdictEvaluator(
@@ -32,7 +35,9 @@ final class VerdictEvaluator {
       EvidenceTable evidenceTable,
       ReplicatedState replicated,
       RecoveryState recovery,
+      boolean hasIssuedFinding,
       ReadTime time) {
+    this.hasIssuedFinding = hasIssuedFinding;
     this.recovery = recovery;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
@@ -53,9 +58,7 @@ final class VerdictEvaluator {
     Evidence evidence = observation == null ? null : observation.evidence();
     boolean isFromOwner = evidence != null && evidence.epoch() == assignment.epoch();
     List<GapGroup> gaps =
-        evidence != null && isFromOwner
-            ? listUnconfirmedGaps(evidence.result(), findings)
-            : List.of();
+        evidence != null && isFromOwner ? listOtherGroups(evidence.result(), findings) : List.of();
 
     Failure failure = recovery.findFailure(time);
     if (failure == null) {
@@ -70,7 +73,8 @@ final class VerdictEvaluator {
       if (!findings.isEmpty()) {
         status = Status.MISSING;
       } else if (evidenceFailure != null) {
-        failure = gapFailure != null ? gapFailure : auditFailure;
+        // A wrong configuration explains its gaps.
+        failure = gapFailure == null || isMismatch(auditFailure) ? auditFailure : gapFailure;
       } else {
         status = isLagging(viewShard, evidence.result()) ? Status.LAGGING : Status.CAUGHT_UP;
       }
@@ -78,8 +82,13 @@ final class VerdictEvaluator {
     if (time.noQuorumSinceNanos().isEmpty()
         && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      failure = rebuildTable.createFailure(failure);
-      evidenceFailure = failure;
+      // Where no node knows of any finding, as in a new cluster, the failed link is the root cause.
+      boolean isNew =
+          !hasIssuedFinding && (evidence != null || recovery.findSourceRead(viewShard) == null);
+      if (!isNew || failure == null) {
+        failure = rebuildTable.createFailure(failure);
+        evidenceFailure = failure;
+      }
     }
     return new Verdict(
         viewShard,
@@ -146,11 +155,19 @@ final class VerdictEvaluator {
     return null;
   }
 
-  private static @Nullable Failure findGapFailure(Evidence evidence, List<GapGroup> gaps) {
-    if (gaps.isEmpty()) {
+  private static boolean isMismatch(@Nullable Failure failure) {
+    return failure != null && failure.problem().reason() == Reason.CONFIGURATION_MISMATCH;
+  }
+
+  private static @Nullable Failure findGapFailure(Evidence evidence, List<GapGroup> groups) {
+    GapGroup oldest =
+        groups.stream()
+            .filter(group -> group.isConfirmed() || group.status() == GapStatus.UNCONFIRMED)
+            .max(Comparator.comparingLong(GapGroup::ageMillis))
+            .orElse(null);
+    if (oldest == null) {
       return null;
     }
-    GapGroup oldest = Collections.max(gaps, Comparator.comparingLong(GapGroup::ageMillis));
     return createFailure(
         Reason.GAP_UNCONFIRMED,
         "a gap at position "
@@ -178,24 +195,26 @@ final class VerdictEvaluator {
     boolean isExplained =
         failure != null
             && failure.problem().reason() == Reason.UNVERIFIED
-            && result.isComplete()
+            && result.gaps().isComplete()
             && !findings.isEmpty();
     return isExplained ? null : failure;
   }
 
   private boolean isLagging(ViewShard viewShard, AuditResult result) {
-    return result.lagMillis()
+    return result.progress().lag().millis()
         > settings.maxLagByView().getOrDefault(viewShard.view(), Duration.ZERO).toMillis();
   }
 
-  private static List<GapGroup> listUnconfirmedGaps(AuditResult result, List<Finding> findings) {
-    if (result.gaps().isEmpty()) {
+  private static List<GapGroup> listOtherGroups(AuditResult result, List<Finding> findings) {
+    if (result.gaps().groups().isEmpty()) {
       return List.of();
     }
     Set<Long> committedGroupIds =
         findings.stream().map(finding -> finding.group().id()).collect(Collectors.toSet());
-    return result.gaps().stream()
-        .filter(gap -> gap.isConfirmed() || gap.ageMillis() > Verdict.GAP_GRACE_MILLIS)
+    return result.gaps().groups().stream()
+        .filter(
+            gap ->
+                gap.status() != GapStatus.UNCONFIRMED || gap.ageMillis() > GapSummary.GRACE_MILLIS)
         .filter(gap -> !committedGroupIds.contains(gap.id()))
         .toList();
   }
@@ -207,29 +226,29 @@ final class VerdictEvaluator {
 
   private Measurement createMeasurement(
       Evidence evidence, boolean isFromOwner, List<Finding> findings) {
-    AuditResult result = evidence.result();
+    Progress progress = evidence.result().progress();
     OptionalLong checkedNanos = evidence.storageCheckedNanos();
     return new Measurement(
         computeAgeMillis(evidence.earliestNanos()),
         evidence.sourceAgent(),
-        result.historyId(),
-        result.head(),
-        result.headTimeMillis(),
-        isFromOwner ? result.watermark() : Positions.NONE,
-        isFromOwner ? capVerifiedPosition(result, findings) : Positions.NONE,
-        isFromOwner ? result.lagMillis() : -1,
-        isFromOwner ? result.lagEntryCount() : -1,
+        progress.historyId(),
+        progress.head(),
+        progress.headTimeMillis(),
+        isFromOwner ? progress.watermark() : Positions.NONE,
+        isFromOwner ? capVerifiedPosition(progress, findings) : Positions.NONE,
+        isFromOwner ? progress.lag() : Progress.Lag.UNKNOWN,
         isFromOwner && checkedNanos.isPresent() ? computeAgeMillis(checkedNanos.getAsLong()) : -1,
-        isFromOwner ? result.transientGapCount() : -1);
+        isFromOwner ? evidence.result().gaps().transientGapCount() : -1,
+        progress.firstPosition());
   }
 
   /** The evidence may predate a finding that the leader derived from a newer result. */
-  private static long capVerifiedPosition(AuditResult result, List<Finding> findings) {
-    long position = result.verifiedPosition();
+  private static long capVerifiedPosition(Progress progress, List<Finding> findings) {
+    long position = progress.verifiedPosition();
     for (Finding finding : findings) {
       GapGroup group = finding.group();
-      if (result.verifiedPosition() >= group.fromPosition()
-          && finding.historyId().equals(result.historyId())) {
+      if (progress.verifiedPosition() >= group.fromPosition()
+          && finding.historyId().equals(progress.historyId())) {
         position = Math.min(position, Math.min(group.validUntil(), group.fromPosition() - 1));
       }
     }

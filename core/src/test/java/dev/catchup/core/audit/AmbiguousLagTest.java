@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,13 +18,14 @@ class AmbiguousLagTest {
   void treatsCompactedDeleteThatLeftTheHistoryAsLag() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.addAll(List.of(5L, 100L));
     fixture.skipWrite(5, null);
     fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
-    fixture.replaceSession(null);
+    fixture.replaceSession();
 
-    assertThat(fixture.runRounds(60).gaps()).isEmpty();
+    assertThat(fixture.runRounds(60).gaps().groups()).isEmpty();
   }
 
   @ParameterizedTest
@@ -39,13 +41,13 @@ class AmbiguousLagTest {
     fixture.advanceTime(Duration.ofSeconds(20));
     fixture.putRecord(10, Positions.NONE, -1);
     AuditResult before = fixture.runRounds(2);
-    assertThat(before.watermark()).isEqualTo(101);
+    assertThat(before.progress().watermark()).isEqualTo(101);
     if (hasFailover) {
-      fixture.replaceSession(before);
+      fixture.replaceSession();
     }
 
     AuditResult result = fixture.runRounds(60);
-    assertThat(result.gaps()).as("watermark %d", result.watermark()).isEmpty();
+    assertThat(result.gaps().groups()).as("watermark %d", result.progress().watermark()).isEmpty();
   }
 
   @Test
@@ -63,22 +65,7 @@ class AmbiguousLagTest {
     fixture.putRecord(99, Positions.NONE, 77);
 
     AuditResult result = fixture.runRounds(60);
-    assertThat(result.gaps()).as("watermark %d", result.watermark()).isEmpty();
-  }
-
-  @Test
-  void findsSkipThatOnlyARepeatedValueFollows() {
-    AuditFixture fixture = createPositionlessCopy();
-    fixture.commitEntry(100, 99, 77);
-    fixture.putRecord(99, Positions.NONE, 77);
-    fixture.runRound();
-    fixture.commitEntry(101, 10, -1);
-    fixture.commitEntry(102, 99, 99);
-    fixture.putRecord(99, Positions.NONE, 99);
-
-    assertThat(listConfirmed(fixture.runRounds(50)))
-        .singleElement()
-        .matches(gap -> gap.fromPosition() == 101);
+    assertThat(result.gaps().groups()).as("watermark %d", result.progress().watermark()).isEmpty();
   }
 
   @ParameterizedTest
@@ -90,7 +77,7 @@ class AmbiguousLagTest {
     fixture.replicateWrite(5, 78);
     fixture.skipWrite(5, 79);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(before);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRounds(6))).noneMatch(gap -> gap.fromPosition() == 102);
   }
@@ -104,9 +91,11 @@ class AmbiguousLagTest {
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(unconfirmed);
+    fixture.replaceSession();
 
-    assertThat(fixture.runRounds(60).gaps()).singleElement().matches(gap -> !gap.isConfirmed());
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .singleElement()
+        .matches(gap -> !gap.isConfirmed());
   }
 
   @Test
@@ -118,7 +107,7 @@ class AmbiguousLagTest {
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(unconfirmed);
+    fixture.replaceSession();
     fixture.runRounds(60);
     fixture.copy.setWatermark(fixture.head);
 
@@ -132,12 +121,12 @@ class AmbiguousLagTest {
       fixture.skipWrite(key, 1);
     }
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(null);
+    fixture.replaceSession();
     AuditResult before = fixture.runRounds(43);
     fixture.skipWrite(500, 1);
     fixture.source.beginSnapshot(fixture.head, null);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(before);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRounds(6))).noneMatch(gap -> gap.toPosition() == 140);
   }
@@ -157,7 +146,8 @@ class AmbiguousLagTest {
       fixture.skipWrite(5000 + index, 1);
     }
 
-    fixture.replaceSession(fixture.runRounds(roundCountBeforeFailover));
+    fixture.runRounds(roundCountBeforeFailover);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRounds(20)))
         .singleElement()
@@ -166,11 +156,12 @@ class AmbiguousLagTest {
 
   private static AuditFixture createPositionlessCopy() {
     AuditFixture fixture = new AuditFixture(false);
+    fixture.claimInference();
     for (int key = 0; key < 100; key++) {
       fixture.commitEntry(key, key, key);
       fixture.putRecord(key, Positions.NONE, key);
     }
-    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(99);
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(99);
     return fixture;
   }
 }

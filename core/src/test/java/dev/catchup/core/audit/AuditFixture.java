@@ -7,11 +7,15 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.SharedLimit;
+import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.round.SourceMessage.Judgement;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.ChangeHistory;
@@ -19,21 +23,34 @@ import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /** One source shard and one copy, connected by direct calls under a virtual clock. */
 final class AuditFixture {
   static final Duration GAP_TIMEOUT = Duration.ofSeconds(45);
   static final String HISTORY_ID = "history";
 
-  final SourceShard source;
+  SourceShard source;
   final CopySession copy;
   private final ViewPolicy policy;
+  private final SharedLimit sourceKeyLimit;
   private final GapLimits limits;
+  GapPolicy gapPolicy;
+  TableKeeper keeper;
   AuditSession session;
+
+  /** The positions that compaction has removed from a replica of the log. */
+  final Set<Long> removedPositions = new HashSet<>();
+
   long head = Positions.BEFORE_FIRST;
   long nowNanos = Long.MAX_VALUE - Duration.ofSeconds(20).toNanos(); // The clock overflows.
   long wallMillis;
@@ -43,27 +60,40 @@ final class AuditFixture {
   Duration compactionAge;
   Runnable beforeAnswer = () -> {};
   BooleanSupplier lockYielder = () -> false;
-  private long lastTrackerId;
-  private KnownGaps knownGaps;
+  private long lastTableId;
 
   AuditFixture(boolean isWatermarkContiguous) {
-    this(isWatermarkContiguous, GapLimits.createForMemory(1L << 30));
+    this(isWatermarkContiguous, 1L << 30);
   }
 
-  AuditFixture(boolean isWatermarkContiguous, GapLimits limits) {
-    this(new ViewPolicy(0, isWatermarkContiguous, GAP_TIMEOUT), limits);
+  AuditFixture(boolean isWatermarkContiguous, long gapByteCount) {
+    this(new ViewPolicy(0, GAP_TIMEOUT), isWatermarkContiguous, gapByteCount, 0);
   }
 
-  AuditFixture(ViewPolicy policy, GapLimits limits) {
+  AuditFixture(
+      ViewPolicy policy, boolean isWatermarkContiguous, long gapByteCount, long firstPosition) {
     this.policy = policy;
+    gapPolicy = new GapPolicy(isWatermarkContiguous, false, GAP_TIMEOUT, Duration.ofSeconds(1));
     copy = new CopySession(1, policy.ttlClockTolerance() != null);
-    this.limits = limits;
+    sourceKeyLimit = AuditSession.createKeyLimit(gapByteCount);
+    limits = GapLimits.createForMemory(gapByteCount);
+    keeper = createKeeper();
+    replaceSource(HISTORY_ID, firstPosition);
+  }
+
+  /** Makes the inferred watermark a claim, as {@code watermark: inferred} does. */
+  void claimInference() {
+    gapPolicy = new GapPolicy(false, true, GAP_TIMEOUT, Duration.ofSeconds(1));
+  }
+
+  /** Continues with a source agent that knows nothing yet. */
+  void replaceSource(String historyId, long firstPosition) {
     long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 16);
     ChunkPool pool =
         new ChunkPool(
             () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
             chunkByteCount);
-    source = new SourceShard(HISTORY_ID, 0, 1, pool);
+    source = new SourceShard(historyId, firstPosition, 1, pool);
     session = createSession();
   }
 
@@ -105,10 +135,9 @@ final class AuditFixture {
   }
 
   /** Replaces the source agent, as a failover does. */
-  void replaceSession(AuditResult lastResult) {
+  void replaceSession() {
     session.releaseLimits();
     session = createSession();
-    knownGaps = lastResult == null ? null : KnownGaps.createFrom(lastResult);
   }
 
   void advanceTime(Duration duration) {
@@ -126,30 +155,58 @@ final class AuditFixture {
 
   AuditResult runRound() {
     advanceTime(Duration.ofSeconds(1));
-    SourceMessage reply = sendSnapshot(copy.takeSnapshot(knownGaps));
+    SourceMessage reply = sendSnapshot(takeSnapshot());
     if (reply instanceof Restart) {
-      reply = sendSnapshot(copy.takeSnapshot(knownGaps));
+      reply = sendSnapshot(takeSnapshot());
     }
-    knownGaps = null;
     for (int count = 1; reply instanceof Query query; count++) {
       queryCount++;
       beforeAnswer.run();
       int budget = count < maxQueryCountPerRound ? recordBudget : 0;
-      reply = session.acceptAnswer(copy.answerQuery(query, budget).orElseThrow(), nowNanos);
+      reply = session.acceptAnswer(copy.answerQuery(query, budget).orElseThrow());
     }
-    Judgement judgement = (Judgement) reply;
-    copy.acceptJudgement(judgement);
-    return judgement.result();
+    Evaluation evaluation = (Evaluation) reply;
+    AuditResult result =
+        copy.acceptEvaluation(keeper.getTable(), evaluation, gapPolicy, false).orElseThrow();
+    keeper.recordResult(nowNanos);
+    LogChecks checks = session.getLogChecks();
+    long[] positions = checks.listPendingPositions(256);
+    checks.recordLookup(
+        positions, LongStream.of(positions).filter(removedPositions::contains).toArray());
+    return result;
+  }
+
+  Snapshot takeSnapshot() {
+    return copy.takeSnapshot(keeper.getTable(), nowNanos, nowNanos);
+  }
+
+  /** Lists the keys of the gap table, each as a group of one. */
+  List<GapGroup> listGaps() {
+    List<GapGroup> gaps = new ArrayList<>();
+    keeper.getTable().forEachGap(gaps::add);
+    return gaps;
+  }
+
+  /** Replaces the gap table as a restart of the copy agent does; {@code backup} may be null. */
+  void restartCopyAgent(TableBackup backup) throws IOException {
+    keeper.getTable().releaseLimits();
+    keeper = createKeeper();
+    if (backup != null) {
+      keeper.restoreBackup(backup, nowNanos);
+    }
+  }
+
+  private TableKeeper createKeeper() {
+    return new TableKeeper(1, limits, () -> ++lastTableId << 32);
   }
 
   SourceMessage sendSnapshot(Snapshot snapshot) {
     RoundContext context = new RoundContext(head, wallMillis, nowNanos, nowNanos, compactionAge);
-    return session.acceptSnapshot(snapshot, context, nowNanos);
+    return session.acceptSnapshot(snapshot, context);
   }
 
   private AuditSession createSession() {
-    return new AuditSession(
-        source, policy, limits, () -> ++lastTrackerId << 32, () -> lockYielder.getAsBoolean());
+    return new AuditSession(source, policy, sourceKeyLimit, () -> lockYielder.getAsBoolean());
   }
 
   private static byte[] encodeKey(int key) {

@@ -2,8 +2,9 @@ package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.core.gap.TrackedKey;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
@@ -29,7 +30,7 @@ class AuditRoundPropertyTest {
       int queryCountBefore = pipeline.fixture.queryCount;
       AuditResult result = runCheckedRound(pipeline);
       if (pipeline.isWatermarkContiguous) {
-        assertThat(result.gaps()).as("lag reported as a gap").isEmpty();
+        assertThat(result.gaps().groups()).as("lag reported as a gap").isEmpty();
       }
       if (round > 0 && !pipeline.hasSharedPositions && !pipeline.skipsUnchangedWrites) {
         assertThat(pipeline.fixture.queryCount)
@@ -47,22 +48,20 @@ class AuditRoundPropertyTest {
     pipeline.fixture.recordBudget = pipeline.random.nextBoolean() ? 1 : 100_000;
     // Storage moves on while the snapshot is narrowed.
     pipeline.fixture.beforeAnswer = pipeline::applyEntries;
-    AuditResult result = null;
     for (int round = 0; round < ROUND_COUNT; round++) {
       advancePipeline(pipeline, round);
       while (pipeline.random.nextInt(4) == 0) {
         pipeline.injectFault();
       }
       switch (pipeline.random.nextInt(30)) {
-        case 0 -> pipeline.fixture.replaceSession(result);
-        case 1 -> pipeline.fixture.copy.takeSnapshot(null); // The request is lost.
+        case 0 -> pipeline.fixture.replaceSession();
+        case 1 -> pipeline.fixture.takeSnapshot(); // The request is lost.
         case 2 ->
-            pipeline.fixture.sendSnapshot(
-                pipeline.fixture.copy.takeSnapshot(null)); // The reply is lost.
+            pipeline.fixture.sendSnapshot(pipeline.fixture.takeSnapshot()); // The reply is lost.
         case 3 -> pipeline.fixture.advanceTime(Duration.ofMinutes(1));
         default -> {}
       }
-      result = runCheckedRound(pipeline);
+      runCheckedRound(pipeline);
     }
   }
 
@@ -89,7 +88,7 @@ class AuditRoundPropertyTest {
 
       AuditResult result = fixture.runRound();
 
-      assertThat(result.verifiedPosition())
+      assertThat(result.progress().verifiedPosition())
           .isLessThanOrEqualTo(findLowest(validUntil, fixture.head));
       assertGapsAreIncorrect(pipeline, validUntil, watermark);
       if (result.problem() == null) {
@@ -97,7 +96,7 @@ class AuditRoundPropertyTest {
       }
       if (hasFailovers && pipeline.random.nextInt(6) == 0) {
         fixture.source.markCompacted(fixture.head);
-        fixture.replaceSession(result);
+        fixture.replaceSession();
       }
     }
   }
@@ -116,12 +115,11 @@ class AuditRoundPropertyTest {
 
       AuditResult result = fixture.runRound();
 
-      assertThat(result.verifiedPosition())
+      assertThat(result.progress().verifiedPosition())
           .isEqualTo(findLowest(computeValidUntil(pipeline), fixture.head));
-      assertThat(result.watermark())
-          .isBetween(Math.max(lastWatermark, pipeline.watermark), fixture.head);
-      assertThat(result.gaps()).isEmpty();
-      lastWatermark = result.watermark();
+      assertThat(result.progress().watermark()).isBetween(lastWatermark, pipeline.watermark);
+      assertThat(result.gaps().groups()).isEmpty();
+      lastWatermark = result.progress().watermark();
     }
   }
 
@@ -138,8 +136,9 @@ class AuditRoundPropertyTest {
 
     AuditResult result = fixture.runRound();
 
-    assertThat(result.isComplete()).isTrue();
-    assertThat(result.verifiedPosition()).isEqualTo(findLowest(validUntil, fixture.head));
+    assertThat(result.gaps().isComplete()).isTrue();
+    assertThat(result.progress().verifiedPosition())
+        .isEqualTo(findLowest(validUntil, fixture.head));
     assertThat(listGapKeys(fixture)).containsAll(findKeysBelow(validUntil, watermark));
     assertGapsAreIncorrect(pipeline, validUntil, watermark);
     return result;
@@ -148,14 +147,16 @@ class AuditRoundPropertyTest {
   /** A confirmed gap outlives a rewind, so it is held against its own position too. */
   private static void assertGapsAreIncorrect(
       RandomPipeline pipeline, Map<KeyId, Long> validUntil, long watermark) {
-    for (TrackedKey gap : pipeline.fixture.session.streamGapKeys().toList()) {
-      long position =
-          gap.isConfirmed() ? Math.max(watermark, gap.evidence().position()) : watermark;
+    for (GapGroup gap : pipeline.fixture.listGaps()) {
+      if (gap.status() == GapStatus.UNDECIDABLE) {
+        continue;
+      }
+      long position = gap.isConfirmed() ? Math.max(watermark, gap.fromPosition()) : watermark;
       if (gap.isConfirmed()) {
         // A finding closes only on proof, and the source has none for versions below its floor.
         position = Math.max(position, pipeline.fixture.source.getHistoryFloor());
       }
-      assertThat(validUntil.getOrDefault(gap.evidence().key(), Positions.MAX))
+      assertThat(validUntil.getOrDefault(gap.firstKey().id(), Positions.MAX))
           .as("%s", gap)
           .isLessThan(position);
     }
@@ -179,10 +180,6 @@ class AuditRoundPropertyTest {
   }
 
   private static Set<KeyId> listGapKeys(AuditFixture fixture) {
-    return fixture
-        .session
-        .streamGapKeys()
-        .map(gap -> gap.evidence().key())
-        .collect(Collectors.toSet());
+    return fixture.listGaps().stream().map(gap -> gap.firstKey().id()).collect(Collectors.toSet());
   }
 }

@@ -8,13 +8,12 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactedLogTest {
   @Test
@@ -25,25 +24,27 @@ class CompactedLogTest {
     fixture.source.markCompacted(5);
     AuditResult confirmed = fixture.runRounds(50);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(confirmed);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRound()))
         .extracting(GapGroup::id, GapGroup::recordCount)
-        .containsExactly(tuple(confirmed.gaps().getFirst().id(), 2L));
+        .containsExactly(tuple(confirmed.gaps().groups().getFirst().id(), 2L));
   }
 
   @Test
-  void provesNoRepairWhileKeyIsBeyondHistory() {
+  void namesKeyThatIsBeyondHistoryAsUndecidable() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.putRecord(5, 5, -1);
     fixture.commitEntry(100, 5, 78);
     fixture.source.markCompacted(100);
-    fixture.replaceSession(null);
+    fixture.replaceSession();
 
     AuditResult result = fixture.runRound();
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.isComplete()).isFalse();
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.UNDECIDABLE);
+    assertThat(result.gaps().accountedPosition()).isEqualTo(99);
   }
 
   @Test
@@ -80,7 +81,7 @@ class CompactedLogTest {
 
     AuditResult result = fixture.runRound();
 
-    assertThat(result.verifiedPosition()).isEqualTo(100);
+    assertThat(result.progress().verifiedPosition()).isEqualTo(100);
     assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
   }
 
@@ -93,49 +94,37 @@ class CompactedLogTest {
     fixture.putRecord(10, 10, 10);
     fixture.maxQueryCountPerRound = 1;
 
-    assertThat(fixture.runRound().gaps()).isEmpty();
-  }
-
-  @Test
-  void keepsAgeAcrossFailoverToLongerHistory() {
-    AuditFixture shortHistory = createVerifiedCopy(false);
-    shortHistory.skipWrite(500, 1);
-    shortHistory.source.markCompacted(100);
-    shortHistory.replaceSession(null);
-    AuditFixture longHistory = createVerifiedCopy(false);
-    longHistory.skipWrite(500, 1);
-
-    longHistory.replaceSession(shortHistory.runRounds(40));
-
-    assertThat(longHistory.runRounds(8).gaps()).singleElement().matches(GapGroup::isConfirmed);
+    assertThat(fixture.runRound().gaps().groups()).isEmpty();
   }
 
   @Test
   void treatsVersionThatCompactionMayHaveDroppedAsLag() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.add(100L);
     fixture.skipWrite(5, 77);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.verifiedPosition()).isEqualTo(99);
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.progress().verifiedPosition()).isEqualTo(99);
   }
 
   @Test
   void treatsPositionlessVersionThatLeftTheHistoryAsLag() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.add(100L);
     fixture.putRecord(5, Positions.NONE, 5);
     fixture.skipWrite(5, 77);
     fixture.source.markCompacted(fixture.head);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
-    fixture.replaceSession(null);
+    fixture.replaceSession();
 
-    assertThat(fixture.runRounds(60).gaps()).isEmpty();
+    assertThat(fixture.runRounds(60).gaps().groups()).isEmpty();
   }
 
   @Test
@@ -148,16 +137,17 @@ class CompactedLogTest {
     }
     fixture.putRecord(10, 10, 10);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(confirmed);
+    fixture.replaceSession();
 
-    assertThat(fixture.runRounds(3).inheritedGroupIds())
-        .containsExactly(confirmed.gaps().getFirst().id());
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
   }
 
   @Test
-  void showsRepairWhileAnotherKeyIsDeferred() {
+  void showsRepairWhileAnotherKeyIsExcused() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.add(100L);
     fixture.skipWrite(5, 77);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
@@ -167,15 +157,15 @@ class CompactedLogTest {
     fixture.putRecord(10, 10, 10);
     AuditResult result = fixture.runRound();
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.isComplete()).isFalse();
-    assertThat(result.omitsOnlyDeferredKeys()).isTrue();
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.gaps().addedCountsOfEmptyGroups()).hasSize(1);
   }
 
   @Test
-  void showsRepairDuringFailoverWhileAnotherKeyIsDeferred() {
+  void showsRepairDuringFailoverWhileAnotherKeyIsExcused() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.add(100L);
     fixture.skipWrite(5, 77);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
@@ -183,10 +173,10 @@ class CompactedLogTest {
     AuditResult confirmed = fixture.runRounds(2);
 
     fixture.putRecord(10, 10, 10);
-    fixture.replaceSession(confirmed);
+    fixture.replaceSession();
 
-    assertThat(fixture.runRounds(3).inheritedGroupIds())
-        .containsExactly(confirmed.gaps().getFirst().id());
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
   }
 
   @Test
@@ -197,45 +187,42 @@ class CompactedLogTest {
     AuditResult unconfirmed = fixture.runRounds(30);
     fixture.source.markCompacted(fixture.head);
     fixture.commitEntry(fixture.head + 1, 5, 78);
-    fixture.replaceSession(unconfirmed);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRounds(18)))
         .extracting(GapGroup::kind, GapGroup::fromPosition)
         .containsExactly(tuple(GapKind.STALE, 100L));
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, STALE", "500, ABSENT"})
-  void keepsGapWhoseLaterVersionsOnlyThePreviousAgentSearched(int key, GapKind kind) {
+  @Test
+  void stopsTheAgeOfAGapWhileAHoleHidesItsLaterVersions() {
     AuditFixture fixture = createVerifiedCopy(false);
-    fixture.compactionAge = Duration.ofSeconds(10);
-    fixture.skipWrite(key, 77);
-    fixture.commitEntry(fixture.head + 1, key, 78);
-    for (int failover = 0; failover < 2; failover++) {
-      AuditResult unconfirmed = fixture.runRounds(15);
-      fixture.source.markCompacted(fixture.head);
-      fixture.replaceSession(unconfirmed);
-      fixture.commitEntry(fixture.head + 1, key, 79 + failover);
-    }
+    fixture.skipWrite(5, 77);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.runRounds(40);
+    fixture.source.markCompacted(fixture.head);
+    fixture.replaceSession();
+    assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
 
-    assertThat(listConfirmed(fixture.runRounds(20)))
-        .extracting(GapGroup::kind, GapGroup::fromPosition)
-        .containsExactly(tuple(kind, 100L));
+    fixture.copy.setWatermark(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRounds(5))).isEmpty();
+    assertThat(listConfirmed(fixture.runRound())).hasSize(1);
   }
 
   @Test
-  void dropsGapThatAnUnsearchedDeleteMayHaveEnded() {
+  void confirmsNoGapThatAHiddenDeleteMayHaveEnded() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77);
     AuditResult unconfirmed = fixture.runRounds(30);
     fixture.commitEntry(fixture.head + 1, 500, null);
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(unconfirmed);
+    fixture.replaceSession();
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.gaps()).isEmpty();
+    assertThat(listConfirmed(result)).isEmpty();
     assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
   }
 
@@ -248,7 +235,7 @@ class CompactedLogTest {
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(unconfirmed);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
     fixture.copy.setWatermark(fixture.head);
@@ -256,39 +243,22 @@ class CompactedLogTest {
   }
 
   @Test
-  void settlesOnlyAfterCopyHadTimeToReachTheHistory() {
-    AuditFixture fixture = createVerifiedCopy(false);
-    fixture.commitEntry(100, 5, 77);
-    fixture.source.markCompacted(100);
-    fixture.replaceSession(null);
-    assertThat(fixture.runRounds(12).isSettled()).isTrue();
-    fixture.replaceSession(null);
-    assertThat(fixture.runRounds(3).isSettled()).isFalse();
-
-    fixture.copy.setWatermark(100);
-
-    assertThat(fixture.runRounds(40).isSettled()).isFalse();
-    assertThat(fixture.runRounds(10).isSettled()).isTrue();
-  }
-
-  @Test
-  void showsRepairWhileAnotherFindingCannotBeJudged() {
+  void showsRepairWhileAnotherFindingIsUndecidable() {
     AuditFixture fixture = createVerifiedCopy(true);
     List.of(10, 20, 30, 31).forEach(fixture::deleteRecord);
     AuditResult confirmed = fixture.runRounds(2);
     assertThat(listConfirmed(confirmed)).hasSize(3);
     fixture.commitEntry(fixture.head + 1, 20, 78);
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(confirmed);
+    fixture.replaceSession();
     fixture.runRounds(2);
 
     fixture.putRecord(10, 10, 10);
     AuditResult result = fixture.runRound();
 
-    assertThat(result.isComplete()).isFalse();
-    assertThat(result.omitsOnlyDeferredKeys()).isTrue();
-    assertThat(result.inheritedGroupIds()).containsExactly(confirmed.gaps().getFirst().id());
-    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(30L);
+    assertThat(result.gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
+    assertThat(result.gaps().groups()).extracting(GapGroup::fromPosition).containsExactly(20L, 30L);
   }
 
   @Test
@@ -297,6 +267,7 @@ class CompactedLogTest {
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.skipWrite(5, 77);
     fixture.runRounds(2);
+    fixture.removedPositions.add(100L);
     fixture.commitEntry(fixture.head + 1, 5, 78);
 
     assertThat(listConfirmed(fixture.runRounds(50)))
@@ -305,12 +276,14 @@ class CompactedLogTest {
   }
 
   @Test
-  void keepsInheritedGapThatCompactionCouldNowExplain() {
+  void keepsGapAcrossFailoverThatCompactionCouldNowExplain() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.skipWrite(5, 77);
     fixture.advanceTime(Duration.ofSeconds(20));
-    fixture.replaceSession(fixture.runRounds(2));
+    fixture.runRounds(2);
+    fixture.replaceSession();
+    fixture.removedPositions.add(100L);
     fixture.commitEntry(fixture.head + 1, 5, 78);
 
     assertThat(listConfirmed(fixture.runRounds(50)))
@@ -329,7 +302,7 @@ class CompactedLogTest {
     AuditResult result = fixture.runRounds(60);
 
     assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
-    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(10L);
+    assertThat(listConfirmed(result)).extracting(GapGroup::fromPosition).containsExactly(10L);
   }
 
   @Test
@@ -339,6 +312,6 @@ class CompactedLogTest {
     fixture.commitEntry(101, 5, 78);
     fixture.source.markCompacted(101);
 
-    assertThat(fixture.runRound().lagMillis()).isEqualTo(-1);
+    assertThat(fixture.runRound().progress().lag().millis()).isEqualTo(-1);
   }
 }

@@ -11,6 +11,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,8 +37,8 @@ class GapConfirmationTest {
             GapGroup::toPosition,
             gap -> gap.firstKey().name())
         .containsExactly(tuple(GapKind.ABSENT, 100L, 100L, "key-500"));
-    assertThat(result.verifiedPosition()).isEqualTo(99);
-    assertThat(result.lagMillis()).isEqualTo(2000);
+    assertThat(result.progress().verifiedPosition()).isEqualTo(99);
+    assertThat(result.progress().lag().millis()).isEqualTo(2000);
   }
 
   @Test
@@ -45,28 +46,28 @@ class GapConfirmationTest {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, 77);
 
-    assertThat(listConfirmed(fixture.runRounds(46))).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(45))).isEmpty();
     assertThat(listConfirmed(fixture.runRound()))
         .extracting(GapGroup::kind)
         .containsExactly(GapKind.STALE);
   }
 
   @Test
-  void settlesOnceTheGapsOfTheSessionsFirstRoundAreConfirmed() {
+  void settlesOnceTheGapsOfTheTablesFirstRoundAreConfirmed() throws IOException {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, 77);
-    assertThat(fixture.runRound().isSettled()).isTrue();
+    assertThat(fixture.runRound().gaps().isSettled()).isTrue();
 
-    fixture.replaceSession(null);
-    assertThat(fixture.runRounds(40).isSettled()).isFalse();
+    fixture.restartCopyAgent(null);
+    assertThat(fixture.runRounds(40).gaps().isSettled()).isFalse();
     fixture.skipWrite(6, 77);
-    assertThat(fixture.runRounds(6).isSettled()).isFalse();
+    assertThat(fixture.runRounds(5).gaps().isSettled()).isFalse();
 
     AuditResult result = fixture.runRound();
-    assertThat(result.isSettled()).isTrue();
-    assertThat(result.gaps()).extracting(GapGroup::isConfirmed).containsExactly(true, false);
-    fixture.copy.endSession();
-    assertThat(fixture.runRound().isSettled()).isFalse();
+    assertThat(result.gaps().isSettled()).isTrue();
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::isConfirmed)
+        .containsExactly(true, false);
   }
 
   @Test
@@ -78,16 +79,17 @@ class GapConfirmationTest {
 
     AuditResult result = fixture.runRound();
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.transientGapCount()).isEqualTo(1);
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.gaps().transientGapCount()).isEqualTo(1);
   }
 
   @Test
-  void confirmsDamageAtRestThatANewTrackerFindsInItsFirstRound() {
+  void confirmsDamageAtRestThatANewSourceAgentFindsInItsFirstRound() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 1);
     fixture.advanceTime(Duration.ofMinutes(1));
-    fixture.replaceSession(fixture.runRound());
+    fixture.runRound();
+    fixture.replaceSession();
     fixture.deleteRecord(10);
 
     // The entry at position 100 was never seen applied, and may still be in flight.
@@ -97,10 +99,11 @@ class GapConfirmationTest {
   }
 
   @Test
-  void awaitsTimeoutIfANewTrackerFindsTheCopyRebuilding() {
+  void awaitsTimeoutIfANewSourceAgentFindsTheCopyRebuilding() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.advanceTime(Duration.ofMinutes(1));
-    fixture.replaceSession(fixture.runRound());
+    fixture.runRound();
+    fixture.replaceSession();
     fixture.deleteRecord(10);
     fixture.copy.setWatermark(50);
 
@@ -162,10 +165,10 @@ class GapConfirmationTest {
     fixture.deleteRecord(5);
     fixture.copy.endSession();
     fixture.copy.markRowsUnreadable();
-    assertThat(fixture.runRounds(2).verifiedPosition()).isEqualTo(Positions.NONE);
+    assertThat(fixture.runRounds(2).progress().verifiedPosition()).isEqualTo(Positions.NONE);
 
     fixture.replicateWrite(5, 77);
-    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(fixture.head);
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
   @Test
@@ -189,7 +192,7 @@ class GapConfirmationTest {
       for (int i = 0; i < 40; i++) {
         fixture.skipWrite(1000 + 40 * round + i, 1);
       }
-      assertThat(fixture.runRound().gaps().stream().mapToLong(GapGroup::ageMillis).max())
+      assertThat(fixture.runRound().gaps().groups().stream().mapToLong(GapGroup::ageMillis).max())
           .hasValue(1000L * round);
     }
   }
@@ -201,7 +204,9 @@ class GapConfirmationTest {
     for (int value = 1001; value < 1100; value++) {
       fixture.putRecord(5, fixture.head, value - 1);
       fixture.skipWrite(5, value);
-      assertThat(fixture.runRound().gaps()).singleElement().matches(gap -> gap.ageMillis() == 0);
+      assertThat(fixture.runRound().gaps().groups())
+          .singleElement()
+          .matches(gap -> gap.ageMillis() == 0);
     }
   }
 
@@ -209,7 +214,7 @@ class GapConfirmationTest {
   void confirmsHotKeyWhoseEveryWriteIsDropped() {
     AuditFixture fixture = createVerifiedCopy(true);
     AuditResult result = null;
-    for (int value = 1000; value < 1048; value++) {
+    for (int value = 1000; value < 1047; value++) {
       fixture.commitEntry(fixture.head + 1, 5, value);
       fixture.copy.setWatermark(fixture.head - 1);
       assertThat(result == null ? List.of() : listConfirmed(result)).isEmpty();
@@ -222,14 +227,14 @@ class GapConfirmationTest {
   void keepsConfirmedGapThroughWatermarkRewind() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.skipWrite(500, 1);
-    long groupId = fixture.runRounds(2).gaps().getFirst().id();
+    long groupId = fixture.runRounds(2).gaps().groups().getFirst().id();
     fixture.copy.setWatermark(10);
 
     assertThat(listConfirmed(fixture.runRounds(2)))
         .extracting(GapGroup::id)
         .containsExactly(groupId);
     fixture.putRecord(500, 100, 1);
-    assertThat(fixture.runRound().gaps()).isEmpty();
+    assertThat(fixture.runRound().gaps().groups()).isEmpty();
   }
 
   @Test
@@ -238,10 +243,10 @@ class GapConfirmationTest {
     for (int key = 500; key < 510; key++) {
       fixture.skipWrite(key, 1);
     }
-    GapGroup range = fixture.runRounds(2).gaps().getFirst();
+    GapGroup range = fixture.runRounds(2).gaps().groups().getFirst();
     fixture.putRecord(500, 100, 1);
 
-    assertThat(fixture.runRound().gaps())
+    assertThat(fixture.runRound().gaps().groups())
         .extracting(
             GapGroup::id, GapGroup::fromPosition, GapGroup::toPosition, GapGroup::recordCount)
         .containsExactly(tuple(range.id(), 101L, 109L, 9L));
@@ -251,10 +256,11 @@ class GapConfirmationTest {
   void keepsAgeAndGroupIdAcrossFailover() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 1);
-    fixture.replaceSession(fixture.runRounds(40));
+    fixture.runRounds(40);
+    fixture.replaceSession();
 
     AuditResult confirmed = fixture.runRounds(8);
-    fixture.replaceSession(confirmed);
+    fixture.replaceSession();
 
     assertThat(listConfirmed(fixture.runRound()))
         .extracting(GapGroup::id)
@@ -273,10 +279,11 @@ class GapConfirmationTest {
     fixture.putRecord(98, 98, -1);
     fixture.runRound();
     fixture.skipWrite(99, 2_000);
-    fixture.replaceSession(fixture.runRounds(39));
+    fixture.runRounds(39);
+    fixture.replaceSession();
     fixture.skipWrite(99, 3_000);
 
-    assertThat(fixture.runRounds(8).gaps()).isNotEmpty().allMatch(GapGroup::isConfirmed);
+    assertThat(fixture.runRounds(8).gaps().groups()).isNotEmpty().allMatch(GapGroup::isConfirmed);
   }
 
   @Test
@@ -285,7 +292,8 @@ class GapConfirmationTest {
     for (int key = 0; key < 40; key++) {
       fixture.skipWrite(key, 1_000);
     }
-    fixture.replaceSession(fixture.runRounds(40));
+    fixture.runRounds(40);
+    fixture.replaceSession();
     for (int key = 0; key < 40; key++) {
       fixture.skipWrite(key, 2_000);
     }
@@ -296,25 +304,10 @@ class GapConfirmationTest {
   }
 
   @Test
-  void adoptsNewerFindingAfterFailoverAndBack() {
-    AuditFixture fixture = createVerifiedCopy(true);
-    fixture.deleteRecord(10);
-    fixture.runRounds(2);
-    AuditSession firstSession = fixture.session;
-    fixture.replaceSession(null);
-    fixture.skipWrite(10, 1_000);
-    AuditResult newer = fixture.runRounds(2);
-    fixture.replaceSession(newer);
-    fixture.session = firstSession;
-
-    assertThat(fixture.runRound().gaps()).extracting(GapGroup::fromPosition).containsExactly(100L);
-  }
-
-  @Test
   void rejectsDelayedSnapshot() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.copy.endSession();
-    Snapshot delayed = fixture.copy.takeSnapshot(null);
+    Snapshot delayed = fixture.takeSnapshot();
     fixture.deleteRecord(10);
     fixture.runRounds(2);
 
@@ -332,7 +325,7 @@ class GapConfirmationTest {
     AuditResult result = fixture.runRounds(60);
 
     assertThat(result.problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
-    assertThat(result.gaps()).extracting(GapGroup::fromPosition).containsExactly(101L);
+    assertThat(listConfirmed(result)).extracting(GapGroup::fromPosition).containsExactly(101L);
   }
 
   @Test
@@ -343,7 +336,7 @@ class GapConfirmationTest {
     AuditResult result = fixture.runRound();
 
     assertThat(result.problem().reason()).isEqualTo(Reason.WATERMARK_AHEAD_OF_SOURCE);
-    assertThat(result.verifiedPosition()).isEqualTo(99);
+    assertThat(result.progress().verifiedPosition()).isEqualTo(99);
   }
 
   @Test
@@ -370,13 +363,13 @@ class GapConfirmationTest {
     AuditResult result = fixture.runRounds(2);
 
     assertThat(listConfirmed(result)).hasSize(1);
-    assertThat(result.verifiedPosition()).isEqualTo(Positions.NONE);
-    assertThat(result.lagMillis()).isEqualTo(-1);
-    assertThat(result.lagEntryCount()).isEqualTo(-1);
+    assertThat(result.progress().verifiedPosition()).isEqualTo(Positions.NONE);
+    assertThat(result.progress().lag().millis()).isEqualTo(-1);
+    assertThat(result.progress().lag().entryCount()).isEqualTo(-1);
   }
 
   static List<GapGroup> listConfirmed(AuditResult result) {
-    return result.gaps().stream().filter(GapGroup::isConfirmed).toList();
+    return result.gaps().groups().stream().filter(GapGroup::isConfirmed).toList();
   }
 
   /** Key N has value N, at position N. */
@@ -385,7 +378,7 @@ class GapConfirmationTest {
     for (int key = 0; key < RECORD_COUNT; key++) {
       fixture.replicateWrite(key, key);
     }
-    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
     return fixture;
   }
 }

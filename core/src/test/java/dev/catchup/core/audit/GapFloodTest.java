@@ -4,7 +4,6 @@ import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.KeyId;
@@ -26,14 +25,14 @@ class GapFloodTest {
     fixture.putRecord(500, fixture.head - 1, 1);
     fixture.putRecord(501, fixture.head + 10, 1);
 
-    assertThat(fixture.runRounds(50).gaps())
+    assertThat(fixture.runRounds(50).gaps().groups())
         .extracting(GapGroup::recordCount)
         .containsExactly(1L, 1L);
   }
 
   @Test
   void narrowsLargeLossOverSeveralRounds() {
-    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    AuditFixture fixture = createSource(1L << 30);
     forEachKey(0, 2, key -> fixture.putRecord(key, key, key));
     fixture.recordBudget = 2000;
     fixture.maxQueryCountPerRound = 4;
@@ -41,10 +40,10 @@ class GapFloodTest {
     AuditResult partial = fixture.runRounds(3);
     AuditResult complete = fixture.runRounds(30);
 
-    assertThat(partial.isComplete()).isFalse();
-    assertThat(partial.verifiedPosition()).isEqualTo(Positions.NONE);
+    assertThat(partial.gaps().isComplete()).isFalse();
+    assertThat(partial.progress().verifiedPosition()).isEqualTo(Positions.NONE);
     assertThat(listConfirmed(partial)).isNotEmpty();
-    assertThat(complete.isComplete()).isTrue();
+    assertThat(complete.gaps().isComplete()).isTrue();
     assertThat(listConfirmed(complete)).hasSizeLessThan(1100);
     assertThat(listConfirmed(complete).stream().mapToLong(GapGroup::recordCount).sum())
         .isEqualTo(RECORD_COUNT / 2);
@@ -52,15 +51,15 @@ class GapFloodTest {
 
   @Test
   void countsLossExactlyWhileSourceChangesDuringRounds() {
-    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    AuditFixture fixture = createSource(1L << 30);
     forEachKey(0, 2, key -> fixture.putRecord(key, key, key));
     AtomicInteger stepCount = new AtomicInteger();
     fixture.lockYielder =
         () -> {
           int step = stepCount.incrementAndGet();
-          if (step % 64 == 0) {
+          if (step % 16 == 0) {
             // Overwrites keys of both kinds, and inserts enough to resize the index.
-            fixture.commitEntry(fixture.head + 1, step / 64 * 7, -step);
+            fixture.commitEntry(fixture.head + 1, step / 16 * 7, -step);
             fixture.source.trimHistory(fixture.nowNanos + 1, RECORD_COUNT - 1);
           }
           return true;
@@ -69,14 +68,14 @@ class GapFloodTest {
     AuditResult result = fixture.runRounds(50);
 
     assertThat(fixture.head).isGreaterThan(2L * RECORD_COUNT);
-    assertThat(result.isComplete()).isTrue();
+    assertThat(result.gaps().isComplete()).isTrue();
     assertThat(listConfirmed(result).stream().mapToLong(GapGroup::recordCount).sum())
         .isEqualTo(RECORD_COUNT / 2);
   }
 
   @Test
   void closesUnchangedGapOnceSourceDeletesItsKeyAboveWatermark() {
-    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    AuditFixture fixture = createSource(1L << 30);
     fixture.runRounds(5);
     assertThat(fixture.session.hasGap(AuditFixture.hashKey(7))).isTrue();
 
@@ -84,12 +83,12 @@ class GapFloodTest {
     fixture.runRound();
 
     assertThat(fixture.session.hasGap(AuditFixture.hashKey(7))).isFalse();
-    assertThat(fixture.session.streamGapKeys().count()).isEqualTo(RECORD_COUNT - 1);
+    assertThat(fixture.listGaps().size()).isEqualTo(RECORD_COUNT - 1);
   }
 
   @Test
   void cancelsRoundIfHistoryIsTrimmedPastCopy() {
-    AuditFixture fixture = createSource(GapLimits.createForMemory(1L << 30));
+    AuditFixture fixture = createSource(1L << 30);
     fixture.commitEntry(fixture.head + 1, 0, 1);
     fixture.lockYielder =
         () -> {
@@ -102,7 +101,7 @@ class GapFloodTest {
 
   @Test
   void coversLossBeyondKeyLimitWithRangeUntilRepair() {
-    AuditFixture fixture = createSource(GapLimits.createForMemory(0));
+    AuditFixture fixture = createSource(0);
     fixture.putRecord(0, 0, 0);
 
     AuditResult result = fixture.runRounds(5);
@@ -113,7 +112,7 @@ class GapFloodTest {
 
   @Test
   void boundsMemoryWhileEveryWriteIsDropped() {
-    AuditFixture fixture = new AuditFixture(true, GapLimits.createForMemory(0));
+    AuditFixture fixture = new AuditFixture(true, 0);
     AuditResult result = null;
     for (int key = 0; key < RECORD_COUNT; key++) {
       fixture.skipWrite(key, key);
@@ -128,17 +127,13 @@ class GapFloodTest {
 
   @Test
   void confirmsFloodWhoseTrackedKeysAreRepairedFirst() {
-    AuditFixture fixture = new AuditFixture(false, GapLimits.createForMemory(0));
+    AuditFixture fixture = new AuditFixture(false, 0);
     for (int key = 0; key < 1_000; key++) {
       fixture.skipWrite(key, key);
     }
     fixture.runRounds(40);
     Set<KeyId> trackedKeys =
-        fixture
-            .session
-            .streamGapKeys()
-            .map(key -> key.evidence().key())
-            .collect(Collectors.toSet());
+        fixture.listGaps().stream().map(gap -> gap.firstKey().id()).collect(Collectors.toSet());
     IntStream.range(0, 1_000)
         .filter(key -> trackedKeys.contains(AuditFixture.hashKey(key)))
         .forEach(key -> fixture.putRecord(key, key, key));
@@ -148,8 +143,8 @@ class GapFloodTest {
 
   private static void assertCoveredByRange(
       AuditFixture fixture, AuditResult result, long fromPosition) {
-    assertThat(fixture.session.streamGapKeys().count()).isLessThanOrEqualTo(256);
-    assertThat(result.isComplete()).isFalse();
+    assertThat(fixture.listGaps().size()).isLessThanOrEqualTo(256);
+    assertThat(result.gaps().isComplete()).isFalse();
     assertThat(listConfirmed(result))
         .anyMatch(
             gap -> gap.fromPosition() <= fromPosition && gap.toPosition() == RECORD_COUNT - 1);
@@ -158,13 +153,13 @@ class GapFloodTest {
   private static void assertRecoversAfterRepair(AuditFixture fixture) {
     forEachKey(0, 1, key -> fixture.putRecord(key, key, key));
     AuditResult result = fixture.runRounds(2);
-    assertThat(result.isComplete()).isTrue();
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
+    assertThat(result.gaps().isComplete()).isTrue();
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.progress().verifiedPosition()).isEqualTo(RECORD_COUNT - 1);
   }
 
-  private static AuditFixture createSource(GapLimits limits) {
-    AuditFixture fixture = new AuditFixture(true, limits);
+  private static AuditFixture createSource(long gapByteCount) {
+    AuditFixture fixture = new AuditFixture(true, gapByteCount);
     forEachKey(0, 1, key -> fixture.skipWrite(key, key));
     return fixture;
   }

@@ -3,6 +3,7 @@ package dev.catchup.core.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.explain.RecordState;
+import dev.catchup.spi.KeyId;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -70,9 +71,12 @@ class KeyInspectionPropertyTest {
   }
 
   private static RecordState inspectKey(AuditFixture fixture, int key, long position) {
+    KeyId id = AuditFixture.hashKey(key);
     return fixture
-        .session
-        .inspectKey(AuditFixture.hashKey(key), position, fixture.nowNanos)
-        .state();
+        .keeper
+        .getTable()
+        .findGap(id)
+        .map(gap -> RecordState.fromGapKind(gap.kind()))
+        .orElseGet(() -> fixture.session.inspectKey(id, position, fixture.nowNanos).state());
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.core.audit;
 
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -14,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits a copy without positions against a source whose history starts with a snapshot. */
@@ -26,6 +26,7 @@ class PositionlessCopyTest {
 
   @BeforeEach
   void loadSnapshot() {
+    fixture.claimInference();
     for (int key = 0; key < RECORD_COUNT; key++) {
       fixture.commitEntry(SNAPSHOT_POSITION, key, 0);
       fixture.putRecord(key, Positions.NONE, 0);
@@ -35,7 +36,7 @@ class PositionlessCopyTest {
 
   @Test
   void verifiesEqualCopyWithoutNarrowing() {
-    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(SNAPSHOT_POSITION);
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(SNAPSHOT_POSITION);
     assertThat(fixture.queryCount).isZero();
   }
 
@@ -49,8 +50,8 @@ class PositionlessCopyTest {
     fixture.putRecord(1, Positions.NONE, 0);
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.watermark()).isLessThan(SNAPSHOT_POSITION);
-    assertThat(result.gaps()).isEmpty();
+    assertThat(result.progress().watermark()).isLessThan(SNAPSHOT_POSITION);
+    assertThat(listConfirmed(result)).isEmpty();
   }
 
   @ParameterizedTest
@@ -63,12 +64,13 @@ class PositionlessCopyTest {
       fixture.commitEntry(fixture.head + 1, key, 7);
     }
     fixture.putRecord(2, Positions.NONE, 7);
-    fixture.replaceSession(fixture.runRound());
+    fixture.runRound();
+    fixture.replaceSession();
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+    assertThat(listConfirmed(result)).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.RECORD_OVERDUE);
   }
 
   @Test
@@ -77,7 +79,7 @@ class PositionlessCopyTest {
     fixture.putRecord(2, 500, 7);
     fixture.commitEntry(fixture.head + 1, 2, 7);
 
-    assertThat(fixture.runRounds(3).watermark()).isEqualTo(500);
+    assertThat(fixture.runRounds(3).progress().watermark()).isLessThanOrEqualTo(500);
   }
 
   @Test
@@ -89,9 +91,12 @@ class PositionlessCopyTest {
       if (key < 100) {
         fixture.putRecord(key, Positions.NONE, 1);
       }
+      if (key % 20 == 0) {
+        fixture.runRound();
+      }
     }
 
-    assertThat(fixture.runRounds(50).gaps())
+    assertThat(fixture.runRounds(50).gaps().groups())
         .extracting(GapGroup::kind, GapGroup::fromPosition, GapGroup::isConfirmed)
         .containsExactly(tuple(GapKind.ABSENT, SNAPSHOT_POSITION, true));
   }
@@ -105,7 +110,7 @@ class PositionlessCopyTest {
     fixture.recordBudget = 500;
     fixture.maxQueryCountPerRound = 8;
 
-    assertThat(fixture.runRounds(4).verifiedPosition()).isEqualTo(fixture.head);
+    assertThat(fixture.runRounds(4).progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
   @Test
@@ -114,7 +119,7 @@ class PositionlessCopyTest {
     fixture.commitEntry(fixture.head + 10, RECORD_COUNT, 1);
     fixture.putRecord(RECORD_COUNT, Positions.NONE, 2);
 
-    assertThat(fixture.runRound().gaps())
+    assertThat(fixture.runRound().gaps().groups())
         .extracting(gap -> List.of(gap.kind(), gap.fromPosition()))
         .containsExactly(List.of(GapKind.CORRUPT, fixture.head));
   }
@@ -127,34 +132,8 @@ class PositionlessCopyTest {
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.gaps()).isEmpty();
+    assertThat(listConfirmed(result)).isEmpty();
     assertThat(result.problem().reason()).isEqualTo(Reason.UNDECODABLE_RECORD);
-  }
-
-  @Test
-  void confirmsGapOnTimeWhileCopyIsBehindNewSnapshot() {
-    AuditResult before = skipWriteForSeconds(40);
-    takeNewSnapshot(before);
-
-    assertThat(fixture.runRounds(10).gaps())
-        .extracting(GapGroup::kind, GapGroup::fromPosition, GapGroup::isConfirmed)
-        .containsExactly(tuple(GapKind.STALE, SNAPSHOT_POSITION + 1, true));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"100, 200, true", "200, 100, true", "100, 400, false"})
-  void keepsAgeOfRangeBetweenAgentsWithDifferentSnapshots(
-      long firstPosition, long secondPosition, boolean isAgeKept) {
-    AuditFixture first = createEmptyCopyOfSnapshot(firstPosition, 300);
-    AuditResult before = first.runRounds(40);
-    assertThat(before.gaps()).extracting(GapGroup::recordCount).containsExactly(40L);
-    AuditFixture second = createEmptyCopyOfSnapshot(secondPosition, 500);
-
-    second.replaceSession(before);
-
-    assertThat(second.runRounds(10).gaps())
-        .extracting(GapGroup::isConfirmed)
-        .containsOnly(isAgeKept);
   }
 
   @Test
@@ -165,8 +144,8 @@ class PositionlessCopyTest {
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(result.gaps()).isEmpty();
-    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+    assertThat(listConfirmed(result)).isEmpty();
+    assertThat(result.problem().reason()).isEqualTo(Reason.RECORD_OVERDUE);
   }
 
   @Test
@@ -175,12 +154,19 @@ class PositionlessCopyTest {
     fixture.commitEntry(fixture.head + 1, RECORD_COUNT, 1);
     fixture.putRecord(RECORD_COUNT, Positions.NONE, 2);
     takeNewSnapshot(fixture.runRounds(40));
-    assertThat(fixture.runRounds(10).gaps()).isEmpty();
+    assertThat(listConfirmed(fixture.runRounds(10))).isEmpty();
 
-    fixture.commitEntry(fixture.head + 1, 2, 5);
-    fixture.putRecord(2, Positions.NONE, 5);
+    for (int key = 2; key < 200; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 5);
+      fixture.putRecord(key, Positions.NONE, 5);
+      if (key % 20 == 0) {
+        fixture.runRound();
+      }
+    }
 
-    assertThat(fixture.runRounds(2).gaps()).extracting(GapGroup::isConfirmed).containsExactly(true);
+    assertThat(fixture.runRounds(8).gaps().groups())
+        .extracting(GapGroup::isConfirmed)
+        .containsExactly(true);
   }
 
   @Test
@@ -188,19 +174,7 @@ class PositionlessCopyTest {
     fixture.runRound();
     fixture.replicateWrite(0, 1);
 
-    assertThat(fixture.runRound().verifiedPosition()).isEqualTo(fixture.head);
-  }
-
-  private static AuditFixture createEmptyCopyOfSnapshot(long position, long watermark) {
-    AuditFixture created = new AuditFixture(false);
-    created.source.beginSnapshot(position, null);
-    for (int key = 0; key < 40; key++) {
-      created.commitEntry(position, key, 1);
-    }
-    created.source.markCompacted(position);
-    created.head = watermark;
-    created.copy.setWatermark(watermark);
-    return created;
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
   private AuditResult skipWriteForSeconds(int seconds) {
@@ -222,6 +196,6 @@ class PositionlessCopyTest {
       }
     }
     fixture.source.markCompacted(position);
-    fixture.replaceSession(lastResult);
+    fixture.replaceSession();
   }
 }

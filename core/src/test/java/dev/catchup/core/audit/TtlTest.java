@@ -4,7 +4,6 @@ import static dev.catchup.core.audit.AuditFixture.hashKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.digest.Fingerprints;
-import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
@@ -34,8 +33,7 @@ class TtlTest {
 
   private final AuditFixture fixture =
       new AuditFixture(
-          new ViewPolicy(0, true, AuditFixture.GAP_TIMEOUT, CLOCK_TOLERANCE),
-          GapLimits.createForMemory(1L << 30));
+          new ViewPolicy(0, AuditFixture.GAP_TIMEOUT, CLOCK_TOLERANCE, false), true, 1L << 30, 0);
 
   @Parameter boolean hasPositions;
 
@@ -61,7 +59,7 @@ class TtlTest {
 
     // The new session knows nothing of the records that the source has purged.
     fixture.source.markCompacted(fixture.head);
-    fixture.replaceSession(null);
+    fixture.replaceSession();
     assertVerified();
     assertThat(fixture.session.getDeviationCount()).isZero();
   }
@@ -101,6 +99,7 @@ class TtlTest {
     replicateRow(1, createRow(1, PAST_SECONDS));
     replicateRow(2, createRow(2, PAST_SECONDS));
     fixture.source.markCompacted(fixture.head);
+    assertVerified();
     putRow(1, createRow(3, PAST_SECONDS));
     fixture.copy.getIndex().addRow(hashKey(2), getStoredPosition(), createRow(2, PAST_SECONDS));
 
@@ -116,8 +115,8 @@ class TtlTest {
 
     commitRow(1, createRow(1, FUTURE_SECONDS));
     AuditResult lagging = fixture.runRounds(3);
-    assertThat(lagging.gaps()).isEmpty();
-    assertThat(lagging.verifiedPosition()).isEqualTo(fixture.head - 1);
+    assertThat(lagging.gaps().groups()).isEmpty();
+    assertThat(lagging.progress().verifiedPosition()).isEqualTo(fixture.head - 1);
 
     fixture.copy.setWatermark(fixture.head);
     assertFindings(GapKind.ABSENT);
@@ -205,13 +204,13 @@ class TtlTest {
 
   private void assertVerified() {
     AuditResult result = fixture.runRound();
-    assertThat(result.gaps()).isEmpty();
+    assertThat(result.gaps().groups()).isEmpty();
     assertThat(result.problem()).isNull();
-    assertThat(result.verifiedPosition()).isEqualTo(fixture.head);
+    assertThat(result.progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
   private void assertFindings(GapKind... expectedKinds) {
-    assertThat(fixture.runRounds(2).gaps())
+    assertThat(fixture.runRounds(2).gaps().groups())
         .allMatch(GapGroup::isConfirmed)
         .extracting(GapGroup::kind)
         .containsExactlyInAnyOrder(expectedKinds);

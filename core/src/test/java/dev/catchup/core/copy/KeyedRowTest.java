@@ -70,7 +70,7 @@ class KeyedRowTest {
   }
 
   private static Digest computeRoot(CopyIndex index) {
-    index.takeSnapshot((_, _, _, _, _) -> {});
+    index.takeSnapshot((_, _, _, _, _, _) -> {});
     return index.getDigests().computeRoot();
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Round;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.List;
@@ -52,8 +54,8 @@ class AnnotationTest {
   }
 
   private static Command createPut(long recordCount) {
-    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 0, Positions.NONE, 0);
-    GapGroup group = new GapGroup(7, GapKind.ABSENT, 0, 9, recordCount, -1, 0, true, key);
+    GapKey key = new GapKey(new KeyId(1, 1), "key", GapKind.ABSENT, 0, Positions.NONE);
+    GapGroup group = new GapGroup(7, 9, GapStatus.CONFIRMED, 0, 9, recordCount, -1, 0, key);
     return new Command.PutFinding(
         new Finding(1, VIEW_SHARD, "history", new Round(1, 1), group, 10));
   }

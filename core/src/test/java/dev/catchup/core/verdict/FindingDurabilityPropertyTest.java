@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Round;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Three monitors receive delayed results from trackers that restart, while any of them plans
+ * Three monitors receive delayed results from gap tables that get lost, while any of them plans
  * batches that commit late or never. A record that was in a finding must stay in one until it is
  * repaired.
  */
@@ -38,7 +39,7 @@ class FindingDurabilityPropertyTest {
   private final List<DatedResult> results = new ArrayList<>();
   private final List<Batch> proposals = new ArrayList<>();
   private long nowNanos;
-  private long trackerId;
+  private long tableId;
   private long roundNumber;
   private long lastGroupId;
 
@@ -77,7 +78,7 @@ class FindingDurabilityPropertyTest {
         damagedSinceNanos.remove(position);
         reportedPositions.remove(position);
       }
-      case 2 -> restartTracker();
+      case 2 -> loseTable();
       case 3 -> monitor.state.restoreSnapshot(monitor.state.createSnapshot(), nowNanos);
       case 4, 5, 6, 7 ->
           runAuditRound(random.nextInt(4) == 0 ? position : HEAD, random.nextInt(5) > 0, random);
@@ -91,10 +92,9 @@ class FindingDurabilityPropertyTest {
     }
   }
 
-  private void restartTracker() {
-    trackerId++;
+  private void loseTable() {
+    tableId++;
     roundNumber = 0;
-    lastGroupId = 0;
     trackedGaps.clear();
   }
 
@@ -103,19 +103,18 @@ class FindingDurabilityPropertyTest {
     for (long position : damagedSinceNanos.keySet()) {
       GapGroup gap = trackedGaps.get(position);
       if (gap == null && position <= watermark && isComplete) {
-        trackedGaps.put(
-            position, MonitorFixture.createGroup(++lastGroupId, position, position, false, 0));
-      } else if (gap != null && random.nextBoolean()) {
-        trackedGaps.put(position, MonitorFixture.createGap(gap.id(), position));
+        trackedGaps.put(position, MonitorFixture.createGroup(0, position, position, false, 0));
+      } else if (gap != null && !gap.isConfirmed() && random.nextBoolean()) {
+        trackedGaps.put(position, MonitorFixture.createGap(++lastGroupId, position));
       }
     }
     AuditResult result =
         MonitorFixture.buildResult(
-                trackerId, ++roundNumber, trackedGaps.values().toArray(GapGroup[]::new))
+                tableId, ++roundNumber, trackedGaps.values().toArray(GapGroup[]::new))
             .withWatermark(watermark)
             .withComplete(isComplete)
             .build();
-    snapshotNanosByRound.put(Round.of(result), nowNanos);
+    snapshotNanosByRound.put(result.round(), nowNanos);
     results.add(new DatedResult(result, nowNanos));
   }
 

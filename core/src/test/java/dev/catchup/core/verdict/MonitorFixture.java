@@ -4,7 +4,12 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -13,9 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** One leader with virtual time and a single view-shard, owned by {@link #OWNER}. */
 final class MonitorFixture {
@@ -51,18 +56,26 @@ final class MonitorFixture {
   static GapGroup createGroup(
       long groupId, long from, long to, boolean isConfirmed, long ageMillis) {
     GapKey key =
-        new GapKey(new KeyId(0, from), "key-" + from, GapKind.ABSENT, from, Positions.NONE, 0);
+        new GapKey(new KeyId(0, from), "key-" + from, GapKind.ABSENT, from, Positions.NONE);
     return new GapGroup(
-        groupId, GapKind.ABSENT, from, to, to - from + 1, from - 1, ageMillis, isConfirmed, key);
+        isConfirmed ? groupId : GapGroup.NO_ID,
+        isConfirmed ? to - from + 1 : 0,
+        isConfirmed ? GapStatus.CONFIRMED : GapStatus.UNCONFIRMED,
+        from,
+        to,
+        to - from + 1,
+        from - 1,
+        ageMillis,
+        key);
   }
 
-  static ResultBuilder buildResult(long trackerId, long roundNumber, GapGroup... gaps) {
-    return new ResultBuilder(new Round(trackerId, roundNumber), List.of(gaps));
+  static ResultBuilder buildResult(long tableId, long roundNumber, GapGroup... gaps) {
+    return new ResultBuilder(new Round(tableId, roundNumber), List.of(gaps));
   }
 
   static ViewShardReport createReport(ViewShard viewShard, AuditResult result, long ageMillis) {
     return new ViewShardReport(
-        viewShard.view(), viewShard.shard(), result, ageMillis, "source-0", null, 0, 0, null);
+        viewShard.view(), viewShard.shard(), result, ageMillis, "source-0", null, 0, 0, null, null);
   }
 
   void advanceMillis(long millis) {
@@ -109,8 +122,8 @@ final class MonitorFixture {
     private long watermark = HEAD;
     private long lagMillis;
     private boolean isComplete = true;
-    private boolean omitsOnlyDeferredKeys;
-    private Set<Long> inheritedGroupIds = Set.of();
+    private Map<Long, Long> emptyGroups = Map.of();
+    private long firstPosition;
     private Problem problem;
     private boolean isSettled = true;
 
@@ -139,10 +152,14 @@ final class MonitorFixture {
       return this;
     }
 
-    ResultBuilder withDeferredKeys(Long... groupIds) {
-      inheritedGroupIds = Set.of(groupIds);
-      omitsOnlyDeferredKeys = true;
-      return withComplete(false);
+    ResultBuilder withEmptyGroups(Map<Long, Long> addedCounts) {
+      emptyGroups = addedCounts;
+      return this;
+    }
+
+    ResultBuilder withFirstPosition(long value) {
+      firstPosition = value;
+      return this;
     }
 
     ResultBuilder withProblem(Problem value) {
@@ -156,29 +173,21 @@ final class MonitorFixture {
     }
 
     AuditResult build() {
-      long verifiedPosition =
-          isComplete
-              ? gaps.stream()
-                  .mapToLong(GapGroup::validUntil)
-                  .reduce(Math.min(watermark, HEAD), Math::min)
-              : Positions.NONE;
+      long verifiedPosition = findLowestPosition(gaps.stream());
+      long accountedPosition =
+          findLowestPosition(gaps.stream().filter(gap -> gap.id() == GapGroup.NO_ID));
+      Progress.Lag lag = new Progress.Lag(lagMillis, 0, 0);
       return new AuditResult(
-          historyId,
-          HEAD,
-          0,
-          watermark,
-          verifiedPosition,
-          lagMillis,
-          0,
-          isComplete,
-          omitsOnlyDeferredKeys,
-          inheritedGroupIds,
-          isSettled,
-          round.trackerId(),
-          round.number(),
-          gaps,
-          0,
-          problem);
+          round,
+          new Progress(historyId, firstPosition, HEAD, 0, watermark, verifiedPosition, lag),
+          new GapSummary(gaps, emptyGroups, accountedPosition, isComplete, isSettled, 0),
+          watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
+    }
+
+    private long findLowestPosition(Stream<GapGroup> groups) {
+      return isComplete
+          ? groups.mapToLong(GapGroup::validUntil).reduce(Math.min(watermark, HEAD), Math::min)
+          : Positions.NONE;
     }
   }
 }

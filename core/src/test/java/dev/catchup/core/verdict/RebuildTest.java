@@ -24,6 +24,7 @@ class RebuildTest {
   void withholdsOnlyTheViewShardsOfAnAbsentAgentEvenAfterARestart() {
     MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER, OTHER, "copy-1"));
     assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD, OTHER);
+    monitor.state.reserveFindingIds(7);
     monitor.commitBatches();
     monitor.state.recordCallFailure(OWNER, "connection refused", 0);
     monitor.recordReport("copy-1", createReport(OTHER, buildResult(1, 1).build(), 0));
@@ -38,8 +39,20 @@ class RebuildTest {
   }
 
   @Test
-  void waitsUntilTheGapsOfANewTrackerAreConfirmed() {
+  void showsTheFailedLinkInAClusterThatNeverHadAFinding() {
     MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
+    monitor.commitBatches();
+
+    monitor.state.recordCallFailure(OWNER, "connection refused", 0);
+
+    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.COPY_AGENT_UNREACHABLE);
+    assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD);
+  }
+
+  @Test
+  void waitsUntilTheGapsOfANewTableAreConfirmed() {
+    MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
+    monitor.state.reserveFindingIds(7);
     monitor.commitBatches();
 
     monitor.commitResult(buildResult(1, 1, createGroup(0, 41, 41, false, 0)).withSettled(false));

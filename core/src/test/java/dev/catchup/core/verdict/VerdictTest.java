@@ -70,13 +70,13 @@ class VerdictTest {
     AuditResult result = buildResult(1, 1, createGap(1, 41)).build();
     Problem scrubProblem = new Problem(Reason.SCRUB_OVERDUE, "");
     monitor.recordReport(
-        OWNER, new ViewShardReport("search", 0, result, 0, "", null, 0, 0, scrubProblem));
+        OWNER, new ViewShardReport("search", 0, result, 0, "", null, 0, 0, scrubProblem, null));
     monitor.commitBatches();
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
 
     Problem failure = new Problem(Reason.REBUILDING, "");
     monitor.recordReport(
-        OWNER, new ViewShardReport("search", 0, null, 0, "", failure, 300, -1, null));
+        OWNER, new ViewShardReport("search", 0, null, 0, "", failure, 300, -1, null, null));
     assertUnknown(Reason.REBUILDING);
     assertThat(monitor.getVerdict().problemAgeMillis()).isEqualTo(300);
     assertThat(monitor.getVerdict().findings()).hasSize(1);
@@ -149,32 +149,6 @@ class VerdictTest {
 
     assertUnknown(Reason.NEVER_REPORTED);
     assertThat(monitor.getVerdict().measurement().verifiedPosition()).isEqualTo(Positions.NONE);
-  }
-
-  @Test
-  void returnsGapsWithAdvancedAgesAfterAFailedCall() {
-    monitor.commitResult(
-        buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 50, false, 30_000)));
-    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos)).isEmpty();
-
-    monitor.state.recordCallFailure(OWNER, "connection refused", monitor.nowNanos);
-    monitor.advanceMillis(4_000);
-
-    assertUnknown(Reason.COPY_AGENT_UNREACHABLE);
-    assertThat(monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).gaps())
-        .extracting(GapGroup::ageMillis)
-        .containsExactly(4_000L, 34_000L);
-  }
-
-  @Test
-  void returnsTheAppliedPositionOfAViewShardWithoutGaps() {
-    MonitorFixture.ResultBuilder result = buildResult(1, 1);
-    monitor.commitResult(result);
-    monitor.state.recordCallFailure(OWNER, "connection refused", monitor.nowNanos);
-
-    assertThat(
-            monitor.state.listKnownGaps(OWNER, monitor.nowNanos).get(VIEW_SHARD).appliedPosition())
-        .isEqualTo(result.build().watermark());
   }
 
   @Test

@@ -42,9 +42,14 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
       AggregatedHttpRequest request,
       CompletableFuture<HttpResponse> response)
       throws InterruptedException {
-    Query query = new Query(context, "id", "view", "shard", "format");
+    Query query = new Query(context, "id", "view", "shard", "format", "overdue");
     ExportFormat format = query.findEnum("format", ExportFormat.class).orElse(ExportFormat.JSONL);
     List<String> problems = new ArrayList<>();
+    boolean isOverdue = query.isEnabled("overdue");
+    if (isOverdue && query.findText("id").isPresent()) {
+      throw new ApiException(
+          HttpStatus.BAD_REQUEST, "parameters 'id' and 'overdue' exclude each other");
+    }
     List<Finding> findings = selectFindings(query, problems);
     HttpResponseWriter stream = HttpResponse.streaming();
     stream.write(
@@ -66,7 +71,11 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
                   writeChunk(stream, output -> chunk.forEach(row -> format.writeRow(output, row)));
                 }
               });
-      exporter.exportKeys(findings, Long.MAX_VALUE);
+      if (isOverdue) {
+        exporter.exportOverdueKeys(query.createViewShardFilter());
+      } else {
+        exporter.exportKeys(findings, Long.MAX_VALUE);
+      }
       problems.addAll(exporter.getProblems());
       writeChunk(stream, output -> format.writeSummary(output, exporter.getKeyCount(), problems));
       stream.close();

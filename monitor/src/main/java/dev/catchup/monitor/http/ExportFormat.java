@@ -42,8 +42,8 @@ enum ExportFormat {
       String line =
           String.join(
               ",",
-              row.finding().viewShard().view(),
-              Integer.toString(row.finding().viewShard().shard()),
+              row.viewShard().view(),
+              Integer.toString(row.viewShard().shard()),
               key.contains(",") || key.contains("\"") ? '"' + key.replace("\"", "\"\"") + '"' : key,
               row.findKeyHex().orElse(""),
               Json.formatEnum(row.getKind()),
@@ -51,7 +51,7 @@ enum ExportFormat {
               row.gap().getFoundPosition() == Positions.NONE
                   ? ""
                   : Long.toString(row.gap().getFoundPosition()),
-              FindingJson.formatId(row.finding()));
+              row.finding() == null ? "" : FindingJson.formatId(row.finding()));
       output.writeBytes((line + "\n").getBytes(UTF_8));
     }
 

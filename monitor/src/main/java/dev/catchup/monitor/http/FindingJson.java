@@ -52,12 +52,12 @@ final class FindingJson {
   }
 
   static void writeKey(JsonGenerator json, KeyExporter.Row row) {
-    VerdictJson.writeViewShard(json, row.finding().viewShard());
+    VerdictJson.writeViewShard(json, row.viewShard());
     json.writeStringProperty("key", row.findKeyText().orElse(null));
     json.writeStringProperty("key_hex", row.findKeyHex().orElse(null));
     json.writeStringProperty("kind", Json.formatEnum(row.getKind()));
     Json.writePosition(json, "expected_position", row.gap().getExpectedPosition());
     Json.writePosition(json, "found_position", row.gap().getFoundPosition());
-    json.writeStringProperty("finding_id", formatId(row.finding()));
+    json.writeStringProperty("finding_id", row.finding() == null ? null : formatId(row.finding()));
   }
 }

@@ -2,7 +2,9 @@ package dev.catchup.monitor.http;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
@@ -10,6 +12,7 @@ import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.spi.Positions;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -18,7 +21,17 @@ import tools.jackson.core.JsonGenerator;
 final class VerdictJson {
   private static final Measurement NO_MEASUREMENT =
       new Measurement(
-          -1, "", "", Positions.NONE, -1, Positions.NONE, Positions.NONE, -1, -1, -1, -1);
+          -1,
+          "",
+          "",
+          Positions.NONE,
+          -1,
+          Positions.NONE,
+          Positions.NONE,
+          Progress.Lag.UNKNOWN,
+          -1,
+          -1,
+          0);
 
   private VerdictJson() {}
 
@@ -50,14 +63,9 @@ final class VerdictJson {
     writeMeasurement(
         json, Objects.requireNonNullElse(verdict.measurement(), NO_MEASUREMENT), timeMillis);
     Json.writeObjects(json, "findings", verdict.findings(), finding -> writeFinding(json, finding));
-    Json.writeObjects(
-        json,
-        "unconfirmed_gaps",
-        verdict.unconfirmedGaps(),
-        gap -> {
-          writeRange(json, gap);
-          Json.writeSeconds(json, "age_seconds", gap.ageMillis());
-        });
+    writeGroups(json, "unconfirmed_gaps", verdict.unconfirmedGaps());
+    writeGroups(json, "overdue_records", verdict.listGroups(GapStatus.OVERDUE));
+    writeGroups(json, "undecidable_keys", verdict.listGroups(GapStatus.UNDECIDABLE));
   }
 
   /** Writes a verdict that was just evaluated as the property {@code verdict}. */
@@ -117,9 +125,25 @@ final class VerdictJson {
     Json.writePosition(json, "verified_position", measurement.verifiedPosition());
     Json.writeSeconds(json, "lag_seconds", measurement.lagMillis());
     Json.writeCount(json, "lag_entries", measurement.lagEntryCount());
+    Json.writeSeconds(json, "applier_lag_seconds", measurement.lag().applierMillis());
+    if (measurement.firstPosition() > 0) {
+      Json.writePosition(json, "scope_from_position", measurement.firstPosition());
+    }
     Json.writeTime(
         json, "storage_checked_at", checkedAgeMillis < 0 ? -1 : timeMillis - checkedAgeMillis);
     Json.writeSeconds(json, "storage_checked_age_seconds", checkedAgeMillis);
+  }
+
+  private static void writeGroups(JsonGenerator json, String name, List<GapGroup> groups) {
+    Json.writeObjects(
+        json,
+        name,
+        groups,
+        group -> {
+          writeRange(json, group);
+          json.writeStringProperty("first_key", group.firstKey().name());
+          Json.writeSeconds(json, "age_seconds", group.ageMillis());
+        });
   }
 
   private static void writeRange(JsonGenerator json, GapGroup group) {

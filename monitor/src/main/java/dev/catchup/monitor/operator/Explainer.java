@@ -19,10 +19,14 @@ import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.FindGapRequest;
+import dev.catchup.protocol.v1.FindGapResponse;
 import dev.catchup.protocol.v1.InspectKeyRequest;
 import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.KeyInspectionProto;
 import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,8 +44,11 @@ import org.jspecify.annotations.Nullable;
 /** Explains one record: finds it in the source, then asks each verdict's source agent about it. */
 final class Explainer {
   /** An inspection that is in flight; null if the verdict alone decides. */
-  private record PendingView(
-      Verdict verdict, @Nullable CompletableFuture<KeyInspectionProto> inspection) {}
+  private record PendingView(Verdict verdict, @Nullable PendingInspection inspection) {}
+
+  /** The source agent evaluates the key, and the copy agent knows its gap. */
+  private record PendingInspection(
+      CompletableFuture<KeyInspectionProto> state, CompletableFuture<FindGapResponse> gap) {}
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -180,8 +187,7 @@ final class Explainer {
         .toList();
   }
 
-  private @Nullable CompletableFuture<KeyInspectionProto> startInspection(
-      SourceRecord record, Verdict verdict) {
+  private @Nullable PendingInspection startInspection(SourceRecord record, Verdict verdict) {
     Measurement measurement = verdict.measurement();
     if (record.key() == null || measurement == null || !verdict.hasCurrentEvidence()) {
       return null;
@@ -191,19 +197,45 @@ final class Explainer {
             .setSession(OperatorContext.createSession(verdict))
             .setRecord(OperatorCodec.encodeSourceRecord(record))
             .build();
-    return context
-        .agents()
-        .callAgent(
+    FindGapRequest gapRequest =
+        FindGapRequest.newBuilder()
+            .setView(verdict.viewShard().view())
+            .setShard(verdict.viewShard().shard())
+            .setKey(request.getRecord().getKey())
+            .build();
+    AgentClient agents = context.agents();
+    return new PendingInspection(
+        agents.callAgent(
             measurement.sourceAgent(),
             InspectionServiceGrpc::newStub,
             CALL_TIMEOUT,
-            (stub, observer) -> stub.inspectKey(request, observer));
+            (stub, observer) -> stub.inspectKey(request, observer)),
+        agents.callAgent(
+            verdict.owner(),
+            StoreServiceGrpc::newStub,
+            CALL_TIMEOUT,
+            (stub, observer) -> stub.findGap(gapRequest, observer)));
   }
 
-  private static @Nullable KeyInspection awaitInspection(
-      @Nullable CompletableFuture<KeyInspectionProto> call) throws InterruptedException {
+  private static @Nullable KeyInspection awaitInspection(@Nullable PendingInspection pending)
+      throws InterruptedException {
+    if (pending == null) {
+      return null;
+    }
     try {
-      return call == null ? null : OperatorCodec.decodeInspection(AgentClient.awaitResponse(call));
+      FindGapResponse response = AgentClient.awaitResponse(pending.gap());
+      return awaitState(pending.state())
+          .withGap(response.hasGap() ? ReportCodec.decodeGapGroup(response.getGap()) : null);
+    } catch (AgentClient.CallException e) {
+      return KeyInspection.createUnknown(
+          new Problem(Reason.COPY_AGENT_UNREACHABLE, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static KeyInspection awaitState(CompletableFuture<KeyInspectionProto> call)
+      throws InterruptedException {
+    try {
+      return OperatorCodec.decodeInspection(AgentClient.awaitResponse(call));
     } catch (AgentClient.CallException e) {
       return KeyInspection.createUnknown(
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, String.valueOf(e.getMessage())));

@@ -74,8 +74,7 @@ public record FieldComparer(OperatorContext context) {
   }
 
   private CompletableFuture<Optional<FieldReport>> startKeyComparison(KeyExporter.Row row) {
-    Verdict verdict =
-        context.findVerdict(row.finding().viewShard(), OptionalLong.empty()).orElse(null);
+    Verdict verdict = context.findVerdict(row.viewShard(), OptionalLong.empty()).orElse(null);
     Measurement measurement = verdict == null ? null : verdict.measurement();
     Optional<ByteString> key = row.findKeyBytes();
     if (verdict == null || measurement == null || key.isEmpty() || !isComparable(row.getKind())) {

@@ -1,8 +1,11 @@
 package dev.catchup.monitor.operator;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
@@ -20,23 +23,25 @@ import io.grpc.stub.AbstractStub;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the keys of findings from the agents, a page at a time. One export; not thread-safe. */
 public final class KeyExporter {
-  /** One affected key. It lacks its bytes if neither store has them. */
-  public record Row(Finding finding, AffectedKeyProto gap) {
+  /**
+   * One affected key. It lacks its bytes if neither store has them, and a finding if it is overdue.
+   */
+  public record Row(ViewShard viewShard, @Nullable Finding finding, AffectedKeyProto gap) {
     /** Returns empty also for a key that is not valid UTF-8. */
     public Optional<String> findKeyText() {
       return findKeyBytes().filter(ByteString::isValidUtf8).map(ByteString::toStringUtf8);
@@ -60,9 +65,13 @@ public final class KeyExporter {
     void acceptPage(List<Row> rows) throws InterruptedException;
   }
 
-  /** Each page costs the source agent one pass over the view-shard's gaps. */
+  /** Each page costs the copy agent one pass over the view-shard's gaps. */
   private static final int PAGE_SIZE = 50_000;
 
+  /** Keeps a response with long keys below the size limit of a message. */
+  private static final int NAME_PAGE_SIZE = 5_000;
+
+  private static final GapStatus[] OVERDUE_STATUSES = {GapStatus.OVERDUE, GapStatus.UNDECIDABLE};
   private static final int MAX_PROBLEM_COUNT = 100;
 
   private final OperatorContext context;
@@ -86,18 +95,39 @@ public final class KeyExporter {
     SortedMap<ViewShard, List<Finding>> findingsByViewShard =
         findings.stream()
             .collect(Collectors.groupingBy(Finding::viewShard, TreeMap::new, Collectors.toList()));
+    List<Verdict> verdicts = new ArrayList<>();
     for (Map.Entry<ViewShard, List<Finding>> entry : findingsByViewShard.entrySet()) {
-      Verdict verdict = context.findVerdict(entry.getKey(), OptionalLong.empty()).orElse(null);
-      try {
-        if (verdict == null || verdict.measurement() == null) {
-          addProblem(
-              entry.getKey(), "this monitor has no audit result, and so no source agent to ask");
-        } else {
-          exportViewShard(
-              verdict, verdict.measurement().sourceAgent(), entry.getValue(), maxKeyCount);
-        }
-      } catch (AgentClient.CallException e) {
-        addProblem(entry.getKey(), String.valueOf(e.getMessage()));
+      context
+          .findVerdict(entry.getKey(), OptionalLong.empty())
+          .ifPresentOrElse(
+              verdicts::add, () -> addProblem(entry.getKey(), "it is no longer audited"));
+    }
+    for (Verdict verdict : verdicts) {
+      List<Finding> own = findingsByViewShard.getOrDefault(verdict.viewShard(), List.of());
+      GapKeysRequest.Builder request = GapKeysRequest.newBuilder();
+      own.forEach(finding -> request.addGroupIds(finding.group().id()));
+      exportViewShard(verdict, request, own, maxKeyCount);
+    }
+  }
+
+  /** Exports the overdue and the undecidable keys of the view-shards that pass {@code filter}. */
+  public void exportOverdueKeys(Predicate<ViewShard> filter) throws InterruptedException {
+    List<Verdict> verdicts =
+        context
+            .state()
+            .read(
+                state ->
+                    state.listVerdicts(
+                        (viewShard, _) -> filter.test(viewShard),
+                        new ReadTime(System.nanoTime(), OptionalLong.empty())));
+    for (Verdict verdict : verdicts) {
+      if (!verdict.hasCurrentEvidence()) {
+        addProblem(verdict.viewShard(), "it has no current audit result");
+      }
+      if (!verdict.listGroups(OVERDUE_STATUSES).isEmpty()) {
+        GapKeysRequest.Builder request = GapKeysRequest.newBuilder();
+        Stream.of(OVERDUE_STATUSES).map(GapStatus::name).forEach(request::addStatuses);
+        exportViewShard(verdict, request, List.of(), Long.MAX_VALUE);
       }
     }
   }
@@ -112,111 +142,124 @@ public final class KeyExporter {
   }
 
   private void exportViewShard(
-      Verdict verdict, String sourceAgent, List<Finding> findings, long maxKeyCount)
-      throws AgentClient.CallException, InterruptedException {
+      Verdict verdict, GapKeysRequest.Builder request, List<Finding> findings, long maxKeyCount)
+      throws InterruptedException {
+    ViewShard viewShard = verdict.viewShard();
+    request.setView(viewShard.view()).setShard(viewShard.shard());
     Map<Long, Finding> findingsByGroupId = new HashMap<>();
     findings.forEach(finding -> findingsByGroupId.put(finding.group().id(), finding));
-    GapKeysRequest.Builder request =
-        GapKeysRequest.newBuilder()
-            .setSession(OperatorContext.createSession(verdict))
-            .addAllGroupIds(findingsByGroupId.keySet());
-    Set<Long> trackerIds = new HashSet<>();
+    List<GapKeysResponse> pageHeaders = new ArrayList<>();
     Map<Long, Long> countsByGroupId = new HashMap<>();
-    boolean isTrackerComplete = true;
-    while (keyCount < maxKeyCount) {
-      GapKeysRequest pageRequest =
-          request.setMaxKeyCount((int) Math.min(PAGE_SIZE, maxKeyCount - keyCount)).build();
-      GapKeysResponse page =
-          callAgent(
-              sourceAgent,
-              InspectionServiceGrpc::newStub,
-              (stub, observer) -> stub.listGapKeys(pageRequest, observer));
-      trackerIds.add(page.getTrackerId());
-      isTrackerComplete &= page.getIsComplete();
-      page.getKeysList().forEach(gap -> countsByGroupId.merge(gap.getGroupId(), 1L, Long::sum));
-      consumer.acceptPage(
-          addKeyBytes(verdict, page.getKeysList()).stream()
-              .map(
-                  gap ->
-                      new Row(Objects.requireNonNull(findingsByGroupId.get(gap.getGroupId())), gap))
-              .toList());
-      keyCount += page.getKeysCount();
-      if (!page.getHasMore()) {
-        checkCompleteness(findings, isTrackerComplete, trackerIds, countsByGroupId);
-        return;
+    try {
+      while (keyCount < maxKeyCount) {
+        GapKeysRequest pageRequest =
+            request.setMaxKeyCount((int) Math.min(PAGE_SIZE, maxKeyCount - keyCount)).build();
+        GapKeysResponse page =
+            callAgent(
+                verdict.owner(),
+                StoreServiceGrpc::newStub,
+                (stub, observer) -> stub.listGapKeys(pageRequest, observer));
+        pageHeaders.add(page.toBuilder().clearKeys().build());
+        page.getKeysList().forEach(gap -> countsByGroupId.merge(gap.getGroupId(), 1L, Long::sum));
+        consumer.acceptPage(
+            addKeyBytes(verdict, page.getKeysList()).stream()
+                .map(gap -> new Row(viewShard, findingsByGroupId.get(gap.getGroupId()), gap))
+                .toList());
+        keyCount += page.getKeysCount();
+        if (!page.getHasMore()) {
+          checkCompleteness(viewShard, findings, pageHeaders, countsByGroupId);
+          return;
+        }
+        request.setAfter(page.getKeysList().getLast());
       }
-      request.setAfter(page.getKeysList().getLast());
+    } catch (AgentClient.CallException e) {
+      addProblem(viewShard, String.valueOf(e.getMessage()));
     }
   }
 
-  /**
-   * A finding's own tracker lists fewer keys only after a repair; another may not know the group.
-   */
+  /** A finding's own table lists fewer keys only after a repair; another may have lost some. */
   private void checkCompleteness(
+      ViewShard viewShard,
       List<Finding> findings,
-      boolean isTrackerComplete,
-      Set<Long> trackerIds,
+      List<GapKeysResponse> pages,
       Map<Long, Long> countsByGroupId) {
-    if (!isTrackerComplete) {
+    if (!pages.stream().allMatch(GapKeysResponse::getIsComplete)) {
       addProblem(
-          findings.getFirst().viewShard(),
-          "the source agent is still identifying the incorrect keys, or has reached its limit of tracked keys; repair those that are listed, then export again");
+          viewShard,
+          "the agents are still identifying the incorrect keys, or have reached their limit of tracked keys; repair those that are listed, then export again");
       return;
     }
     for (Finding finding : findings) {
       long count = countsByGroupId.getOrDefault(finding.group().id(), 0L);
       if (count < finding.group().recordCount()
-          && !trackerIds.equals(Set.of(finding.round().trackerId()))) {
+          && pages.stream().anyMatch(page -> page.getTableId() != finding.round().tableId())) {
         addProblem(
-            finding.viewShard(),
-            "after a restart or failover, the source agent lists %d of the %d keys of finding f-%d"
+            viewShard,
+            "after a restart or a move, the copy agent lists %d of the %d keys of finding f-%d"
                 .formatted(count, finding.group().recordCount(), finding.id()));
       }
     }
   }
 
-  /** Completes the keys that the source never had or has forgotten, from the copy. */
+  /** Takes the keys from the source, and from the copy those that the source does not have. */
   private List<AffectedKeyProto> addKeyBytes(Verdict verdict, List<AffectedKeyProto> gaps)
       throws InterruptedException {
-    ViewShard viewShard = verdict.viewShard();
-    FindKeysRequest request =
-        FindKeysRequest.newBuilder()
-            .setView(viewShard.view())
-            .setShard(viewShard.shard())
-            .addAllKeys(
-                gaps.stream().map(AffectedKeyProto::getKey).filter(key -> !key.hasKey()).toList())
-            .build();
-    if (request.getKeysCount() == 0) {
-      return gaps;
-    }
     Map<KeyId, RecordKeyProto> keysById = new HashMap<>();
+    List<String> failures = new ArrayList<>();
     try {
-      FindKeysResponse response =
-          callAgent(
-              verdict.owner(),
-              StoreServiceGrpc::newStub,
-              (stub, observer) -> stub.findKeys(request, observer));
-      response.getKeysList().forEach(key -> keysById.put(OperatorCodec.decodeKeyId(key), key));
-      if (keysById.size() < request.getKeysCount()) {
-        addProblem(
-            viewShard,
-            "neither store has the names of "
-                + (request.getKeysCount() - keysById.size())
-                + " keys");
+      String sourceAgent = verdict.measurement() == null ? "" : verdict.measurement().sourceAgent();
+      for (List<AffectedKeyProto> part : Lists.partition(gaps, NAME_PAGE_SIZE)) {
+        FindKeysRequest request = createKeyRequest(verdict, part);
+        FindKeysResponse response =
+            callAgent(
+                sourceAgent,
+                InspectionServiceGrpc::newStub,
+                (stub, observer) -> stub.findKeys(request, observer));
+        response.getKeysList().forEach(key -> keysById.put(OperatorCodec.decodeKeyId(key), key));
       }
     } catch (AgentClient.CallException e) {
+      failures.add(String.valueOf(e.getMessage()));
+    }
+    FindKeysRequest request =
+        createKeyRequest(
+            verdict, gaps.stream().filter(gap -> !keysById.containsKey(getKeyId(gap))).toList());
+    try {
+      if (request.getKeysCount() > 0) {
+        FindKeysResponse response =
+            callAgent(
+                verdict.owner(),
+                StoreServiceGrpc::newStub,
+                (stub, observer) -> stub.findKeys(request, observer));
+        response.getKeysList().forEach(key -> keysById.put(OperatorCodec.decodeKeyId(key), key));
+      }
+    } catch (AgentClient.CallException e) {
+      failures.add(String.valueOf(e.getMessage()));
+    }
+    if (keysById.size() < gaps.size()) {
       addProblem(
-          viewShard, request.getKeysCount() + " keys have no name, because " + e.getMessage());
+          verdict.viewShard(),
+          "%d keys have no name, because %s"
+              .formatted(
+                  gaps.size() - keysById.size(),
+                  failures.isEmpty() ? "neither store has them" : String.join(", and ", failures)));
     }
     return gaps.stream()
         .map(
             gap ->
-                gap.toBuilder()
-                    .setKey(
-                        keysById.getOrDefault(
-                            OperatorCodec.decodeKeyId(gap.getKey()), gap.getKey()))
-                    .build())
+                gap.toBuilder().setKey(keysById.getOrDefault(getKeyId(gap), gap.getKey())).build())
         .toList();
+  }
+
+  private static FindKeysRequest createKeyRequest(Verdict verdict, List<AffectedKeyProto> gaps) {
+    return FindKeysRequest.newBuilder()
+        .setView(verdict.viewShard().view())
+        .setShard(verdict.viewShard().shard())
+        .addAllKeys(Lists.transform(gaps, AffectedKeyProto::getKey))
+        .build();
+  }
+
+  private static KeyId getKeyId(AffectedKeyProto gap) {
+    return OperatorCodec.decodeKeyId(gap.getKey());
   }
 
   private <S extends AbstractStub<S>, R> R callAgent(

@@ -38,6 +38,7 @@ public final class RecordExplainer {
   private static final Set<Reason> CONTENT_REASONS =
       EnumSet.of(
           Reason.CONFIGURATION_MISMATCH,
+          Reason.RECORD_OVERDUE,
           Reason.HISTORY_UNAVAILABLE,
           Reason.UNDECODABLE_RECORD,
           Reason.UNVERIFIED);

@@ -2,13 +2,13 @@ package dev.catchup.monitor.state;
 
 import com.google.common.collect.Maps;
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.ClosedFinding;
 import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Resolution;
-import dev.catchup.core.verdict.Round;
 import dev.catchup.core.verdict.Snapshot;
 import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.ViewShard;
@@ -27,6 +27,7 @@ import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import dev.catchup.protocol.v1.RoundProto;
 import dev.catchup.protocol.v1.ViewShardProto;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -163,7 +164,8 @@ final class StateCodec {
                   .setViewShard(encodeViewShard(close.viewShard()))
                   .setFindingId(close.findingId())
                   .setResolution(close.resolution().name())
-                  .setRound(encodeRound(close.round())));
+                  .setRound(encodeRound(close.round()))
+                  .addAllHeirIds(close.heirIds()));
     }
     return proto.build();
   }
@@ -183,7 +185,8 @@ final class StateCodec {
             decodeViewShard(closure.getViewShard()),
             closure.getFindingId(),
             Resolution.valueOf(closure.getResolution()),
-            decodeRound(closure.getRound()));
+            decodeRound(closure.getRound()),
+            List.copyOf(closure.getHeirIdsList()));
       }
       case ACKNOWLEDGE_FINDING -> {
         AcknowledgeFindingProto command = proto.getAcknowledgeFinding();
@@ -248,13 +251,10 @@ final class StateCodec {
   }
 
   private static RoundProto encodeRound(Round round) {
-    return RoundProto.newBuilder()
-        .setTrackerId(round.trackerId())
-        .setNumber(round.number())
-        .build();
+    return RoundProto.newBuilder().setTableId(round.tableId()).setNumber(round.number()).build();
   }
 
   private static Round decodeRound(RoundProto proto) {
-    return new Round(proto.getTrackerId(), proto.getNumber());
+    return new Round(proto.getTableId(), proto.getNumber());
   }
 }

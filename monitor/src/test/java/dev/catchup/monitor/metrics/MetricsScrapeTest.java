@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
@@ -91,7 +92,18 @@ class MetricsScrapeTest {
   }
 
   private static Measurement createMeasurement(long lagMillis) {
-    return new Measurement(400, "source-0", "history", 100, 0, 90, 90, lagMillis, 10, 5_000, 3);
+    return new Measurement(
+        400,
+        "source-0",
+        "history",
+        100,
+        0,
+        90,
+        90,
+        new Progress.Lag(lagMillis, 10, 0),
+        5_000,
+        3,
+        0);
   }
 
   private static Verdict createUnknown(

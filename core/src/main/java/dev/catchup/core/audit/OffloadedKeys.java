@@ -8,21 +8,25 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a copy holds for the expired records that only one side has purged. These deviations can be
- * numerous and permanent, so they are stored off the heap, where no round iterates over them.
+ * What a copy holds for the expired records that only one side has purged, and for the keys that a
+ * trimmed log lacks. These deviations can be numerous and permanent, so they are stored off the
+ * heap, where no round iterates over them.
  */
-final class ExpiredKeys {
+final class OffloadedKeys {
   private static final int POSITION = 0;
   private static final int FINGERPRINT = 1;
 
-  /** Null while empty, which releases the memory of a large purge. */
+  /**
+   * Null while empty, which releases the memory of a large purge. The halves of its keys are
+   * swapped, because narrowing delivers keys by ranges of the half that orders the table.
+   */
   private @Nullable KeyTable table;
 
   void addDeviation(Deviation deviation) {
     if (table == null) {
       table = new KeyTable(2);
     }
-    long slot = table.findOrInsertSlot(deviation.key.high(), deviation.key.low());
+    long slot = table.findOrInsertSlot(deviation.key.low(), deviation.key.high());
     table.setColumn(slot, POSITION, deviation.heldPosition);
     table.setColumn(slot, FINGERPRINT, deviation.heldFingerprint);
   }
@@ -30,7 +34,7 @@ final class ExpiredKeys {
   /** Sets the held version of {@code deviation}, if its key is present. */
   void restoreHeldVersion(Deviation deviation) {
     if (table != null) {
-      long slot = table.findSlot(deviation.key.high(), deviation.key.low());
+      long slot = table.findSlot(deviation.key.low(), deviation.key.high());
       if (slot != NO_SLOT) {
         deviation.setHeldVersion(
             table.getColumn(slot, POSITION), table.getColumn(slot, FINGERPRINT));
@@ -38,13 +42,17 @@ final class ExpiredKeys {
     }
   }
 
+  long getSize() {
+    return table == null ? 0 : table.getSize();
+  }
+
   boolean containsKey(KeyId key) {
-    return table != null && table.findSlot(key.high(), key.low()) != NO_SLOT;
+    return table != null && table.findSlot(key.low(), key.high()) != NO_SLOT;
   }
 
   void removeKey(KeyId key) {
     if (table != null && containsKey(key)) {
-      table.removeSlot(table.findSlot(key.high(), key.low()));
+      table.removeSlot(table.findSlot(key.low(), key.high()));
       if (table.getSize() == 0) {
         table.clear();
         table = null;
@@ -57,7 +65,7 @@ final class ExpiredKeys {
       for (long slot = table.findNextSlot(0);
           slot != NO_SLOT;
           slot = table.findNextSlot(slot + 1)) {
-        consumer.accept(new KeyId(table.getKeyHigh(slot), table.getKeyLow(slot)));
+        consumer.accept(new KeyId(table.getKeyLow(slot), table.getKeyHigh(slot)));
       }
     }
   }

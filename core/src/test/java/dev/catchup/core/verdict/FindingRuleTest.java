@@ -10,14 +10,14 @@ import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.GapKey;
-import dev.catchup.core.report.GapKind;
-import dev.catchup.spi.Positions;
+import dev.catchup.core.report.TableBackup;
+import dev.catchup.core.report.ViewShardReport;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class FindingReconcilerTest {
+class FindingRuleTest {
   private final MonitorFixture monitor = new MonitorFixture();
 
   @Test
@@ -26,60 +26,23 @@ class FindingReconcilerTest {
 
     assertThat(monitor.commitResult(buildResult(1, 2, createGroup(1, 10, 19, true, 1_000))))
         .isZero();
-    monitor.commitResult(buildResult(1, 3, createGroup(1, 15, 19, true, 2_000)));
+    monitor.commitResult(buildResult(1, 3, shrinkGroup(createGroup(1, 10, 19, true, 2_000), 15)));
 
     assertOpenFindings(1L);
     assertThat(monitor.state.listOpenFindings().getFirst().group().recordCount()).isEqualTo(5);
   }
 
   @Test
-  void rebindsAFindingToTheGroupOfANewTracker() {
+  void rebindsAFindingToTheGroupOfANewTable() {
     monitor.commitResult(buildResult(1, 9, createGap(1, 41)));
     long firstSeenMillis = monitor.state.listOpenFindings().getFirst().firstSeenMillis();
 
-    monitor.commitResult(buildResult(2, 1, createGap(1, 30), createGap(2, 41)));
+    monitor.commitResult(buildResult(2, 1, createGap(3, 30), createGap(2, 41)));
 
     assertOpenFindings(1L, 2L);
     Finding finding = monitor.state.listOpenFindings().getFirst();
     assertThat(finding.group()).isEqualTo(createGap(2, 41));
     assertThat(finding.firstSeenMillis()).isEqualTo(firstSeenMillis);
-  }
-
-  @Test
-  void keepsThePositionOfAFindingUntilItsRecordChanges() {
-    GapGroup original = createGap(1, 41);
-    monitor.commitResult(buildResult(1, 9, original));
-
-    monitor.commitResult(buildResult(2, 1, createUndatedGap(original, 0)));
-    assertThat(monitor.commitResult(buildResult(2, 2, createUndatedGap(original, 0)))).isZero();
-    assertThat(monitor.state.listOpenFindings().getFirst().group()).isEqualTo(createGap(2, 41));
-
-    monitor.commitResult(buildResult(3, 1, createUndatedGap(original, 7)));
-    assertThat(monitor.state.listOpenFindings().getFirst().group().fromPosition()).isEqualTo(900);
-  }
-
-  @Test
-  void closesOnlyFindingsThatTheTrackerKnowsWhileKeysAreDeferred() {
-    monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
-    monitor.commitResult(buildResult(2, 1, createGap(2, 42)).withDeferredKeys());
-    assertOpenFindings(1L, 2L);
-
-    monitor.commitResult(buildResult(2, 2).withDeferredKeys());
-    assertOpenFindings(1L);
-
-    monitor.commitResult(buildResult(2, 3).withDeferredKeys(1L));
-    assertOpenFindings();
-  }
-
-  @Test
-  void closesAFindingInsideAnUnconfirmedRangeOnlyIfTheTrackerJudgedIt() {
-    GapGroup range = MonitorFixture.createGroup(0, 30, 50, false, 0);
-    monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
-    monitor.commitResult(buildResult(2, 1, range));
-    assertOpenFindings(1L);
-
-    monitor.commitResult(buildResult(2, 2, range).withDeferredKeys(1L).withComplete(true));
-    assertOpenFindings();
   }
 
   @Test
@@ -98,7 +61,7 @@ class FindingReconcilerTest {
   }
 
   @Test
-  void keepsAFindingThatANewTrackerCannotRuleOut() {
+  void keepsAFindingThatANewTableCannotRuleOut() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
 
     monitor.commitResult(buildResult(2, 1).withWatermark(40));
@@ -106,37 +69,20 @@ class FindingReconcilerTest {
     monitor.commitResult(buildResult(2, 3, createGroup(8, 30, 50, false, 0)));
     assertOpenFindings(1L);
 
-    monitor.commitResult(buildResult(2, 4, createGroup(9, 30, 40, false, 0)));
+    monitor.commitResult(buildResult(2, 4, createGroup(9, 42, 50, false, 0)));
     assertResolutions(Resolution.REPAIRED);
   }
 
   @Test
-  void keepsARangeWhileANewTrackerHasNotConfirmedAllOfIt() {
+  void keepsARangeWhileANewTableHasNotConfirmedAllOfIt() {
     monitor.commitResult(buildResult(1, 1, createGroup(2, 30, 50, true, 0)));
 
     monitor.commitResult(
-        buildResult(2, 1, createGroup(2, 30, 40, true, 0), createGroup(0, 41, 50, false, 0)));
+        buildResult(2, 1, createGroup(3, 30, 40, true, 0), createGroup(0, 41, 50, false, 0)));
 
     assertThat(monitor.state.listOpenFindings())
         .extracting(finding -> finding.group().toPosition())
-        .containsExactly(50L);
-  }
-
-  @Test
-  void returnsEveryUnconfirmedGapToARestartedAgent() {
-    monitor.recordResult(
-        buildResult(
-            1, 1, createGroup(0, 30, 30, false, 9_000), createGroup(0, 40, 40, false, 9_000)));
-
-    monitor.state.recordCallFailure(MonitorFixture.OWNER, "refused", monitor.nowNanos);
-
-    assertThat(
-            monitor
-                .state
-                .listKnownGaps(MonitorFixture.OWNER, monitor.nowNanos)
-                .get(MonitorFixture.VIEW_SHARD)
-                .gaps())
-        .hasSize(2);
+        .containsExactly(50L, 40L);
   }
 
   @Test
@@ -169,9 +115,10 @@ class FindingReconcilerTest {
 
     monitor.commitResult(
         buildResult(2, 1, createGroup(7, 900, 900, false, 0)).withHistoryId("history-2"));
+    monitor.commitResult(buildResult(2, 2).withHistoryId("history-2").withWatermark(5));
     assertOpenFindings(1L);
 
-    monitor.commitResult(buildResult(2, 2).withHistoryId("history-2").withWatermark(5));
+    monitor.commitResult(buildResult(2, 3).withHistoryId("history-2"));
     assertResolutions(Resolution.REPAIRED);
   }
 
@@ -193,7 +140,7 @@ class FindingReconcilerTest {
     monitor.state.applySettings(createSettings(Map.of(VIEW_SHARD, OWNER, other, OWNER)));
     monitor.commitBatches();
     GapGroup[] flood =
-        LongStream.range(0, 5_000).mapToObj(id -> createGap(id, id)).toArray(GapGroup[]::new);
+        LongStream.rangeClosed(1, 5_000).mapToObj(id -> createGap(id, id)).toArray(GapGroup[]::new);
     monitor.recordResult(buildResult(1, 1, flood));
     monitor.recordReport(
         OWNER, createReport(other, buildResult(2, 1, createGap(1, 41)).build(), 0));
@@ -209,6 +156,70 @@ class FindingReconcilerTest {
     assertThat(monitor.state.listOpenFindings()).hasSize(5_001);
   }
 
+  @Test
+  void closesAnEmptyGroupWhateverTheOtherKeysAre() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41), createGap(2, 50)));
+    monitor.commitResult(buildResult(1, 2).withComplete(false).withEmptyGroups(Map.of(1L, 1L)));
+    assertOpenFindings(2L);
+    assertResolutions(Resolution.REPAIRED);
+  }
+
+  @Test
+  void trustsNoGroupFromADiskThatLacksSomeOfItsKeys() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+    monitor.commitResult(buildResult(2, 1, createGroup(1, 10, 14, true, 0)));
+    monitor.commitResult(buildResult(2, 2).withComplete(false).withEmptyGroups(Map.of(1L, 5L)));
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(finding -> finding.group().recordCount())
+        .containsExactly(10L);
+  }
+
+  @Test
+  void keepsAFindingWhoseEntryWasTrimmedFromTheLog() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+    monitor.commitResult(buildResult(2, 1).withFirstPosition(42));
+    assertOpenFindings(1L);
+  }
+
+  @Test
+  void passesTheNotesOfAMergedFindingToItsHeirs() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+    Command note = new Command.AcknowledgeFinding(VIEW_SHARD, 1, "henrike", "reindex on Monday");
+    monitor.state.applyBatch(new Batch(Batch.ANY_VERSION, 5, List.of(note)), monitor.nowNanos);
+    monitor.commitResult(buildResult(2, 1, createGap(7, 12), createGap(8, 500)));
+    assertResolutions(Resolution.MERGED);
+    assertThat(monitor.state.getAnnotation(2).notes())
+        .containsExactly(new Annotation.Note(5, "henrike", "reindex on Monday"));
+    assertThat(monitor.state.getAnnotation(3).notes()).isEmpty();
+  }
+
+  @Test
+  void returnsTheBackupOnlyToAnAgentThatMayHaveRestarted() {
+    TableBackup backup = new TableBackup(new byte[] {1});
+    monitor.recordReport(
+        OWNER,
+        new ViewShardReport(
+            "search", 0, buildResult(1, 1).build(), 0, "source-0", null, 0, 0, null, backup));
+    monitor.recordResult(buildResult(1, 2));
+    assertThat(monitor.state.listBackups(OWNER)).isEmpty();
+    monitor.state.recordCallFailure(OWNER, "refused", monitor.nowNanos);
+    assertThat(monitor.state.listBackups(OWNER)).containsExactly(Map.entry(VIEW_SHARD, backup));
+  }
+
+  private static GapGroup shrinkGroup(GapGroup group, long from) {
+    GapGroup rest = createGroup(group.id(), from, group.toPosition(), true, group.ageMillis());
+    return new GapGroup(
+        rest.id(),
+        group.addedCount(),
+        rest.status(),
+        from,
+        rest.toPosition(),
+        rest.recordCount(),
+        rest.validUntil(),
+        rest.ageMillis(),
+        rest.firstKey());
+  }
+
   private void assertOpenFindings(Long... expectedIds) {
     assertThat(monitor.state.listOpenFindings())
         .extracting(Finding::id)
@@ -219,13 +230,5 @@ class FindingReconcilerTest {
     assertThat(monitor.state.listClosedFindings())
         .extracting(ClosedFinding::resolution)
         .containsExactly(expected);
-  }
-
-  /** Returns the gap of the same key as a source agent with a snapshot at 900 reports it. */
-  private static GapGroup createUndatedGap(GapGroup original, long foundFingerprint) {
-    GapKey key =
-        new GapKey(
-            original.firstKey().id(), null, GapKind.CORRUPT, 900, Positions.NONE, foundFingerprint);
-    return new GapGroup(2, GapKind.CORRUPT, 900, 900, 1, Positions.NONE, 0, true, key);
   }
 }

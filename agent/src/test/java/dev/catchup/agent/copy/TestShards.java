@@ -1,0 +1,30 @@
+package dev.catchup.agent.copy;
+
+import dev.catchup.agent.support.Environment;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.TableKeeper;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Creates view-shards without a store. */
+final class TestShards {
+  private TestShards() {}
+
+  static AuditedShard createShard(int number) {
+    TableKeeper keeper =
+        new TableKeeper(1, GapLimits.createForMemory(1 << 20), Environment.SYSTEM::generateId);
+    return new AuditedShard(
+        number,
+        new ShardOutcome("view", number, keeper, Environment.SYSTEM),
+        false,
+        new GapPolicy(false, false, Duration.ofSeconds(45), Duration.ofSeconds(1)),
+        new AtomicBoolean(),
+        Environment.SYSTEM);
+  }
+
+  static AuditedShard.Round openRound(AuditedShard shard) {
+    return shard.openRound(new ReadTime(System.nanoTime(), OptionalLong.empty())).orElseThrow();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.KeyState.Trait;
+import dev.catchup.core.round.KeyState.Type;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+
+/**
+ * Compares stored records with the source's history, for one round. Pure: a state depends only on
+ * the held record, the history and the watermark.
+ *
+ * @param watermark at most the head
+ * @param heldPosition a copy without a watermark has been correct through this position, so it once
+ *     held each record that existed then; {@link Positions#NONE} for any other copy
+ * @param cursor of the model that the keys come from; at least {@code watermark}
+ */
+record KeyEvaluator(
+    SourceShard source,
+    ViewPolicy policy,
+    ExpiryRule expiry,
+    RoundContext context,
+    long watermark,
+    long heldPosition,
+    long cursor) {
+  /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
+  private static final int MAX_IRRELEVANT_ENTRY_COUNT = 64;
+
+  /**
+   * Returns the state of a key whose {@code validUntil} is up to date. The first match wins.
+   *
+   * <pre>
+   * The source had the held content at a position from the watermark on   CORRECT
+   * The history does not reach back to the key's version at the watermark UNDECIDABLE
+   * One of the key's versions from the watermark on cannot be decoded     UNDECIDABLE
+   * Otherwise                                                             INCORRECT
+   * </pre>
+   *
+   * @param wasRemoved whether a copy without a watermark was seen to hold the key and remove it
+   */
+  KeyState evaluateKey(Deviation key, boolean wasRemoved) {
+    StoredRecord held = key.getHeldRecord();
+    int traits = Trait.ASSUMED.getMaskIf(key.isAssumed());
+    long threshold = findThreshold(key, wasRemoved);
+    if (key.validUntil >= threshold) {
+      return KeyState.createCorrect(held, key.validUntil, traits);
+    }
+    SourceVersion due = findVersionAsOf(key, threshold);
+    if (due.position() > threshold || (!due.isWritten() && source.getHistoryFloor() > threshold)) {
+      return createState(key, Type.UNDECIDABLE, due, traits | Trait.BEFORE_HISTORY.getMaskIf(true));
+    }
+    if (due.isUndecodable() || key.undecodableUntil >= threshold) {
+      return createState(key, Type.UNDECIDABLE, due, traits);
+    }
+    SourceVersion latest = source.getLatestVersion(key.key, policy.projection());
+    return createState(
+        key,
+        Type.INCORRECT,
+        isUnexplainedContent(key) ? findIntendedVersion(key, latest) : due,
+        traits
+            | Trait.LATER_WRITE.getMaskIf(latest.position() > watermark)
+            | Trait.AT_REST.getMaskIf(isAtRest(latest)));
+  }
+
+  /** Returns whether compaction may have kept the entry of an incorrect key from the applier. */
+  boolean mayBeCompacted(Deviation key, KeyState state) {
+    Duration minAge = context.compactionAge();
+    if (minAge == null || !state.hasTrait(Trait.LATER_WRITE) || state.position() > watermark) {
+      return false;
+    }
+    // A version that the history has dropped looks like wrong content, unless its position dates
+    // it.
+    boolean mayBeDroppedVersion =
+        Math.max(key.heldPosition, 0) <= source.getHistoryFloor()
+            && (key.heldPosition < 0 || !key.oldestVersion.isWritten());
+    return (!isUnexplainedContent(key) || mayBeDroppedVersion)
+        && isOlderThan(findVersionAsOf(key, watermark), minAge);
+  }
+
+  /** Returns whether the state stays the same under any higher watermark, until a write. */
+  boolean isStable(Deviation key, KeyState state) {
+    return state.type() == Type.INCORRECT
+        && state.hasTrait(Trait.AT_REST)
+        && !state.hasTrait(Trait.LATER_WRITE)
+        && !expiry.hasTtl()
+        && key.heldPosition <= watermark
+        && source.getHistoryFloor() <= watermark;
+  }
+
+  /**
+   * A record that the copy has held is not late, so the time before its insert explains nothing.
+   */
+  private long findThreshold(Deviation key, boolean wasRemoved) {
+    boolean isNotInserted =
+        key.heldFingerprint == ABSENT
+            && key.validUntil != Positions.NONE
+            && !key.isWrittenVersion
+            && !key.isAssumed()
+            && source.getHistoryFloor() <= watermark;
+    long heldThrough = wasRemoved ? Math.max(heldPosition, key.validUntil + 1) : heldPosition;
+    return isNotInserted ? Math.clamp(heldThrough, watermark, context.head()) : watermark;
+  }
+
+  /**
+   * Wrong content is attributed to the entry that the record claims, even above the watermark, and
+   * that of a key which did not exist yet to its insert.
+   */
+  private SourceVersion findIntendedVersion(Deviation key, SourceVersion latest) {
+    long position = Math.max(watermark, Math.max(heldPosition, key.heldPosition));
+    SourceVersion version = findVersionAsOf(key, Math.min(position, context.head()));
+    if (version.isWritten() || key.heldPosition >= 0) {
+      return version;
+    }
+    SourceVersion first = latest;
+    while (source.hasPreviousVersion(first)) {
+      SourceVersion replaced = source.getReplacedVersion(first.entryIndex(), policy.projection());
+      if (!replaced.isWritten()) {
+        break;
+      }
+      first = replaced;
+    }
+    return first.position() <= context.head() ? first : version;
+  }
+
+  private KeyState createState(Deviation key, Type type, SourceVersion expected, int traits) {
+    // The record may have been correct until a delete at the floor, which the history has dropped.
+    long unexpectedPosition = Math.max(key.heldPosition, source.getHistoryFloor());
+    long position =
+        expected.isWritten()
+            ? expected.position()
+            : Math.clamp(unexpectedPosition, 0, Math.max(context.head(), 0));
+    boolean isOlderVersion = isOlderVersion(key);
+    return new KeyState(
+        key.getHeldRecord(),
+        type,
+        key.validUntil,
+        classifyGap(key, expected, isOlderVersion),
+        position,
+        findPreviousPosition(expected, position),
+        traits | Trait.OLDER_VERSION.getMaskIf(isOlderVersion));
+  }
+
+  private static boolean isUnexplainedContent(Deviation key) {
+    return key.heldFingerprint != ABSENT && !isOlderVersion(key);
+  }
+
+  private static boolean isOlderVersion(Deviation key) {
+    if (key.validUntil != Positions.NONE && !key.isAssumed()) {
+      return key.isWrittenVersion;
+    }
+    // Content from before the history cannot be compared, so its position decides.
+    return key.heldFingerprint != ABSENT
+        && (key.isAssumed()
+            ? key.heldPosition <= key.validUntil
+            : key.heldPosition >= 0 && key.heldPosition < key.oldestVersion.position());
+  }
+
+  private GapKind classifyGap(Deviation key, SourceVersion expected, boolean isOlderVersion) {
+    if (key.heldFingerprint == ABSENT) {
+      return GapKind.ABSENT;
+    }
+    if (expected.fingerprint() == ABSENT) {
+      return GapKind.UNEXPECTED;
+    }
+    if (isOlderVersion) {
+      return GapKind.STALE;
+    }
+    return !expected.isUndecodable()
+            && expiry.countRows(key.heldFingerprint) > expiry.countRows(expected.fingerprint())
+        ? GapKind.DUPLICATE
+        : GapKind.CORRUPT;
+  }
+
+  /** An entry that is overwritten, or changes nothing in the view, does not interrupt a run. */
+  private long findPreviousPosition(SourceVersion version, long position) {
+    ChangeHistory history = source.getHistory();
+    long entry = version.entryIndex() - 1;
+    long lastEntry = Math.max(history.getFirstIndex(), entry - MAX_IRRELEVANT_ENTRY_COUNT);
+    if (entry < lastEntry) {
+      return position - 1;
+    }
+    while (entry > lastEntry && isIrrelevant(history, entry)) {
+      entry--;
+    }
+    return history.getPosition(entry);
+  }
+
+  private boolean isIrrelevant(ChangeHistory history, long entry) {
+    int projection = policy.projection();
+    KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+    return history.getFingerprint(entry, projection)
+            == history.getPreviousFingerprint(entry, projection)
+        || source.getLatestVersion(key, projection).entryIndex() != entry;
+  }
+
+  private SourceVersion findVersionAsOf(Deviation key, long position) {
+    SourceVersion start =
+        position <= cursor
+            ? key.cursorVersion
+            : source.getLatestVersion(key.key, policy.projection());
+    return source.findVersionAsOf(start, policy.projection(), position);
+  }
+
+  /**
+   * A key that seems unwritten may have been deleted by the last entry that the history dropped.
+   */
+  private boolean isAtRest(SourceVersion latest) {
+    boolean mayBeWritten = latest.isWritten() || source.getHistory().getFirstIndex() > 0;
+    return !mayBeWritten || isOlderThan(latest, policy.gapTimeout());
+  }
+
+  private boolean isOlderThan(SourceVersion version, Duration age) {
+    return context.snapshotNanos() - source.getCommitNanos(version.entryIndex()) >= age.toNanos();
+  }
+}

@@ -1,0 +1,257 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyReport.KeyName;
+import dev.catchup.core.round.KeyReport.Overflow;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.KeyState.Type;
+import dev.catchup.core.round.TableRequest;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates the keys of a model for one round, and collects the states that the copy agent does not
+ * have yet. It decides nothing about gaps.
+ */
+final class KeyReporter {
+  /** What the copy agent was last told about a key. It only saves sending the same state again. */
+  static final class SentState {
+    @Nullable KeyState state;
+    boolean wasRemoved;
+    long roundNumber;
+  }
+
+  /** More new keys than this are named only when the copy agent asks. */
+  private static final int MAX_NEW_NAME_COUNT = 1024;
+
+  private final CopyModel model;
+  private final KeyEvaluator evaluator;
+  private final LogChecks logChecks;
+  private final Map<KeyId, SentState> sentStates;
+  private final long roundNumber;
+  private final long keyLimit;
+  private final boolean isProven;
+  private final List<KeyState> states = new ArrayList<>();
+  private final List<KeyId> newKeys = new ArrayList<>();
+  private final List<StoredRecord> adoptions = new ArrayList<>();
+  private long visitedCount;
+  private long lowestValidUntil = Positions.MAX;
+  private long lowestOmittedValidUntil = Positions.MAX;
+  private long differingCount;
+  private long unmatchedRecordCount;
+  private boolean hasMatch;
+  private boolean hasSourceRecord;
+  private @Nullable Overflow overflow;
+  private @Nullable KeyState undecidableState;
+
+  /**
+   * Creates a reporter.
+   *
+   * @param sentStates of the session; a key that the copy agent requests has a null state
+   * @param isProven whether the root digests matched
+   */
+  KeyReporter(
+      CopyModel model,
+      KeyEvaluator evaluator,
+      LogChecks logChecks,
+      Map<KeyId, SentState> sentStates,
+      long roundNumber,
+      long keyLimit,
+      boolean isProven) {
+    this.model = model;
+    this.evaluator = evaluator;
+    this.logChecks = logChecks;
+    this.sentStates = sentStates;
+    this.roundNumber = roundNumber;
+    this.keyLimit = keyLimit;
+    this.isProven = isProven;
+  }
+
+  void evaluateKeys(Runnable yieldPoint) {
+    model.releaseUnusedMemory();
+    model.invalidateStableKeys(evaluator.watermark());
+    List<Deviation> removed = new ArrayList<>();
+    List<Deviation> offloaded = new ArrayList<>();
+    for (Deviation key : model.getDeviations()) {
+      yieldPoint.run();
+      Type type = reportKey(key);
+      countKey(key, type);
+      if (type == null || (type == Type.CORRECT && adoptPosition(key))) {
+        removed.add(key);
+      } else if (type == Type.CORRECT && key.isEquivalentToCursorVersion()) {
+        offloaded.add(key);
+      }
+    }
+    if (visitedCount < sentStates.size()) {
+      for (KeyId key : listUnvisitedKeys()) {
+        yieldPoint.run();
+        reportKey(model.getState(key));
+      }
+    }
+    offloaded.forEach(model::offloadDeviation);
+    removed.forEach(model::removeDeviation);
+  }
+
+  List<StoredRecord> getAdoptions() {
+    return adoptions;
+  }
+
+  /** Returns the number of keys that stay on the heap because they are not correct. */
+  long getDifferingCount() {
+    return differingCount;
+  }
+
+  @Nullable KeyState getUndecidableState() {
+    return undecidableState;
+  }
+
+  /** Returns whether the model is the copy's state; it forgets the keys of an overflow. */
+  boolean isModelExact() {
+    return isProven && overflow == null;
+  }
+
+  long findVerifiedPosition(long head) {
+    return isModelExact()
+        ? model.findVerifiedPosition(Math.min(head, lowestValidUntil))
+        : Positions.NONE;
+  }
+
+  /** Returns whether a record matches a version, if the model has {@code agreedCount} right. */
+  boolean hasMatch(long agreedCount) {
+    return hasMatch || agreedCount > unmatchedRecordCount + model.getOffloadedCount();
+  }
+
+  /**
+   * Returns the report.
+   *
+   * @param unnarrowed the differences that narrowing had no capacity to find
+   */
+  KeyReport createReport(
+      TableRequest request, @Nullable Overflow unnarrowed, long recordCount, boolean hasMatched) {
+    List<KeyName> names =
+        Stream.concat(request.unnamedKeys().stream(), newKeys.stream().limit(MAX_NEW_NAME_COUNT))
+            .map(this::findName)
+            .toList();
+    return new KeyReport(
+        states,
+        names,
+        isProven,
+        isModelExact() ? Math.min(evaluator.watermark(), lowestOmittedValidUntil) : Positions.NONE,
+        Stream.of(overflow, unnarrowed)
+            .filter(Objects::nonNull)
+            .reduce(Overflow::addOverflow)
+            .orElse(null),
+        !hasMatched && recordCount > 0 && (hasSourceRecord || !isProven),
+        hasMatched);
+  }
+
+  /** Returns null for an incorrect key that exceeds the limit, which the model must forget. */
+  private @Nullable Type reportKey(Deviation key) {
+    SentState sent = key.stableState;
+    if (sent != null && sent.state != null) {
+      markVisited(sent); // A flood then costs no lookup.
+      return Type.INCORRECT;
+    }
+    sent = sentStates.get(key.key);
+    // The quick search can only understate validUntil, and a key's first round decides nothing.
+    model.findValidUntil(key, sent != null);
+    KeyState state = evaluateKey(key, sent);
+    if (state.type() == Type.UNDECIDABLE && undecidableState == null) {
+      undecidableState = state;
+    }
+    if (state.type() == Type.CORRECT) {
+      if (sent != null) {
+        states.add(state);
+        sentStates.remove(key.key);
+      }
+      return Type.CORRECT;
+    }
+    if (sent == null) {
+      boolean mayBeGap = state.type() == Type.INCORRECT;
+      boolean hasCapacity = sentStates.size() < (mayBeGap ? keyLimit : keyLimit / 2);
+      if (!hasCapacity && mayBeGap) {
+        addOverflow(state.position());
+        return null;
+      }
+      if (!hasCapacity || newKeys.size() == TableRequest.MAX_KEY_COUNT) {
+        lowestOmittedValidUntil = Math.min(lowestOmittedValidUntil, key.validUntil);
+        return state.type();
+      }
+      sent = new SentState();
+      sentStates.put(key.key, sent);
+      newKeys.add(key.key);
+    }
+    markVisited(sent);
+    if (!state.equals(sent.state)) {
+      sent.state = state;
+      states.add(state);
+    }
+    model.setStableState(key, evaluator.isStable(key, state) ? sent : null);
+    return state.type();
+  }
+
+  private KeyState evaluateKey(Deviation key, @Nullable SentState sent) {
+    KeyState state = evaluator.evaluateKey(key, sent != null && sent.wasRemoved);
+    return state.type() == Type.INCORRECT && evaluator.mayBeCompacted(key, state)
+        ? state.addTraits(logChecks.findTraitMask(key, state.position(), sent != null))
+        : state;
+  }
+
+  private void markVisited(SentState sent) {
+    sent.roundNumber = roundNumber;
+    visitedCount++;
+  }
+
+  private List<KeyId> listUnvisitedKeys() {
+    return sentStates.entrySet().stream()
+        .filter(entry -> entry.getValue().roundNumber != roundNumber)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void countKey(Deviation key, @Nullable Type type) {
+    lowestValidUntil = Math.min(lowestValidUntil, key.validUntil);
+    differingCount += type == null || type == Type.CORRECT ? 0 : 1;
+    hasSourceRecord |= key.cursorVersion.fingerprint() != ABSENT;
+    if (key.heldFingerprint != ABSENT) {
+      boolean isMatched = key.validUntil != Positions.NONE && !key.isAssumed();
+      unmatchedRecordCount += isMatched ? 0 : 1;
+      hasMatch |= isMatched && (isProven || key.isStated);
+    }
+  }
+
+  private void addOverflow(long position) {
+    Overflow single = new Overflow(position, position, 1);
+    overflow = overflow == null ? single : overflow.addOverflow(single);
+  }
+
+  /** Right content under another position is no gap, and need not stay a deviation. */
+  private boolean adoptPosition(Deviation key) {
+    long position = key.cursorVersion.position();
+    long fingerprint = key.cursorVersion.fingerprint();
+    boolean isAdopted =
+        fingerprint == key.heldFingerprint
+            && fingerprint != ABSENT
+            && position <= Math.max(evaluator.watermark(), evaluator.heldPosition())
+            && (isProven || key.isStated);
+    if (isAdopted) {
+      adoptions.add(new StoredRecord(key.key, position, fingerprint));
+    }
+    return isAdopted;
+  }
+
+  private KeyName findName(KeyId key) {
+    byte[] bytes = evaluator.source().findKeyBytes(key);
+    return new KeyName(key, bytes == null ? null : KeyNames.formatKey(bytes));
+  }
+}

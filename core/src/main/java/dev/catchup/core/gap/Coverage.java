@@ -1,0 +1,66 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+
+/**
+ * What a gap table knows about the keys that it does not hold.
+ *
+ * @param watermark of the last round, and at most its head
+ * @param verifiedPosition each of them has been correct through this position
+ * @param accountedPosition the same, but proven since the table was created or restored, and since
+ *     its last overflow
+ * @param hasMatched whether a record of the copy has ever matched the source
+ */
+record Coverage(
+    String historyId,
+    long watermark,
+    long verifiedPosition,
+    long accountedPosition,
+    boolean hasMatched) {
+  static final Coverage NONE =
+      new Coverage("", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, false);
+
+  /** Returns whether the copy may be applying entries again that it was verified to hold. */
+  boolean isRewoundBy(Progress progress) {
+    return !historyId.equals(progress.historyId()) || progress.getEvaluatedPosition() < watermark;
+  }
+
+  Coverage forgetPositions() {
+    return new Coverage(historyId, watermark, Positions.NONE, Positions.NONE, hasMatched);
+  }
+
+  Coverage advance(Progress progress, KeyReport keys, boolean hasStoredWatermark) {
+    // Under a stored watermark, an entry above it may legally be in flight again.
+    long covered =
+        hasStoredWatermark
+            ? keys.coveredPosition()
+            : Math.max(keys.coveredPosition(), progress.verifiedPosition());
+    return new Coverage(
+        progress.historyId(),
+        progress.getEvaluatedPosition(),
+        Math.max(verifiedPosition, covered),
+        keys.overflow() != null ? Positions.NONE : Math.max(accountedPosition, covered),
+        hasMatched || keys.hasMatch());
+  }
+
+  void writeCoverage(CheckpointOutput output) throws IOException {
+    output.writeUTF(historyId);
+    output.writeLong(watermark);
+    output.writeLong(verifiedPosition);
+    output.writeBoolean(hasMatched);
+  }
+
+  static Coverage readCoverage(CheckpointInput input) throws IOException {
+    return new Coverage(
+        input.readUTF(),
+        input.readPosition(),
+        input.readPosition(),
+        Positions.NONE,
+        input.readBoolean());
+  }
+}

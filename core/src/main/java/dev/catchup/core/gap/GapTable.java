@@ -1,0 +1,394 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.gap.Gap.Stage;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Round;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.SourceMessage.Evaluation;
+import dev.catchup.core.round.TableRequest;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only owner of the gaps of one view-shard. It holds each key that is not correct through the
+ * watermark, and changes it only by {@link GapRule}. Not thread-safe.
+ *
+ * <p>A round is any number of {@link #markWritten}, then {@link #createRequest}, and then {@link
+ * #applyEvaluation} unless it fails.
+ */
+public final class GapTable {
+  /** Bounds the time of a round, which reads every row, and the size of its reply. */
+  private static final long MAX_KEY_COUNT = 1 << 20;
+
+  private final long id;
+  private final SharedLimit.Share keyShare;
+  private final SharedLimit.Share groupShare;
+  private final KeyNameCache names = new KeyNameCache();
+  private TrackedKeyStore rows = new TrackedKeyStore();
+  private GroupRegistry groups;
+  private Coverage coverage = Coverage.NONE;
+  private @Nullable OverflowGroup overflow;
+
+  /** Continues across restorations, so that the newer of two saved tables has the higher one. */
+  private long roundNumber;
+
+  private @Nullable StoreRead lastRead;
+  private @Nullable GapRule lastRule;
+  private boolean isSettled;
+  private long transientGapCount;
+  private long confirmationCount;
+  private long changeCount;
+
+  /** Creates an empty table; {@code id} must be random. */
+  public GapTable(long id, GapLimits limits) {
+    this.id = id;
+    groups = new GroupRegistry(id);
+    keyShare = limits.keyLimit().new Share();
+    groupShare = limits.groupLimit().new Share();
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /** Returns a number that rises with each round that changes what {@link #writeTable} saves. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  public long getKeyCount() {
+    return rows.getSize();
+  }
+
+  /** Returns the history of {@link #getWatermark}; empty before the first round. */
+  public String getHistoryId() {
+    return coverage.historyId();
+  }
+
+  /** Returns the watermark of the last round, from which an inference continues. */
+  public long getWatermark() {
+    return coverage.watermark();
+  }
+
+  /** Returns a number that rises whenever a key joins a group. */
+  long getConfirmationCount() {
+    return confirmationCount;
+  }
+
+  public boolean hasMatched() {
+    return coverage.hasMatched();
+  }
+
+  /** Returns the table's share of the limits. It must not be used afterwards. */
+  public void releaseLimits() {
+    keyShare.setUsedCount(0);
+    groupShare.setUsedCount(0);
+  }
+
+  /**
+   * Records that the copy wrote a key, even if its content is the same as before.
+   *
+   * @param isRemoval a copy without a watermark had a record for the key, and now has none
+   */
+  public void markWritten(long keyHigh, long keyLow, boolean isRemoval) {
+    TrackedKey row = rows.getSize() == 0 ? null : rows.findRow(keyHigh, keyLow);
+    if (row != null) {
+      // To remove content that no version explains is no loss.
+      boolean wasHeld = !row.state().isAbsent() && row.state().validUntil() != Positions.NONE;
+      boolean wasRemoved = row.facts().wasRemoved() || (isRemoval && wasHeld);
+      rows.putRow(row.invalidateState(row.facts().withWrite(true, wasRemoved)));
+    } else if (isRemoval && rows.getSize() < getKeyLimit() / 2) {
+      StoredRecord absent = StoredRecord.createAbsent(new KeyId(keyHigh, keyLow));
+      KeyState state = KeyState.createCorrect(absent, Positions.NONE, 0);
+      rows.putRow(new TrackedKey(state, false, null, createFacts(false).withWrite(true, true)));
+    }
+  }
+
+  /**
+   * Records that the next round starts a session, in which the source knows none of the keys.
+   *
+   * @param hasMissedWrites whether {@link #markWritten} may have missed a write
+   */
+  public void beginSession(boolean hasMissedWrites) {
+    rows.updateRows(
+        row -> {
+          KeyFacts facts = row.facts();
+          return row.invalidateState(
+              facts.withWrite(facts.wasWritten() || hasMissedWrites, facts.wasRemoved()));
+        });
+  }
+
+  /** Returns what the table needs from a round; {@code recordFinder} reads the round's snapshot. */
+  public TableRequest createRequest(Function<List<KeyId>, List<StoredRecord>> recordFinder) {
+    List<KeyId> keys = new ArrayList<>();
+    List<KeyId> removedKeys = new ArrayList<>();
+    // A key that is only correct at a rewound watermark must not displace one that has changed.
+    for (boolean isStateCurrent : new boolean[] {false, true}) {
+      rows.forEachRow(
+          row -> {
+            if (row.needsState()
+                && row.isStateCurrent() == isStateCurrent
+                && keys.size() < TableRequest.MAX_KEY_COUNT) {
+              keys.add(row.state().getKey());
+              if (row.facts().wasRemoved()) {
+                removedKeys.add(row.state().getKey());
+              }
+            }
+          });
+    }
+    return new TableRequest(
+        recordFinder.apply(keys),
+        removedKeys,
+        names.listKeysToRequest(),
+        coverage.verifiedPosition(),
+        getKeyLimit());
+  }
+
+  /**
+   * Ends a round.
+   *
+   * @param isHeld tells whether the round's snapshot holds the record that a state describes
+   * @param hasViewMatched whether a record of another shard of the same store has matched
+   */
+  public AuditResult applyEvaluation(
+      Evaluation evaluation,
+      Predicate<KeyState> isHeld,
+      StoreRead read,
+      GapPolicy policy,
+      boolean hasViewMatched) {
+    Progress progress = evaluation.progress();
+    KeyReport keys = evaluation.keys();
+    if (coverage.isRewoundBy(progress)) {
+      forgetPositions(progress);
+    }
+    for (KeyState state : keys.states()) {
+      recordState(state, isHeld.test(state), read);
+    }
+    Coverage previous = coverage;
+    coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
+    changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
+    boolean isUnmatched = keys.hasNoMatch() && !coverage.hasMatched() && !hasViewMatched;
+    GapRule rule =
+        new GapRule(
+            policy,
+            policy.getClaim(read.hasStoredWatermark()),
+            !isUnmatched,
+            progress.firstPosition(),
+            evaluation.historyFloor() > previous.watermark(),
+            lastRead == null ? 0 : read.startNanos() - lastRead.startNanos(),
+            read.endNanos() - read.startNanos(),
+            overflow == null ? null : overflow.age());
+    lastRead = read;
+    lastRule = rule;
+    advanceGaps(rule);
+    updateOverflow(keys, progress.getEvaluatedPosition(), rule.elapsedNanos());
+    names.addNames(keys.names());
+    TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
+    rows.forEachRow(scan::addRow);
+    return scan.createResult(
+        new Round(id, ++roundNumber), evaluation, summarizeGaps(scan, evaluation, rule));
+  }
+
+  /** Returns one key as a group of one, unless it is correct or only late. */
+  public Optional<GapGroup> findGap(KeyId key) {
+    return Optional.ofNullable(rows.findRow(key)).map(this::describeKey);
+  }
+
+  /** Passes each key that {@link #findGap} would return to {@code consumer}, in no order. */
+  public void forEachGap(Consumer<GapGroup> consumer) {
+    rows.forEachRow(row -> Optional.ofNullable(describeKey(row)).ifPresent(consumer));
+  }
+
+  /** Returns the listed keys whose names only a scan of the copy can find. */
+  public List<KeyId> listKeysToSearch() {
+    return names.listKeysToSearch();
+  }
+
+  /** Records the outcome of that scan; {@code name} is null if the copy lacks the key too. */
+  public void recordSearch(KeyId key, @Nullable String name) {
+    names.recordSearch(key, name);
+  }
+
+  /** Returns a result of this table with the names that were found since. */
+  public AuditResult addNamesTo(AuditResult result) {
+    GapSummary gaps = result.gaps().withGroups(names.addNamesTo(result.gaps().groups()));
+    return new AuditResult(result.round(), result.progress(), gaps, result.problem());
+  }
+
+  /** Writes the table; without its keys if it has more than {@code maxKeyCount}. */
+  public void writeTable(CheckpointOutput output, long maxKeyCount) throws IOException {
+    boolean hasRows = rows.getSize() <= maxKeyCount;
+    output.writeLong(roundNumber);
+    output.writeBoolean(hasRows);
+    (hasRows ? coverage : coverage.forgetPositions()).writeCoverage(output);
+    groups.writeGroups(output, hasRows);
+    if (hasRows) {
+      rows.writeRows(output);
+    }
+  }
+
+  /**
+   * Reads what {@link #writeTable} wrote, as a new table. That supplies ages and group IDs only: no
+   * restored gap is confirmed before two further reads.
+   *
+   * @return empty if this table is newer, or has keys that the saved one omits
+   */
+  public Optional<GapTable> readIfNewer(CheckpointInput input, long newId, GapLimits limits)
+      throws IOException {
+    long savedRoundNumber = input.readLong();
+    boolean hasRows = input.readBoolean();
+    GapTable table = new GapTable(newId, limits);
+    table.roundNumber = savedRoundNumber;
+    table.coverage = Coverage.readCoverage(input);
+    table.groups = GroupRegistry.readGroups(input, newId);
+    if (hasRows) {
+      table.rows = TrackedKeyStore.readRows(input);
+    }
+    table.rows.updateRows(GapTable::markRestored);
+    return savedRoundNumber > roundNumber && (hasRows || rows.getSize() == 0)
+        ? Optional.of(table)
+        : Optional.empty();
+  }
+
+  private static TrackedKey markRestored(TrackedKey row) {
+    Gap gap = row.gap();
+    KeyFacts facts = row.facts().withWrite(true, row.facts().wasRemoved());
+    return row.withGap(
+            gap == null || gap.stage() == Stage.PROVISIONAL ? gap : gap.withStage(Stage.RESTORED))
+        .invalidateState(facts.withVerifiedPosition(facts.verifiedPosition(), true));
+  }
+
+  private long getKeyLimit() {
+    return Math.min(keyShare.getAllowance(), MAX_KEY_COUNT);
+  }
+
+  private KeyFacts createFacts(boolean hasUnreadableRows) {
+    boolean isInitial = coverage.accountedPosition() == Positions.NONE;
+    return new KeyFacts(coverage.verifiedPosition(), false, false, hasUnreadableRows, isInitial);
+  }
+
+  /** After a rewind no key counts as verified. In a new history, old positions mean nothing. */
+  private void forgetPositions(Progress progress) {
+    boolean isNewHistory = !coverage.historyId().equals(progress.historyId());
+    coverage = coverage.forgetPositions();
+    rows.updateRows(
+        row -> {
+          Gap gap = row.gap();
+          if (isNewHistory && gap != null) {
+            gap =
+                gap.hasGroup()
+                    ? gap.withPosition(progress.getEvaluatedPosition(), Positions.NONE)
+                    : null;
+          }
+          KeyFacts facts = row.facts().withVerifiedPosition(Positions.NONE, true);
+          return new TrackedKey(row.state(), row.isStateCurrent(), gap, facts);
+        });
+    if (isNewHistory) {
+      groups.endRuns();
+      overflow = null;
+    }
+  }
+
+  private void recordState(KeyState state, boolean isHeld, StoreRead read) {
+    TrackedKey row = rows.findRow(state.getKey());
+    if (row != null) {
+      rows.putRow(new TrackedKey(isHeld ? state : row.state(), isHeld, row.gap(), row.facts()));
+    } else if (state.type() != KeyState.Type.CORRECT) {
+      // A state of another record decides nothing, but the row makes the next round correct it.
+      rows.putRow(new TrackedKey(state, isHeld, null, createFacts(read.hasUnreadableRows())));
+    }
+  }
+
+  private void advanceGaps(GapRule rule) {
+    List<TrackedKey> confirmedRows = new ArrayList<>();
+    rows.updateRows(
+        row -> {
+          TrackedKey advanced = row.isStateCurrent() ? advanceRow(row, rule) : row;
+          Gap gap = advanced == null ? null : advanced.gap();
+          changeCount += gap == null || gap.equals(row.gap()) ? 0 : 1;
+          if (gap != null && gap.stage() == Stage.CONFIRMED && !gap.hasGroup()) {
+            confirmedRows.add(advanced);
+          }
+          return advanced;
+        });
+    confirmationCount += confirmedRows.size();
+    groups.assignGroups(confirmedRows, groupShare.getAllowance(), rows::putRow);
+    keyShare.setUsedCount(rows.getSize());
+  }
+
+  private @Nullable TrackedKey advanceRow(TrackedKey row, GapRule rule) {
+    KeyState state = row.state();
+    Gap previous = row.gap();
+    Gap gap = rule.advanceGap(previous, state, row.facts());
+    if (gap == null && state.type() == KeyState.Type.CORRECT) {
+      if (previous != null && !previous.hasGroup() && rule.isClaimed(previous, row.facts())) {
+        transientGapCount++;
+      }
+      return null;
+    }
+    boolean wasWritten = row.facts().wasWritten() && state.type() == KeyState.Type.UNDECIDABLE;
+    boolean wasRemoved = row.facts().wasRemoved() && state.isAbsent();
+    TrackedKey advanced =
+        new TrackedKey(state, true, gap, row.facts().withWrite(wasWritten, wasRemoved));
+    return advanced.equals(row) ? row : advanced;
+  }
+
+  private void updateOverflow(KeyReport keys, long watermark, long elapsedNanos) {
+    KeyReport.Overflow range = keys.overflow();
+    if (keys.coveredPosition() >= watermark) {
+      overflow = null;
+    } else if (overflow != null) {
+      overflow = overflow.addAge(elapsedNanos, watermark);
+      overflow = range == null ? overflow : overflow.extendRange(range);
+    } else if (range != null) {
+      overflow = OverflowGroup.createGroup(groups.createGroupId(), range, watermark);
+    }
+  }
+
+  private GapSummary summarizeGaps(TableScan scan, Evaluation evaluation, GapRule rule) {
+    groups.retainGroups(scan.getListing().getGroupIds(), rule.elapsedNanos());
+    groupShare.setUsedCount(groups.getGroupCount());
+    List<GapGroup> listed = scan.getListing().listGroups(groups::getAddedCount);
+    Optional<GapGroup> overflowGroup =
+        Optional.ofNullable(overflow)
+            .flatMap(
+                range ->
+                    listed.stream()
+                        .filter(GapGroup::isConfirmed)
+                        .findFirst()
+                        .map(range::describeGroup));
+    overflowGroup.ifPresent(listed::add);
+    boolean isComplete =
+        evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();
+    boolean hasSeenEveryGap = evaluation.keys().isProven() || overflow != null;
+    isSettled |= !rule.mayConfirm() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
+    return new GapSummary(
+        names.nameGroups(listed, key -> rows.findRow(key) != null),
+        groups.listAddedCountsOfEmptyGroups(),
+        scan.getAccountedPosition(),
+        isComplete,
+        isSettled,
+        transientGapCount);
+  }
+
+  private @Nullable GapGroup describeKey(TrackedKey row) {
+    return lastRule == null || lastRead == null
+        ? null
+        : row.describeKey(lastRule, lastRead.hasStoredWatermark());
+  }
+}

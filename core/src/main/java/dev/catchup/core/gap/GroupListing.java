@@ -1,0 +1,104 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+
+/** Summarizes the keys of a gap table in a bounded number of groups, for one round. */
+final class GroupListing {
+  /** More keys without a group ID than this are listed as ranges. */
+  private static final int MAX_SINGLE_KEY_COUNT = 32;
+
+  /** Keys in flight stay out of the ranges that monitors show. */
+  private record RangeId(GapStatus status, GapKind kind, boolean isWithinGrace) {}
+
+  private final Map<Long, Range> rangesByGroupId = new HashMap<>();
+  private final Map<RangeId, Range> ranges = new LinkedHashMap<>();
+  private final List<GapGroup> singleKeys = new ArrayList<>();
+
+  /** Adds a group of one key. */
+  void addKey(GapGroup key) {
+    if (key.id() != GapGroup.NO_ID) {
+      rangesByGroupId.computeIfAbsent(key.id(), _ -> new Range(key)).addKey(key);
+      return;
+    }
+    boolean isWithinGrace = key.ageMillis() <= GapSummary.GRACE_MILLIS;
+    ranges
+        .computeIfAbsent(new RangeId(key.status(), key.kind(), isWithinGrace), _ -> new Range(key))
+        .addKey(key);
+    if (singleKeys.size() <= MAX_SINGLE_KEY_COUNT) {
+      singleKeys.add(key);
+    }
+  }
+
+  Set<Long> getGroupIds() {
+    return rangesByGroupId.keySet();
+  }
+
+  /** Lists the groups by position. */
+  List<GapGroup> listGroups(LongUnaryOperator addedCountFunction) {
+    List<GapGroup> groups = new ArrayList<>();
+    rangesByGroupId.forEach(
+        (id, range) -> groups.add(range.createGroup(addedCountFunction.applyAsLong(id))));
+    if (singleKeys.size() <= MAX_SINGLE_KEY_COUNT) {
+      groups.addAll(singleKeys);
+    } else {
+      ranges.values().forEach(range -> groups.add(range.createGroup(0)));
+    }
+    groups.sort(Comparator.comparingLong(GapGroup::fromPosition));
+    return groups;
+  }
+
+  private static final class Range {
+    /** The key ID breaks ties, so that the first key does not depend on the order of the scan. */
+    private static final Comparator<GapGroup> ORDER =
+        Comparator.comparingLong(GapGroup::fromPosition)
+            .thenComparingLong(key -> key.firstKey().id().high());
+
+    private GapGroup first;
+    private GapStatus status;
+    private long toPosition;
+    private long validUntil;
+    private long ageMillis;
+    private long recordCount;
+
+    Range(GapGroup key) {
+      first = key;
+      status = key.status();
+      toPosition = key.toPosition();
+      validUntil = key.validUntil();
+    }
+
+    void addKey(GapGroup key) {
+      recordCount++;
+      first = ORDER.compare(key, first) < 0 ? key : first;
+      // A restored group is confirmed again as soon as one of its keys is.
+      status = key.isConfirmed() ? key.status() : status;
+      toPosition = Math.max(toPosition, key.toPosition());
+      validUntil = Math.min(validUntil, key.validUntil());
+      ageMillis = Math.max(ageMillis, key.ageMillis());
+    }
+
+    GapGroup createGroup(long addedCount) {
+      return new GapGroup(
+          first.id(),
+          addedCount,
+          status,
+          first.fromPosition(),
+          toPosition,
+          recordCount,
+          validUntil,
+          ageMillis,
+          first.firstKey());
+    }
+  }
+}

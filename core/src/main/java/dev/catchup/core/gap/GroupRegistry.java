@@ -1,0 +1,170 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.report.GapKind;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Assigns confirmed gaps to groups, and counts the keys that have joined each group.
+ *
+ * <p>Only a group that this registry created, and that has never been empty, can grow. A table from
+ * an old disk therefore never reaches the count that a finding has recorded.
+ */
+final class GroupRegistry {
+  private static final int MAX_GROUP_COUNT = 1024;
+  private static final int MAX_EMPTY_GROUP_COUNT = 2 * MAX_GROUP_COUNT;
+
+  /** Monitors that are down for longer close the finding by its position instead. */
+  private static final long EMPTY_GROUP_RETENTION_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private static final Comparator<TrackedKey> BY_POSITION =
+      Comparator.comparingLong(row -> row.state().position());
+
+  /** Gaps with no applied entry between them. They form one group per kind. */
+  private static final class Run {
+    final Map<GapKind, Long> groupIds = new EnumMap<>(GapKind.class);
+    long toPosition;
+  }
+
+  private record EmptyGroup(long addedCount, long emptySinceNanos) {}
+
+  private final Map<Long, Long> addedCounts = new HashMap<>();
+  private final SequencedMap<Long, EmptyGroup> emptyGroups = new LinkedHashMap<>();
+  private final NavigableMap<Long, Run> runsByFromPosition = new TreeMap<>();
+
+  /** Takes all new gaps while there are too many runs. */
+  private final Run sparseRun = new Run();
+
+  private long lastGroupId;
+
+  /** The sum of the rounds' durations, which serves as a clock across restarts. */
+  private long clockNanos;
+
+  /** Creates a registry whose group IDs follow {@code tableId}, which is random. */
+  GroupRegistry(long tableId) {
+    lastGroupId = tableId;
+  }
+
+  long createGroupId() {
+    return ++lastGroupId;
+  }
+
+  int getGroupCount() {
+    return addedCounts.size();
+  }
+
+  long getAddedCount(long groupId) {
+    return addedCounts.getOrDefault(groupId, 0L);
+  }
+
+  Map<Long, Long> listAddedCountsOfEmptyGroups() {
+    Map<Long, Long> counts = new HashMap<>();
+    emptyGroups.forEach((id, group) -> counts.put(id, group.addedCount()));
+    return Map.copyOf(counts);
+  }
+
+  /** Passes each of the newly confirmed {@code rows} to {@code consumer}, with its group ID. */
+  void assignGroups(List<TrackedKey> rows, long groupLimit, Consumer<TrackedKey> consumer) {
+    rows.sort(BY_POSITION);
+    boolean isExact = addedCounts.size() + countRuns(rows) <= Math.min(groupLimit, MAX_GROUP_COUNT);
+    for (TrackedKey row : rows) {
+      Gap gap = Objects.requireNonNull(row.gap());
+      Run run = isExact ? findOrCreateRun(row) : sparseRun;
+      // A record that claims a position above the head belongs to no run.
+      boolean isAlone = isExact && row.state().held().position() > gap.position();
+      long groupId =
+          isAlone
+              ? createGroupId()
+              : run.groupIds.computeIfAbsent(gap.kind(), _ -> createGroupId());
+      addedCounts.merge(groupId, 1L, Long::sum);
+      consumer.accept(row.withGap(gap.withGroupId(groupId)));
+    }
+  }
+
+  /** Ends a round, after which only {@code groupIds} have keys. */
+  void retainGroups(Set<Long> groupIds, long elapsedNanos) {
+    clockNanos += elapsedNanos;
+    for (Iterator<Map.Entry<Long, Long>> iterator = addedCounts.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<Long, Long> entry = iterator.next();
+      if (!groupIds.contains(entry.getKey())) {
+        emptyGroups.put(entry.getKey(), new EmptyGroup(entry.getValue(), clockNanos));
+        iterator.remove();
+      }
+    }
+    while (!emptyGroups.isEmpty()
+        && (emptyGroups.size() > MAX_EMPTY_GROUP_COUNT
+            || clockNanos - emptyGroups.firstEntry().getValue().emptySinceNanos()
+                > EMPTY_GROUP_RETENTION_NANOS)) {
+      emptyGroups.pollFirstEntry();
+    }
+    sparseRun.groupIds.values().retainAll(groupIds);
+    runsByFromPosition.values().forEach(run -> run.groupIds.values().retainAll(groupIds));
+    runsByFromPosition.values().removeIf(run -> run.groupIds.isEmpty());
+  }
+
+  /** Keeps gaps of another history from extending the runs of this one. */
+  void endRuns() {
+    runsByFromPosition.clear();
+    sparseRun.groupIds.clear();
+  }
+
+  /** A table that is written without its rows must omit the groups that have keys. */
+  void writeGroups(CheckpointOutput output, boolean hasRows) throws IOException {
+    Map<Long, Long> counts = new TreeMap<>(listAddedCountsOfEmptyGroups());
+    if (hasRows) {
+      counts.putAll(addedCounts);
+    }
+    output.writeLong(counts.size());
+    for (Map.Entry<Long, Long> entry : counts.entrySet()) {
+      output.writeLong(entry.getKey());
+      output.writeLong(entry.getValue());
+    }
+  }
+
+  /** The next {@link #retainGroups} tells which of the restored groups are empty. */
+  static GroupRegistry readGroups(CheckpointInput input, long tableId) throws IOException {
+    GroupRegistry registry = new GroupRegistry(tableId);
+    for (long remaining = input.readCount(2L * Long.BYTES); remaining > 0; remaining--) {
+      registry.addedCounts.put(input.readLong(), input.readLong());
+    }
+    return registry;
+  }
+
+  private Run findOrCreateRun(TrackedKey row) {
+    long position = row.state().position();
+    Map.Entry<Long, Run> earlier = runsByFromPosition.floorEntry(position);
+    Run run = earlier == null ? null : earlier.getValue();
+    if (run == null || row.state().previousPosition() > run.toPosition) {
+      run = new Run();
+      runsByFromPosition.put(position, run);
+    }
+    run.toPosition = Math.max(run.toPosition, position);
+    return run;
+  }
+
+  private static int countRuns(List<TrackedKey> sortedRows) {
+    int runCount = 0;
+    long toPosition = Long.MIN_VALUE;
+    for (TrackedKey row : sortedRows) {
+      runCount += row.state().previousPosition() > toPosition ? 1 : 0;
+      toPosition = row.state().position();
+    }
+    return runCount;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.catchup.core.gap;
+
+/**
+ * What the copy agent has itself observed of one key.
+ *
+ * @param verifiedPosition the key was correct through this position before it entered the table
+ * @param wasWritten the copy may have written the key since its gap last advanced
+ * @param wasRemoved a copy without a watermark held a correct record, and then removed it
+ * @param wasUnreadable the key entered the table after a scan that omitted damaged rows
+ * @param isInitial the key entered the table before a round had covered every key
+ */
+record KeyFacts(
+    long verifiedPosition,
+    boolean wasWritten,
+    boolean wasRemoved,
+    boolean wasUnreadable,
+    boolean isInitial) {
+  KeyFacts withWrite(boolean newWasWritten, boolean newWasRemoved) {
+    return new KeyFacts(verifiedPosition, newWasWritten, newWasRemoved, wasUnreadable, isInitial);
+  }
+
+  KeyFacts withVerifiedPosition(long newVerifiedPosition, boolean newIsInitial) {
+    return new KeyFacts(newVerifiedPosition, wasWritten, wasRemoved, wasUnreadable, newIsInitial);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.Round;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.SourceMessage.Evaluation;
+import dev.catchup.spi.Positions;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the result of one round from the rows of a gap table. */
+final class TableScan {
+  private static final Problem NO_MATCH =
+      new Problem(
+          Reason.CONFIGURATION_MISMATCH,
+          "the source and the copy both hold records, but none has ever matched; compare their"
+              + " keys and fields with check-config --sample");
+
+  private final GapRule rule;
+  private final StoreRead read;
+  private final GroupListing listing = new GroupListing();
+  private long accountedPosition;
+  private boolean hasUndecidedInitialGap;
+  private boolean hasDamage;
+
+  /** Creates a scan; every key outside the table was correct through {@code coveredPosition}. */
+  TableScan(GapRule rule, StoreRead read, long coveredPosition) {
+    this.rule = rule;
+    this.read = read;
+    accountedPosition = coveredPosition;
+  }
+
+  void addRow(TrackedKey row) {
+    GapGroup key = row.describeKey(rule, read.hasStoredWatermark());
+    if (key != null) {
+      listing.addKey(key);
+    }
+    KeyFacts facts = row.facts();
+    if (row.getGroupId() == GapGroup.NO_ID) {
+      // Without this high-water mark, a copy that always has one young gap would account for
+      // nothing.
+      long earlier = facts.isInitial() ? Positions.NONE : facts.verifiedPosition();
+      accountedPosition = Math.min(accountedPosition, Math.max(row.getValidUntil(), earlier));
+    }
+    boolean mayBeConfirmed =
+        key != null
+            && key.status() == GapStatus.UNCONFIRMED
+            && row.state().type() == KeyState.Type.INCORRECT;
+    hasUndecidedInitialGap |= facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent());
+    hasDamage |= row.getGroupId() != GapGroup.NO_ID || (row.gap() != null && facts.wasUnreadable());
+  }
+
+  GroupListing getListing() {
+    return listing;
+  }
+
+  long getAccountedPosition() {
+    return accountedPosition;
+  }
+
+  boolean hasUndecidedInitialGap() {
+    return hasUndecidedInitialGap;
+  }
+
+  AuditResult createResult(Round round, Evaluation evaluation, GapSummary gaps) {
+    Progress progress = evaluation.progress();
+    // An omitted row reads as absent, which would be correct until its key was first written.
+    if (read.hasUnreadableRows() && hasDamage) {
+      progress =
+          progress.withVerifiedPosition(
+              Positions.NONE, new Progress.Lag(-1, -1, progress.lag().applierMillis()));
+    }
+    return new AuditResult(round, progress, gaps, findProblem(evaluation.problem(), gaps));
+  }
+
+  private @Nullable Problem findProblem(@Nullable Problem sourceProblem, GapSummary gaps) {
+    boolean hasLastingDifference =
+        gaps.groups().stream()
+            .anyMatch(
+                group ->
+                    group.status() == GapStatus.OVERDUE
+                        || group.ageMillis() > GapSummary.GRACE_MILLIS);
+    if (!rule.mayConfirm() && hasLastingDifference) {
+      return NO_MATCH;
+    }
+    GapGroup overdue =
+        gaps.groups().stream()
+            .filter(group -> group.status() == GapStatus.OVERDUE)
+            .findFirst()
+            .orElse(null);
+    boolean isShardProblem = sourceProblem != null && !sourceProblem.reason().concernsSingleKeys();
+    if (overdue == null || isShardProblem) {
+      return sourceProblem;
+    }
+    return new Problem(
+        Reason.RECORD_OVERDUE,
+        ("the record at position %d differs from the source; the copy has no watermark, so it may"
+                + " be late or lost")
+            .formatted(overdue.fromPosition()));
+  }
+}

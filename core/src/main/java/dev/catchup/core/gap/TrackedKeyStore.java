@@ -1,0 +1,228 @@
+package dev.catchup.core.gap;
+
+import static dev.catchup.core.index.KeyTable.NO_SLOT;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyTable;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.KeyId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a gap table, off the heap. Not thread-safe. */
+@SuppressWarnings("EnumOrdinal") // The ordinals are part of the versioned format.
+final class TrackedKeyStore {
+  /** Changes a row, or returns null to remove it. */
+  interface Update {
+    @Nullable TrackedKey updateRow(TrackedKey row);
+  }
+
+  private static final int FLAGS = 0;
+  private static final int HELD_POSITION = 1;
+  private static final int HELD_FINGERPRINT = 2;
+  private static final int VALID_UNTIL = 3;
+  private static final int POSITION = 4;
+  private static final int PREVIOUS_POSITION = 5;
+  private static final int VERIFIED_POSITION = 6;
+  private static final int GAP_POSITION = 7;
+  private static final int GAP_VALID_UNTIL = 8;
+  private static final int GAP_FINGERPRINT = 9;
+  private static final int GAP_AGE = 10;
+  private static final int GAP_GROUP_ID = 11;
+  private static final int COLUMN_COUNT = 12;
+
+  /** With the key ID, and the empty slots of the hash table. */
+  static final long BYTES_PER_ROW = (COLUMN_COUNT + 2L) * Long.BYTES * 4 / 3;
+
+  // The fields of FLAGS: four ordinals of 4 bits, the traits in 16 bits, and single bits.
+  private static final int TYPE_SHIFT = 0;
+  private static final int KIND_SHIFT = 4;
+  private static final int STAGE_SHIFT = 8;
+  private static final int GAP_KIND_SHIFT = 12;
+  private static final int TRAIT_SHIFT = 16;
+  private static final long IS_STATE_CURRENT = 1L << 32;
+  private static final long HAS_GAP = 1L << 33;
+  private static final long IS_OLDER_VERSION = 1L << 34;
+  private static final long WAS_WRITTEN = 1L << 35;
+  private static final long WAS_REMOVED = 1L << 36;
+  private static final long WAS_UNREADABLE = 1L << 37;
+  private static final long IS_INITIAL = 1L << 38;
+
+  private static final KeyState.Type[] TYPES = KeyState.Type.values();
+  private static final GapKind[] KINDS = GapKind.values();
+  private static final Gap.Stage[] STAGES = Gap.Stage.values();
+
+  /** A smaller table is not worth replacing once it is nearly empty. */
+  private static final long MIN_SHRINK_SIZE = 1024;
+
+  // Its keys have their halves swapped. It is ordered by the first half, and narrowing delivers
+  // keys by ranges of that half, which would all land in a few neighbouring slots.
+  private final KeyTable table = new KeyTable(COLUMN_COUNT);
+  private long peakSize;
+
+  long getSize() {
+    return table.getSize();
+  }
+
+  @Nullable TrackedKey findRow(long keyHigh, long keyLow) {
+    long slot = table.findSlot(keyLow, keyHigh);
+    return slot == NO_SLOT ? null : readRow(slot);
+  }
+
+  @Nullable TrackedKey findRow(KeyId key) {
+    return findRow(key.high(), key.low());
+  }
+
+  void putRow(TrackedKey row) {
+    KeyId key = row.state().getKey();
+    writeRow(table.findOrInsertSlot(key.low(), key.high()), row);
+    peakSize = Math.max(peakSize, table.getSize());
+  }
+
+  void forEachRow(Consumer<TrackedKey> consumer) {
+    for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
+      consumer.accept(readRow(slot));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged row need not be written.
+  void updateRows(Update update) {
+    List<KeyId> removedKeys = new ArrayList<>();
+    for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
+      TrackedKey row = readRow(slot);
+      TrackedKey updated = update.updateRow(row);
+      if (updated == null) {
+        removedKeys.add(row.state().getKey());
+      } else if (updated != row) {
+        writeRow(slot, updated);
+      }
+    }
+    // A removal moves other rows, so none happens during the scan.
+    removedKeys.reversed().forEach(key -> table.removeSlot(table.findSlot(key.low(), key.high())));
+    if (peakSize > MIN_SHRINK_SIZE && table.getSize() <= MIN_SHRINK_SIZE / 2) {
+      shrinkTable();
+    }
+  }
+
+  /** Writes the rows one by one, so that a backup of a few rows is small. */
+  void writeRows(CheckpointOutput output) throws IOException {
+    output.writeLong(table.getSize());
+    for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
+      output.writeLong(table.getKeyHigh(slot));
+      output.writeLong(table.getKeyLow(slot));
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        output.writeLong(table.getColumn(slot, column));
+      }
+    }
+  }
+
+  static TrackedKeyStore readRows(CheckpointInput input) throws IOException {
+    TrackedKeyStore store = new TrackedKeyStore();
+    store.peakSize = input.readCount((COLUMN_COUNT + 2L) * Long.BYTES);
+    store.table.reserveCapacity(store.peakSize);
+    for (long remaining = store.peakSize; remaining > 0; remaining--) {
+      long slot = store.table.findOrInsertSlot(input.readLong(), input.readLong());
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        store.table.setColumn(slot, column, input.readLong());
+      }
+      long flags = store.table.getColumn(slot, FLAGS);
+      CheckpointInput.checkValue(
+          getOrdinal(flags, TYPE_SHIFT) < TYPES.length
+              && getOrdinal(flags, KIND_SHIFT) < KINDS.length
+              && getOrdinal(flags, STAGE_SHIFT) < STAGES.length
+              && getOrdinal(flags, GAP_KIND_SHIFT) < KINDS.length,
+          "flags of a gap",
+          flags);
+    }
+    return store;
+  }
+
+  private void shrinkTable() {
+    List<TrackedKey> rows = new ArrayList<>();
+    forEachRow(rows::add);
+    table.clear();
+    peakSize = 0;
+    rows.forEach(this::putRow);
+  }
+
+  private TrackedKey readRow(long slot) {
+    long flags = table.getColumn(slot, FLAGS);
+    KeyState state =
+        new KeyState(
+            new StoredRecord(
+                new KeyId(table.getKeyLow(slot), table.getKeyHigh(slot)),
+                table.getColumn(slot, HELD_POSITION),
+                table.getColumn(slot, HELD_FINGERPRINT)),
+            TYPES[getOrdinal(flags, TYPE_SHIFT)],
+            table.getColumn(slot, VALID_UNTIL),
+            KINDS[getOrdinal(flags, KIND_SHIFT)],
+            table.getColumn(slot, POSITION),
+            table.getColumn(slot, PREVIOUS_POSITION),
+            (int) (flags >>> TRAIT_SHIFT) & 0xffff);
+    KeyFacts facts =
+        new KeyFacts(
+            table.getColumn(slot, VERIFIED_POSITION),
+            (flags & WAS_WRITTEN) != 0,
+            (flags & WAS_REMOVED) != 0,
+            (flags & WAS_UNREADABLE) != 0,
+            (flags & IS_INITIAL) != 0);
+    Gap gap = (flags & HAS_GAP) == 0 ? null : readGap(slot, flags);
+    return new TrackedKey(state, (flags & IS_STATE_CURRENT) != 0, gap, facts);
+  }
+
+  private Gap readGap(long slot, long flags) {
+    return new Gap(
+        STAGES[getOrdinal(flags, STAGE_SHIFT)],
+        KINDS[getOrdinal(flags, GAP_KIND_SHIFT)],
+        table.getColumn(slot, GAP_POSITION),
+        table.getColumn(slot, GAP_VALID_UNTIL),
+        table.getColumn(slot, GAP_FINGERPRINT),
+        (flags & IS_OLDER_VERSION) != 0,
+        table.getColumn(slot, GAP_AGE),
+        table.getColumn(slot, GAP_GROUP_ID));
+  }
+
+  private void writeRow(long slot, TrackedKey row) {
+    KeyState state = row.state();
+    KeyFacts facts = row.facts();
+    long flags =
+        (long) state.type().ordinal() << TYPE_SHIFT
+            | (long) state.kind().ordinal() << KIND_SHIFT
+            | (state.traitMask() & 0xffffL) << TRAIT_SHIFT
+            | (row.isStateCurrent() ? IS_STATE_CURRENT : 0)
+            | (facts.wasWritten() ? WAS_WRITTEN : 0)
+            | (facts.wasRemoved() ? WAS_REMOVED : 0)
+            | (facts.wasUnreadable() ? WAS_UNREADABLE : 0)
+            | (facts.isInitial() ? IS_INITIAL : 0);
+    table.setColumn(slot, HELD_POSITION, state.held().position());
+    table.setColumn(slot, HELD_FINGERPRINT, state.held().fingerprint());
+    table.setColumn(slot, VALID_UNTIL, state.validUntil());
+    table.setColumn(slot, POSITION, state.position());
+    table.setColumn(slot, PREVIOUS_POSITION, state.previousPosition());
+    table.setColumn(slot, VERIFIED_POSITION, facts.verifiedPosition());
+    table.setColumn(slot, FLAGS, row.gap() == null ? flags : flags | writeGap(slot, row.gap()));
+  }
+
+  /** Returns the gap's part of the flags. */
+  private long writeGap(long slot, Gap gap) {
+    table.setColumn(slot, GAP_POSITION, gap.position());
+    table.setColumn(slot, GAP_VALID_UNTIL, gap.validUntil());
+    table.setColumn(slot, GAP_FINGERPRINT, gap.fingerprint());
+    table.setColumn(slot, GAP_AGE, gap.ageNanos());
+    table.setColumn(slot, GAP_GROUP_ID, gap.groupId());
+    return HAS_GAP
+        | (long) gap.stage().ordinal() << STAGE_SHIFT
+        | (long) gap.kind().ordinal() << GAP_KIND_SHIFT
+        | (gap.isOlderVersion() ? IS_OLDER_VERSION : 0);
+  }
+
+  private static int getOrdinal(long flags, int shift) {
+    return (int) (flags >>> shift) & 0xf;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.catchup.core.report;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The gap table of one view-shard after a round.
+ *
+ * @param groups ordered by position
+ * @param addedCountsOfEmptyGroups by group ID, for the groups whose last key was repaired recently
+ * @param accountedPosition every key has been correct through this position since the table was
+ *     created or restored, or is in a group with an ID; {@code Positions.NONE} if not known
+ * @param isComplete whether the table has every key that is not correct through the watermark
+ * @param isSettled whether each gap that the table found at first is confirmed or has ended. Until
+ *     then, a gap that once was a finding may be unlisted
+ * @param transientGapCount the gaps of this table that ended before they were confirmed
+ */
+public record GapSummary(
+    List<GapGroup> groups,
+    Map<Long, Long> addedCountsOfEmptyGroups,
+    long accountedPosition,
+    boolean isComplete,
+    boolean isSettled,
+    long transientGapCount) {
+  /** An unconfirmed gap that is no older than this is taken for an entry in flight. */
+  public static final long GRACE_MILLIS = 2_000;
+
+  /** Returns the summary of a table that has found every key correct through {@code position}. */
+  public static GapSummary createEmpty(long position) {
+    return new GapSummary(List.of(), Map.of(), position, true, true, 0);
+  }
+
+  public GapSummary withGroups(List<GapGroup> newGroups) {
+    return new GapSummary(
+        newGroups,
+        addedCountsOfEmptyGroups,
+        accountedPosition,
+        isComplete,
+        isSettled,
+        transientGapCount);
+  }
+}

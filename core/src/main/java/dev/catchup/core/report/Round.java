@@ -1,0 +1,9 @@
+package dev.catchup.core.report;
+
+/**
+ * Identifies one audit result.
+ *
+ * @param tableId identifies the gap table from its creation or restoration on
+ * @param number increases with each result; numbers of different tables do not compare
+ */
+public record Round(long tableId, long number) {}

@@ -1,0 +1,46 @@
+package dev.catchup.core.round;
+
+import dev.catchup.spi.KeyId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a round shows about single keys.
+ *
+ * @param states of the requested keys, and of the keys whose state has changed in this session. A
+ *     key that the session never reported is correct, or is covered by {@code coveredPosition}
+ * @param names of the requested keys and of some newly reported ones
+ * @param isProven whether the root digests matched. If not, a state may describe another record
+ *     than the copy holds
+ * @param coveredPosition every unreported key is correct through this position, which is at most
+ *     the watermark and the head; {@code Positions.NONE} if that is not known
+ * @param overflow the incorrect keys that exceed the key limit
+ * @param hasNoMatch both sides hold records, and the session has not seen one of them match
+ * @param hasMatch the session has seen a stored record match a version of the source
+ */
+public record KeyReport(
+    List<KeyState> states,
+    List<KeyName> names,
+    boolean isProven,
+    long coveredPosition,
+    @Nullable Overflow overflow,
+    boolean hasNoMatch,
+    boolean hasMatch) {
+  /** A key as text; {@code name} is null if the source does not have the key. */
+  public record KeyName(KeyId key, @Nullable String name) {}
+
+  /** Keys that are known only by their extent; {@code recordCount} is a lower bound. */
+  public record Overflow(long fromPosition, long toPosition, long recordCount) {
+    public Overflow addOverflow(Overflow other) {
+      return extendRange(other, recordCount + other.recordCount);
+    }
+
+    /** Returns the extent that also covers {@code other}, with {@code newRecordCount} records. */
+    public Overflow extendRange(Overflow other, long newRecordCount) {
+      return new Overflow(
+          Math.min(fromPosition, other.fromPosition),
+          Math.max(toPosition, other.toPosition),
+          newRecordCount);
+    }
+  }
+}

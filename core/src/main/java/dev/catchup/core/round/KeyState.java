@@ -1,0 +1,86 @@
+package dev.catchup.core.round;
+
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+
+/**
+ * How one stored record compares with the source's history at one watermark.
+ *
+ * @param held the record that was evaluated
+ * @param validUntil the highest position at which the source had the held content, or {@link
+ *     Positions#NONE}
+ * @param kind how the record differs; meaningless if it is correct
+ * @param position of the entry that the copy should reflect; meaningless if the record is correct
+ * @param previousPosition of the last entry below {@code position} that matters to the copy. Gaps
+ *     that are linked by it form a run
+ * @param traitMask the masks of its {@link Trait}s
+ */
+public record KeyState(
+    StoredRecord held,
+    Type type,
+    long validUntil,
+    GapKind kind,
+    long position,
+    long previousPosition,
+    int traitMask) {
+  /** Whether the record is correct through the watermark. */
+  public enum Type {
+    CORRECT,
+    INCORRECT,
+    UNDECIDABLE
+  }
+
+  /** Further facts that the gap rule needs. The masks are part of the wire and stored formats. */
+  public enum Trait {
+    /** The copy holds what an earlier entry wrote, which may be a delete. */
+    OLDER_VERSION(1),
+    /** The source has written the key above the watermark. */
+    LATER_WRITE(2),
+    /** The source's last write of the key is older than {@code gap_timeout}. */
+    AT_REST(4),
+    /** Compaction may have removed the entry at {@code position}; the log was not read yet. */
+    LOG_UNCHECKED(8),
+    /** A replica of the log was seen to lack the entry at {@code position}. */
+    LOG_REMOVED(16),
+    /** {@code validUntil} only says that the trimmed log has no entry of the key until then. */
+    ASSUMED(32),
+    /** The key is undecidable because the watermark is below the start of the history. */
+    BEFORE_HISTORY(64);
+
+    private final int mask;
+
+    Trait(int mask) {
+      this.mask = mask;
+    }
+
+    /** Returns the mask of this trait if {@code isPresent}, and otherwise 0. */
+    public int getMaskIf(boolean isPresent) {
+      return isPresent ? mask : 0;
+    }
+  }
+
+  public static KeyState createCorrect(StoredRecord held, long validUntil, int traitMask) {
+    return new KeyState(
+        held, Type.CORRECT, validUntil, GapKind.ABSENT, Positions.NONE, Positions.NONE, traitMask);
+  }
+
+  public KeyId getKey() {
+    return held.key();
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return (traitMask & trait.mask) != 0;
+  }
+
+  public KeyState addTraits(int addedMask) {
+    return new KeyState(
+        held, type, validUntil, kind, position, previousPosition, traitMask | addedMask);
+  }
+
+  public boolean isAbsent() {
+    return held.fingerprint() == Fingerprints.ABSENT;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.catchup.core.round;
+
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.List;
+
+/**
+ * What the copy's gap table needs from a round.
+ *
+ * @param records what the snapshot holds for the keys whose states the reply must have
+ * @param removedKeys those of {@code records} that a copy without a watermark was seen to remove
+ * @param unnamedKeys the keys whose names the reply must have
+ * @param verifiedPosition every key outside the table has been correct through this position
+ * @param keyLimit how many keys the table can hold
+ */
+public record TableRequest(
+    List<StoredRecord> records,
+    List<KeyId> removedKeys,
+    List<KeyId> unnamedKeys,
+    long verifiedPosition,
+    long keyLimit) {
+  /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
+  public static final int MAX_KEY_COUNT = 1 << 18;
+
+  /** Returns the request of a new table. */
+  public static TableRequest createEmpty(long keyLimit) {
+    return new TableRequest(List.of(), List.of(), List.of(), Positions.NONE, keyLimit);
+  }
+}

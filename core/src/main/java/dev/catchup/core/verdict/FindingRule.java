@@ -1,0 +1,247 @@
+package dev.catchup.core.verdict;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.Progress;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the commands that bring the findings of one view-shard in line with one result. Pure.
+ *
+ * <p>The owner <i>has</i> a finding's group if it lists that ID with at least the finding's {@code
+ * addedCount}. After a lost or old disk, a move, an overflow or an upgrade, it does not.
+ */
+final class FindingRule {
+  /** A longer key name is truncated, which bounds the size of a batch. */
+  static final int MAX_KEY_NAME_LENGTH = 512;
+
+  /** Bounds the size of a command; further findings that may have the keys inherit no notes. */
+  private static final int MAX_HEIR_COUNT = 16;
+
+  private final ViewShard viewShard;
+  private final AuditResult result;
+  private final Progress progress;
+  private final Map<Long, Finding> findingsByGroupId = new LinkedHashMap<>();
+  private final Map<Long, GapGroup> listedGroups = new LinkedHashMap<>();
+
+  private FindingRule(ViewShard viewShard, AuditResult result, Collection<Finding> findings) {
+    this.viewShard = viewShard;
+    this.result = result;
+    progress = result.progress();
+    findings.forEach(finding -> findingsByGroupId.put(finding.group().id(), finding));
+    for (GapGroup group : result.gaps().groups()) {
+      if (group.id() != GapGroup.NO_ID) {
+        listedGroups.put(group.id(), group);
+      }
+    }
+  }
+
+  /**
+   * Returns new findings first, then the other changes. Any prefix may be applied alone.
+   *
+   * @param result from the present owner, and not older than the last change to {@code findings}
+   */
+  static List<Command> planCommands(
+      ViewShard viewShard,
+      AuditResult result,
+      Collection<Finding> findings,
+      LongSupplier findingIds,
+      long timeMillis) {
+    FindingRule rule = new FindingRule(viewShard, result, findings);
+    Map<KeyId, Finding> orphansByKey = rule.indexOrphans(findings);
+    Map<Long, Command> successions = new HashMap<>();
+    List<Command> commands = new ArrayList<>();
+    for (GapGroup group : rule.listedGroups.values()) {
+      if (group.isConfirmed() && !rule.findingsByGroupId.containsKey(group.id())) {
+        Finding orphan = orphansByKey.remove(group.firstKey().id());
+        if (orphan != null && rule.isContinuedBy(orphan, group)) {
+          successions.put(orphan.id(), rule.updateFinding(orphan, group));
+        } else {
+          commands.add(rule.putFinding(findingIds.getAsLong(), group, null, timeMillis));
+        }
+      }
+    }
+    Heirs heirs = rule.listHeirs();
+    for (Finding finding : findings) {
+      Optional.ofNullable(successions.get(finding.id()))
+          .or(() -> rule.advanceFinding(finding, heirs))
+          .ifPresent(commands::add);
+    }
+    return commands;
+  }
+
+  /**
+   * The committed findings whose groups the owner has.
+   *
+   * @param accountedPosition every key is correct through it, or belongs to one of {@code findings}
+   */
+  private record Heirs(Map<Finding, GapGroup> findings, long accountedPosition) {}
+
+  /**
+   * Returns the change to one open finding. The first match wins.
+   *
+   * <pre>
+   * The owner has its group, with keys           it follows the group
+   * The owner has its group, empty               closes as repaired
+   * It is of another history                     its range becomes the present watermark
+   * Its entries were trimmed from the log        unchanged
+   * The verified position has passed it          closes as repaired
+   * The accounted position has passed it         closes as merged into the findings below its end
+   * Otherwise                                    unchanged
+   * </pre>
+   */
+  private Optional<Command> advanceFinding(Finding finding, Heirs heirs) {
+    GapGroup recorded = finding.group();
+    GapGroup listed = findListedGroup(finding);
+    if (listed != null) {
+      return isCurrent(finding, listed)
+          ? Optional.empty()
+          : Optional.of(updateFinding(finding, listed));
+    }
+    if (isGroupEmpty(finding)) {
+      return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
+    }
+    if (!finding.historyId().equals(progress.historyId())) {
+      return Optional.of(updateFinding(finding, moveGroup(recorded)));
+    }
+    if (progress.firstPosition() > Math.max(0, recorded.fromPosition())) {
+      return Optional.empty();
+    }
+    if (progress.verifiedPosition() >= recorded.toPosition()) {
+      return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
+    }
+    if (heirs.accountedPosition() < recorded.toPosition()) {
+      return Optional.empty();
+    }
+    List<Long> heirIds =
+        heirs.findings().entrySet().stream()
+            .filter(heir -> heir.getValue().validUntil() < recorded.toPosition())
+            .map(heir -> heir.getKey().id())
+            .limit(MAX_HEIR_COUNT)
+            .toList();
+    return heirIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(closeFinding(finding, Resolution.MERGED, heirIds));
+  }
+
+  private @Nullable GapGroup findListedGroup(Finding finding) {
+    GapGroup listed = listedGroups.get(finding.group().id());
+    return listed != null && listed.addedCount() >= finding.group().addedCount() ? listed : null;
+  }
+
+  private boolean isGroupEmpty(Finding finding) {
+    Long addedCount = result.gaps().addedCountsOfEmptyGroups().get(finding.group().id());
+    return addedCount != null && addedCount >= finding.group().addedCount();
+  }
+
+  private Heirs listHeirs() {
+    Map<Finding, GapGroup> heirs = new LinkedHashMap<>();
+    long accountedPosition = result.gaps().accountedPosition();
+    for (GapGroup group : listedGroups.values()) {
+      Finding finding = findingsByGroupId.get(group.id());
+      if (finding != null && finding.group().addedCount() == group.addedCount()) {
+        heirs.put(finding, group);
+      } else {
+        accountedPosition = Math.min(accountedPosition, group.validUntil());
+      }
+    }
+    return new Heirs(heirs, accountedPosition);
+  }
+
+  private Map<KeyId, Finding> indexOrphans(Collection<Finding> findings) {
+    Map<KeyId, Finding> orphans = new HashMap<>();
+    for (Finding finding : findings) {
+      if (findListedGroup(finding) == null && !isGroupEmpty(finding)) {
+        orphans.put(finding.group().firstKey().id(), finding);
+      }
+    }
+    return orphans;
+  }
+
+  /**
+   * Returns whether a new group with the same first key has the keys of a finding whose own group
+   * is lost. The finding then keeps its ID, instead of merging into a new one.
+   */
+  private boolean isContinuedBy(Finding orphan, GapGroup group) {
+    GapGroup recorded = orphan.group();
+    return orphan.historyId().equals(progress.historyId())
+        && group.recordCount() == recorded.recordCount()
+        && group.toPosition() >= recorded.toPosition()
+        && (recorded.recordCount() == 1
+            || (group.fromPosition() == recorded.fromPosition()
+                && result.gaps().accountedPosition() >= recorded.toPosition()));
+  }
+
+  /** Ignores the age, the status and {@code validUntil}, which may change in every round. */
+  private boolean isCurrent(Finding finding, GapGroup listed) {
+    GapGroup recorded = finding.group();
+    return finding.round().tableId() == result.round().tableId()
+        && finding.historyId().equals(progress.historyId())
+        && recorded.addedCount() == listed.addedCount()
+        && recorded.fromPosition() == listed.fromPosition()
+        && recorded.toPosition() == listed.toPosition()
+        && recorded.recordCount() == listed.recordCount()
+        && recorded.firstKey().equals(normalizeName(listed, recorded.firstKey()).firstKey());
+  }
+
+  /** Positions of different histories do not compare. */
+  private GapGroup moveGroup(GapGroup recorded) {
+    long position = progress.getEvaluatedPosition();
+    GapKey key = recorded.firstKey();
+    return new GapGroup(
+        recorded.id(),
+        recorded.addedCount(),
+        recorded.status(),
+        position,
+        position,
+        recorded.recordCount(),
+        Positions.NONE,
+        recorded.ageMillis(),
+        new GapKey(key.id(), key.name(), key.kind(), position, Positions.NONE));
+  }
+
+  private Command updateFinding(Finding finding, GapGroup group) {
+    return putFinding(finding.id(), group, finding.group().firstKey(), finding.firstSeenMillis());
+  }
+
+  private Command putFinding(
+      long findingId, GapGroup group, @Nullable GapKey recordedKey, long firstSeenMillis) {
+    return new Command.PutFinding(
+        new Finding(
+            findingId,
+            viewShard,
+            progress.historyId(),
+            result.round(),
+            normalizeName(group, recordedKey),
+            firstSeenMillis));
+  }
+
+  private Command closeFinding(Finding finding, Resolution resolution, List<Long> heirIds) {
+    return new Command.CloseFinding(viewShard, finding.id(), resolution, result.round(), heirIds);
+  }
+
+  /** Truncates the key's name, and keeps a recorded name that the owner does not know. */
+  private static GapGroup normalizeName(GapGroup group, @Nullable GapKey recordedKey) {
+    GapKey key = group.firstKey();
+    String name = key.name();
+    if (name == null && recordedKey != null && recordedKey.id().equals(key.id())) {
+      name = recordedKey.name();
+    } else if (name != null && name.length() > MAX_KEY_NAME_LENGTH) {
+      // An unpaired surrogate would not survive encoding, so the finding would never be current.
+      boolean splitsPair = Character.isLowSurrogate(name.charAt(MAX_KEY_NAME_LENGTH));
+      name = name.substring(0, splitsPair ? MAX_KEY_NAME_LENGTH - 1 : MAX_KEY_NAME_LENGTH);
+    }
+    return group.withKeyName(name);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Reason;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy without a watermark claims nothing: lateness is no finding, but damage is. */
+class UnclaimedCopyTest {
+  private final AuditFixture fixture = new AuditFixture(false);
+
+  @BeforeEach
+  void loadSnapshot() {
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(1_000, key, key);
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+    fixture.source.markCompacted(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void makesASkippedWriteAFindingOnlyIfTheInferenceIsClaimed(boolean isClaimed) {
+    if (isClaimed) {
+      fixture.claimInference();
+    }
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 500, 1);
+    replicateWrites(10, 60);
+
+    assertThat(fixture.runRounds(40).gaps().groups()).hasSize(isClaimed ? 1 : 0);
+    AuditResult result = fixture.runRounds(10);
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition, gap -> gap.firstKey().name())
+        .containsExactly(
+            tuple(isClaimed ? GapStatus.CONFIRMED : GapStatus.OVERDUE, 1_001L, "key-500"));
+    assertThat(result.problem() == null ? null : result.problem().reason())
+        .isEqualTo(isClaimed ? null : Reason.RECORD_OVERDUE);
+  }
+
+  @Test
+  void keepsALateRecordOverdueOnceItsVersionHasLeftTheHistory() throws IOException {
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 5, 77);
+    replicateWrites(10, 60);
+    fixture.runRounds(50);
+
+    fixture.source.trimHistory(fixture.nowNanos + 1, 1_010);
+    fixture.replaceSession();
+    fixture.restartCopyAgent(fixture.keeper.getBackup());
+
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.OVERDUE);
+  }
+
+  @Test
+  void confirmsDamageInAQuietCopy() {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 500, 1);
+    fixture.putRecord(500, Positions.NONE, 1);
+    fixture.runRound();
+
+    fixture.deleteRecord(5);
+    fixture.putRecord(6, Positions.NONE, -1);
+    fixture.deleteRecord(500);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::kind, GapGroup::toPosition, GapGroup::recordCount)
+        .containsExactlyInAnyOrder(
+            tuple(GapKind.ABSENT, 1_001L, 2L), tuple(GapKind.CORRUPT, 1_000L, 1L));
+  }
+
+  @Test
+  void confirmsTheLossOfARecordAboveTheVerifiedPosition() {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 400, 1);
+    fixture.commitEntry(1_002, 500, 1);
+    fixture.putRecord(500, Positions.NONE, 1);
+    fixture.runRound();
+    fixture.deleteRecord(500);
+    fixture.runRounds(10);
+    fixture.replaceSession();
+
+    assertThat(fixture.runRounds(40).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 1_002L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesAValueThatReturnsDuringLagForLag(boolean isDelete) {
+    fixture.claimInference();
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 5, isDelete ? null : 77);
+    fixture.runRounds(55);
+    fixture.commitEntry(1_002, 5, 5);
+    fixture.runRounds(5);
+    if (isDelete) {
+      fixture.deleteRecord(5);
+    } else {
+      fixture.putRecord(5, Positions.NONE, 77);
+    }
+
+    AuditResult result = fixture.runRounds(55);
+
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.problem()).isNull();
+    assertThat(result.progress().lag().millis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void namesTheRowsThatDifferAtAFirstStartAsOverdue() {
+    fixture.deleteRecord(5);
+
+    AuditResult result = fixture.runRounds(60);
+
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status, gap -> gap.firstKey().name())
+        .containsExactly(tuple(GapStatus.OVERDUE, "key-5"));
+    assertThat(result.problem().reason()).isEqualTo(Reason.RECORD_OVERDUE);
+    assertThat(fixture.session.inspectKey(AuditFixture.hashKey(6), 1_000, 0).problem()).isNull();
+  }
+
+  @Test
+  void reportsAMismatchIfEveryRowDiffersAtAFirstStart() {
+    for (int key = 0; key < 100; key++) {
+      fixture.putRecord(key, Positions.NONE, -1);
+    }
+
+    assertThat(fixture.runRounds(3).problem().reason()).isEqualTo(Reason.CONFIGURATION_MISMATCH);
+  }
+
+  private void replicateWrites(int firstKey, int endKey) {
+    for (int key = firstKey; key < endKey; key++) {
+      fixture.commitEntry(fixture.head + 1, key, -key);
+      fixture.putRecord(key, Positions.NONE, -key);
+    }
+  }
+}

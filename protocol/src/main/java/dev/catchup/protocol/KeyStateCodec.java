@@ -1,0 +1,155 @@
+package dev.catchup.protocol;
+
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyReport.KeyName;
+import dev.catchup.core.round.KeyReport.Overflow;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.TableRequest;
+import dev.catchup.protocol.v1.KeyNameProto;
+import dev.catchup.protocol.v1.KeyReportProto;
+import dev.catchup.protocol.v1.KeyStatesProto;
+import dev.catchup.protocol.v1.OverflowProto;
+import dev.catchup.protocol.v1.TableRequestProto;
+import dev.catchup.spi.KeyId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Converts what a gap table asks of a source agent, and the states that it gets back. */
+final class KeyStateCodec {
+  private static final KeyState.Type[] TYPES = KeyState.Type.values();
+  private static final GapKind[] KINDS = GapKind.values();
+
+  private KeyStateCodec() {}
+
+  static TableRequestProto encodeRequest(TableRequest request) {
+    TableRequestProto.Builder proto =
+        TableRequestProto.newBuilder()
+            .addAllRemovedKeys(DigestCodec.encodeKeys(request.removedKeys()))
+            .addAllUnnamedKeys(DigestCodec.encodeKeys(request.unnamedKeys()))
+            .setVerifiedPosition(request.verifiedPosition())
+            .setKeyLimit(request.keyLimit());
+    if (!request.records().isEmpty()) {
+      proto.setRecords(DigestCodec.encodeRecords(request.records()));
+    }
+    return proto.build();
+  }
+
+  static TableRequest decodeRequest(TableRequestProto proto) {
+    return new TableRequest(
+        DigestCodec.decodeRecords(proto.getRecords()),
+        DigestCodec.decodeKeys(proto.getRemovedKeysList()),
+        DigestCodec.decodeKeys(proto.getUnnamedKeysList()),
+        proto.getVerifiedPosition(),
+        Math.max(0, proto.getKeyLimit()));
+  }
+
+  static KeyReportProto encodeReport(KeyReport report) {
+    KeyReportProto.Builder proto =
+        KeyReportProto.newBuilder()
+            .setIsProven(report.isProven())
+            .setCoveredPosition(report.coveredPosition())
+            .setHasNoMatch(report.hasNoMatch())
+            .setHasMatch(report.hasMatch());
+    if (!report.states().isEmpty()) {
+      proto.setStates(encodeStates(report.states()));
+    }
+    report.names().forEach(name -> proto.addNames(encodeName(name)));
+    Overflow overflow = report.overflow();
+    if (overflow != null) {
+      proto.setOverflow(
+          OverflowProto.newBuilder()
+              .setFromPosition(overflow.fromPosition())
+              .setToPosition(overflow.toPosition())
+              .setRecordCount(overflow.recordCount()));
+    }
+    return proto.build();
+  }
+
+  static KeyReport decodeReport(KeyReportProto proto) {
+    OverflowProto overflow = proto.getOverflow();
+    return new KeyReport(
+        decodeStates(proto.getStates()),
+        proto.getNamesList().stream().map(KeyStateCodec::decodeName).toList(),
+        proto.getIsProven(),
+        proto.getCoveredPosition(),
+        proto.hasOverflow()
+            ? new Overflow(
+                overflow.getFromPosition(), overflow.getToPosition(), overflow.getRecordCount())
+            : null,
+        proto.getHasNoMatch(),
+        proto.getHasMatch());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinals are part of the versioned protocol.
+  private static KeyStatesProto encodeStates(List<KeyState> states) {
+    KeyStatesProto.Builder proto = KeyStatesProto.newBuilder();
+    for (KeyState state : states) {
+      proto
+          .addKeys(state.getKey().high())
+          .addKeys(state.getKey().low())
+          .addHeldPositions(state.held().position())
+          .addHeldFingerprints(state.held().fingerprint())
+          .addTypes(state.type().ordinal())
+          .addValidUntils(state.validUntil())
+          .addKinds(state.kind().ordinal())
+          .addPositions(state.position())
+          .addPreviousDistances(state.position() - state.previousPosition())
+          .addTraitMasks(state.traitMask());
+    }
+    return proto.build();
+  }
+
+  private static List<KeyState> decodeStates(KeyStatesProto proto) {
+    List<KeyId> keys = DigestCodec.decodeKeys(proto.getKeysList());
+    if (IntStream.of(
+            proto.getHeldPositionsCount(),
+            proto.getHeldFingerprintsCount(),
+            proto.getTypesCount(),
+            proto.getValidUntilsCount(),
+            proto.getKindsCount(),
+            proto.getPositionsCount(),
+            proto.getPreviousDistancesCount(),
+            proto.getTraitMasksCount())
+        .anyMatch(count -> count != keys.size())) {
+      throw new IllegalArgumentException("the columns of the key states differ in length");
+    }
+    List<KeyState> states = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      states.add(
+          new KeyState(
+              new StoredRecord(
+                  keys.get(index), proto.getHeldPositions(index), proto.getHeldFingerprints(index)),
+              getConstant(TYPES, proto.getTypes(index)),
+              proto.getValidUntils(index),
+              getConstant(KINDS, proto.getKinds(index)),
+              proto.getPositions(index),
+              proto.getPositions(index) - proto.getPreviousDistances(index),
+              proto.getTraitMasks(index)));
+    }
+    return states;
+  }
+
+  private static <T> T getConstant(T[] constants, int ordinal) {
+    if (ordinal < 0 || ordinal >= constants.length) {
+      throw new IllegalArgumentException("unknown ordinal " + ordinal + " in a key state");
+    }
+    return constants[ordinal];
+  }
+
+  private static KeyNameProto encodeName(KeyName name) {
+    KeyNameProto.Builder proto =
+        KeyNameProto.newBuilder().setIdHigh(name.key().high()).setIdLow(name.key().low());
+    if (name.name() != null) {
+      proto.setName(name.name());
+    }
+    return proto.build();
+  }
+
+  private static KeyName decodeName(KeyNameProto proto) {
+    return new KeyName(
+        new KeyId(proto.getIdHigh(), proto.getIdLow()), proto.hasName() ? proto.getName() : null);
+  }
+}
