@@ -183,7 +183,7 @@ class ServerSafetyTest {
         "jdbc:postgresql://127.0.0.1:1/db&password=hunter2",
         "jdbc:postgresql://127.0.0.1:1/db?user=me;password=hunter2",
         "jdbc:postgresql://127.0.0.1:1/db?password=hunter2%",
-        "postgresql://me:hunter2@127.0.0.1:1/db"
+        "postgresql://me:hunter2@127.0.0.1:x/db"
       })
   void refusesMistypedUrlWithoutLoggingIt(String url) {
     ByteArrayOutputStream log = new ByteArrayOutputStream();

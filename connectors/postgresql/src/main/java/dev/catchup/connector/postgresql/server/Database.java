@@ -50,7 +50,7 @@ public final class Database {
 
   /** Reads the options; {@code serverType} selects among the hosts of the URL. */
   public Database(Options options, String serverType) {
-    url = options.getString("url");
+    url = UrlPolicy.convertToJdbcUrl(options.getString("url"));
     UrlPolicy.checkUrl(url);
     options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
     options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));

@@ -2,8 +2,11 @@ package dev.catchup.connector.postgresql.server;
 
 import dev.catchup.spi.InvalidOptionException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.StringJoiner;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
@@ -19,11 +22,41 @@ final class UrlPolicy {
   /** After a wrong separator, the server would quote the password as part of a name. */
   private static final Pattern MISPLACED_PASSWORD = Pattern.compile("(?i)password\\s*=");
 
+  /** The form of libpq: {@code postgresql://USER:PASSWORD@HOSTS/DATABASE?PARAMETERS}. */
+  private static final Pattern CONNECTION_URI =
+      Pattern.compile(
+          "postgres(?:ql)?://(?:(?<user>[^:@/?]*)(?::(?<password>[^/?]*))?@)?(?<hosts>[^@/?]+)"
+              + "(?:/(?<database>[^@?]*))?(?:\\?(?<parameters>.*))?");
+
   static {
     URL_LOGGERS.forEach(logger -> logger.setFilter(_ -> false));
   }
 
   private UrlPolicy() {}
+
+  /** Converts a connection URI, and returns any other text as it is. */
+  static String convertToJdbcUrl(String url) {
+    Matcher uri = CONNECTION_URI.matcher(url);
+    if (!uri.matches()) {
+      return url;
+    }
+    StringJoiner parameters = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (String name : List.of("user", "password")) {
+      if (uri.group(name) != null) {
+        parameters.add(name + "=" + uri.group(name).replace("&", "%26"));
+      }
+    }
+    if (uri.group("parameters") != null) {
+      // The driver ignores a name that it does not know, and this one is a security setting.
+      parameters.add(uri.group("parameters").replace("channel_binding=", "channelBinding="));
+    }
+    String database = Objects.requireNonNullElse(uri.group("database"), "");
+    // Only the driver decodes a plus sign as a space.
+    return "jdbc:postgresql://"
+        + uri.group("hosts")
+        + "/"
+        + (database + parameters).replace("+", "%2B");
+  }
 
   static void checkUrl(String url) {
     Properties properties = Driver.parseURL(url, null);
@@ -34,7 +67,7 @@ final class UrlPolicy {
             .anyMatch(name -> MISPLACED_PASSWORD.matcher(properties.getProperty(name)).find())) {
       throw new InvalidOptionException(
           "url",
-          "option 'url' must have the form"
+          "option 'url' must have the form postgresql://USER@HOST:PORT/DATABASE or"
               + " jdbc:postgresql://HOST:PORT/DATABASE?NAME=VALUE&NAME=VALUE, with URL-encoded values");
     }
   }
