@@ -95,6 +95,26 @@ class ContinuousHistoryTest extends PipelineTestBase {
   }
 
   @Test
+  void keepsHistoryWhileNewProjectionIsBuilt() throws Exception {
+    startStoppedSubscriber("1GB");
+
+    cluster.addView(VIEW, "added", "watermark: contiguous, projection: {fields: {a: string}}");
+
+    // Its snapshot does not tell which values the rows had at the subscriber's position.
+    cluster.waitForUnknown("added", "when that projection was built");
+    assertLagging();
+    copy.executeSql("ALTER SUBSCRIPTION s ENABLE");
+    cluster.waitUntilVerified("added", primary);
+    cluster.assertNeverMissing("added");
+    assertThat(
+            primary.queryLong(
+                "SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'catchup%' AND NOT temporary"))
+        .isEqualTo(SOURCE_AGENTS.size());
+    copy.executeSql("UPDATE t SET a = 'wrong' WHERE id = 2");
+    cluster.waitForFindings("added", "corrupt:2");
+  }
+
+  @Test
   void findsUpdateThatTheFeedOmittedWhileAllAgentsWereStopped() throws Exception {
     startVerifiedSubscriber("1GB", "");
     SOURCE_AGENTS.forEach(cluster::stopAgent);

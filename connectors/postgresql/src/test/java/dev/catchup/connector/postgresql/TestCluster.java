@@ -30,7 +30,8 @@ final class TestCluster implements AutoCloseable {
   record View(String name, TestServer server, String watermarkSource, String settings) {}
 
   private final int httpPort = findFreePort();
-  private final ClusterConfig config;
+  private final Path configFile;
+  private ClusterConfig config;
   private final Map<String, Agent> agentsByName = new HashMap<>();
   private Monitor monitor;
 
@@ -84,7 +85,8 @@ final class TestCluster implements AutoCloseable {
                 findFreePort(),
                 sourceAgents.isEmpty(),
                 copyLines);
-    config = ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
+    configFile = Files.writeString(directory.resolve("catchup.yaml"), text);
+    config = ConfigLoader.load(configFile);
     startNodes();
   }
 
@@ -97,6 +99,17 @@ final class TestCluster implements AutoCloseable {
       startAgent(agent.name());
     }
     monitor = Monitor.start(config, "monitor");
+  }
+
+  /** Reloads every node with a view that has the copy of {@code view}, and other settings. */
+  void addView(String view, String newView, String settings) throws IOException {
+    String text =
+        Files.readString(configFile)
+            .replace("views:\n", "views:\n  %s: {%s}\n".formatted(newView, settings))
+            .replaceAll("  - \\{view: %s(,.*\n)".formatted(view), "$0  - {view: " + newView + "$1");
+    config = ConfigLoader.load(Files.writeString(configFile, text));
+    agentsByName.values().forEach(agent -> agent.applyConfig(config));
+    monitor.applyConfig(config);
   }
 
   void startAgent(String name) throws IOException {
