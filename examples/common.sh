@@ -89,6 +89,18 @@ assert_finding_count() {
   fi
 }
 
+# Arguments: the view, then those of the example's repair.sh. Without --check, it is left to the user.
+repair_view() {
+  local path=$project_directory:$program_directory:$project_directory/.cache/servers/jq/bin
+  if [[ $mode != --check ]]; then
+    echo "To repair it, run in another terminal:"
+    echo "  PATH=$(printf %q "$path"):\$PATH $(printf '%q ' "$example_directory/repair.sh" "${@:2}")"
+    return
+  fi
+  PATH=$path:$PATH CATCHUP_URL=127.0.0.1:$http_port no_proxy='*' "$example_directory/repair.sh" "${@:2}"
+  wait_until "the findings are closed, and $1 is CAUGHT_UP" has_status "$1" CAUGHT_UP
+}
+
 # Arguments: the name of the data directory, the port.
 create_server() {
   run_server_program initdb -D "$1" -U postgres -A trust -E UTF8 --no-locale -N
@@ -133,7 +145,7 @@ prepare_example() {
   # shellcheck source=scripts/jdk.sh
   source "$project_directory/scripts/jdk.sh"
   select_jdk
-  "$project_directory/scripts/install-servers.sh" postgresql "$@"
+  "$project_directory/scripts/install-servers.sh" postgresql jq "$@"
   "$project_directory/scripts/build.sh" cli
   # shellcheck disable=SC2034
   read -r primary_port http_port raft_port agent_port other_ports \

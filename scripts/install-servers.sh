@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Installs the servers that the tests and examples start, from conda-forge into .cache/servers/NAME.
+# Installs the servers and tools that the tests and examples start, from conda-forge into .cache/servers/NAME.
 # Usage: scripts/install-servers.sh [NAME...]   (default: all; an installed server is skipped)
 set -euo pipefail
 
-readonly PACKAGES=(postgresql=18 opensearch=3.5.0)
+readonly PACKAGES=(postgresql=18 opensearch=3.5.0 jq=1)
 
 server_directory=$(cd "$(dirname "$0")/.." && pwd)/.cache/servers
 

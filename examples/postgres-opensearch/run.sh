@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts PostgreSQL under write load, Debezium, Kafka, a sink, OpenSearch and catchup.
-# Delays the sink and the refresh, then damages the index, and shows the verdicts.
+# Delays the sink and the refresh, then damages the index, and shows the verdicts. repair.sh repairs it.
 #
 # Usage: run.sh           keeps running at http://127.0.0.1:7420 until Ctrl-C
 #        run.sh --check   uses free ports, and exits with 0 only if every verdict was right
@@ -150,6 +150,9 @@ start_catchup
 wait_for_index CAUGHT_UP
 delay_index
 damage_index
+echo "Removing the cause: giving row 0 an amount that the mapping accepts."
+execute_sql "$primary_port" 'UPDATE orders SET amount = 1 WHERE id = 0'
+repair_view search "postgresql://postgres@127.0.0.1:$primary_port" "$OPENSEARCH_URL/orders"
 if [[ $mode != --check ]]; then
   echo "PostgreSQL is at port $primary_port (user postgres), and the index at $OPENSEARCH_URL/orders."
   echo "Try ./catchup status in another terminal. Ctrl-C stops everything."

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts a PostgreSQL primary under write load, a logical subscriber, a physical standby and catchup.
-# Delays both copies, then damages the subscriber, and shows the verdicts.
+# Delays both copies, then damages the subscriber, and shows the verdicts. repair.sh repairs it.
 #
 # Usage: run.sh           keeps running at http://127.0.0.1:7420 until Ctrl-C
 #        run.sh --check   uses free ports, and exits with 0 only if every verdict was right
@@ -63,6 +63,7 @@ PRIMARY_URL="jdbc:postgresql://127.0.0.1:$primary_port/postgres?user=postgres" \
 wait_for_both_copies CAUGHT_UP
 delay_copies
 damage_subscriber
+repair_view subscriber "postgresql://postgres@127.0.0.1:"{"$primary_port","$subscriber_port"}
 if [[ $mode != --check ]]; then
   echo "Ports: primary $primary_port, subscriber $subscriber_port, standby $standby_port (user postgres)."
   echo "Try ./catchup status in another terminal. Ctrl-C stops everything."
