@@ -202,3 +202,22 @@ tests:
             exp_annotations:
               summary: The nodes run 2 different versions; finish the upgrade.
               runbook_url: docs/runbook.md#nodes
+
+  - name: an overdue record raises its own alert and no other
+    interval: 1m
+    input_series:
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x10}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x10}
+      - {series: 'catchup_overdue_records{job="catchup", instance="a", view="search"}', values: 2x5 0x5}
+      - series: catchup_incident_view_shards{job="catchup", instance="a", status="UNKNOWN", reason="record_overdue", view="search", host="copy-0"}
+        values: 1x5 stale
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: CatchupRecordOverdue
+        exp_alerts:
+          - exp_labels: {job: catchup, severity: critical, view: search}
+            exp_annotations:
+              summary: 2 record(s) of view search are overdue, and may be lost.
+              runbook_url: docs/runbook.md#record_overdue
+      - {eval_time: 4m, alertname: CatchupUnknown, exp_alerts: []}
+      - {eval_time: 7m, alertname: CatchupRecordOverdue, exp_alerts: []}

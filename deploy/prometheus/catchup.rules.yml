@@ -36,7 +36,7 @@ groups:
       # A monitor that has a quorum states no_quorum for view-shards whose findings may be lost.
       - alert: CatchupUnknown
         expr: |
-          catchup:incident_view_shards:max{status="UNKNOWN", reason!~"no_quorum|rebuilding|paused"}
+          catchup:incident_view_shards:max{status="UNKNOWN", reason!~"no_quorum|rebuilding|paused|record_overdue"}
           or (
             catchup:incident_view_shards:max{reason="no_quorum"}
               and ignoring (instance, status, reason, view, host) catchup_quorum == 1
@@ -48,6 +48,18 @@ groups:
             {{ $value }} view-shard(s) of view {{ $labels.view }} on host {{ $labels.host }}
             cannot be verified: {{ $labels.reason }}.
           runbook_url: docs/runbook.md#{{ $labels.reason }}
+
+      # Without a watermark, a lost record is only ever overdue. It has waited gap_timeout already.
+      - alert: CatchupRecordOverdue
+        expr: |
+          max without (instance) (
+            catchup_overdue_records and ignoring (view) catchup:selected_monitor:quorum
+          ) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} record(s) of view {{ $labels.view }} are overdue, and may be lost."
+          runbook_url: docs/runbook.md#record_overdue
 
       # These reasons are normal after a restart and during maintenance.
       - alert: CatchupAuditSuspended
@@ -73,7 +85,7 @@ groups:
             catchup:incident_view_shards:max{status!="MISSING"}
           )
           unless ignoring (alertname, alertstate, severity, status, reason, view, host)
-            ALERTS{alertstate="firing", alertname=~"Catchup(Unknown|AuditSuspended|Lagging|NoQuorum)"}
+            ALERTS{alertstate="firing", alertname=~"Catchup(Unknown|RecordOverdue|AuditSuspended|Lagging|NoQuorum)"}
         for: 45m
         labels: {severity: warning}
         annotations:

@@ -46,10 +46,12 @@ let cluster;
 function openPage() {
   const {path, parameters} = parseRoute();
   const hasPathChanged = visit && visit.path !== path;
+  const hadFocus = document.activeElement !== document.body;
   visit = {path, parameters, page: PAGES.get(path) ?? MISSING_PAGE, dataTime: performance.now()};
   drawScreen();
   setSearchText(path === 'record' ? parameters.key ?? parameters.query : '');
-  if (hasPathChanged) {
+  // A link within a list, such as Next, vanishes with that list.
+  if (hasPathChanged || (hadFocus && document.activeElement === document.body)) {
     document.querySelector('main').focus({preventScroll: true});
     scrollTo(0, 0);
   }

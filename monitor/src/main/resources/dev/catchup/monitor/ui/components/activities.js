@@ -33,7 +33,8 @@ export function recheckFinding(id) {
 
 /** Saves the keys only if the export is complete; a repair from an incomplete one would miss keys. */
 export function exportKeys(filter) {
-  return runActivity(`Export of ${Object.values(filter).filter((value) => (value ?? '') !== '').join(' ') || 'all findings'}`, async (showProgress) => {
+  const subject = [filter.id, filter.view, filter.shard, filter.overdue && '(overdue)'].filter((part) => (part ?? '') !== '').join(' ');
+  return runActivity(`Export of ${subject || 'all findings'}`, async (showProgress) => {
     showProgress('Asking the agents\u2026');
     const response = await sendRequest(`findings/export${formatQuery(filter)}`, {});
     const {file, lastLine} = await readLines(response, (lineCount) => showProgress(`${formatCount(lineCount, 'key')} so far\u2026`));

@@ -9,10 +9,10 @@ const MIN_RANGE_PERCENT = 0.5;
 /** Shows the end of the log, from just before the first position that needs attention. */
 export function renderPositionBar(verdict, isCurrent) {
   const {verified_position: verified, watermark, source: {position: head}} = verdict;
-  const gaps = [...verdict.findings, ...verdict.unconfirmed_gaps];
+  const gaps = [...verdict.findings, ...verdict.unconfirmed_gaps, ...verdict.overdue_records];
   const positions = [verified ?? head, watermark ?? head, head, ...gaps.map((gap) => gap.from_position)];
   const lowest = positions.reduce((a, b) => Math.min(a, b));
-  const last = positions.reduce((a, b) => Math.max(a, b), 1);
+  const last = positions.reduce((a, b) => Math.max(a, b), 0);
   const first = Math.max(-1, lowest - Math.ceil(Math.max(10, (last - lowest) / 4)));
   const getPercent = (position) => 0.5 + (99 * (position - first)) / (last - first);
   const renderRange = (className, from, to) => svg`
@@ -29,12 +29,12 @@ export function renderPositionBar(verdict, isCurrent) {
       ${verified === null ? nothing : renderRange(isCurrent ? 'verified' : 'last-verified', first, verified)}
       ${renderRange('track', first, head)}
       ${verdict.findings.map((gap) => renderRange('finding', gap.from_position - 1, gap.to_position))}
-      ${verdict.unconfirmed_gaps.map((gap) => renderRange('gap', gap.from_position - 1, gap.to_position))}
+      ${[...verdict.unconfirmed_gaps, ...verdict.overdue_records].map((gap) => renderRange('gap', gap.from_position - 1, gap.to_position))}
       ${renderMarker('head', head, 22, 13)}
-      ${renderMarker('watermark', watermark, 48, 65)}
       ${renderMarker('verified', verified, 48, 82)}
+      ${renderMarker('watermark', watermark, 48, 65)}
     </svg>
-    <p class="muted">From position ${formatNumber(Math.max(0, first))}. Shaded: verified. Solid: findings. Dashed: unconfirmed gaps.</p>`;
+    <p class="muted">From position ${formatNumber(Math.max(0, first))}. Shaded: verified. Solid: findings. Dashed: unconfirmed or overdue.</p>`;
 }
 
 /** The line has a break wherever the lag was unknown. */

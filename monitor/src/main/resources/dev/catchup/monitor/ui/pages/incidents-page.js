@@ -1,4 +1,5 @@
 import {getJson} from '../api.js';
+import {exportKeys} from '../components/activities.js';
 import {STATUSES, renderStatus, renderViewShardLink} from '../components/elements.js';
 import {HOST_FILTER, STATUS_FILTER, VIEW_FILTER} from '../components/filters.js';
 import {formatCount, formatNames, formatTime} from '../components/format.js';
@@ -43,6 +44,7 @@ function renderIncident(incident, isOutdated) {
       ${reason ? html`<p>${describeReason(reason, views, hosts)}</p>` : nothing}
       <p class="muted">Since <time>${formatTime(incident.onset)}</time>, in ${formatNames(views, 'view')} on ${formatNames(hosts, 'host')}</p>
       ${renderReasonDetail(reason, incident.reason_detail)}
+      ${reason === 'record_overdue' ? html`<p><button @click=${() => exportKeys({view: filter.view, overdue: true})}>Export overdue keys</button></p>` : nothing}
       <p class="links">
         <a class="count" href=${formatUrl('view-shards', filter)}>List the view-shards</a>
         ${incident.finding_count ? html`<a class="count" href=${formatUrl('findings', {view: filter.view})}>List the findings</a>` : nothing}

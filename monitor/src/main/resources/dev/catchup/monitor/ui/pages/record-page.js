@@ -6,6 +6,7 @@ import {html, nothing} from '../lit/lit-html.js';
 
 /** The monitor waits for agents that do not answer. */
 const TIMEOUT_MILLIS = 15_000;
+const DIFFERENCES = {value: 'differs', absent: 'is absent from the copy', unexpected: 'is only in the copy'};
 const QUOTED_TEXT = /^["'`\u2018\u201c](.+)["'`\u2019\u201d]$/s;
 
 export const recordPage = {
@@ -67,7 +68,5 @@ function renderAnswer(view, isOutdated) {
     ${view.finding_id ? html`Open ${renderFindingLink(view.finding_id)}` : nothing}
     ${isUnknown ? renderReasonDetail(view.reason, view.message) : nothing}
     ${view.fields?.differing.length ? html`
-      <ul class="fields">${view.fields.differing.map(({name, difference}) => html`
-        <li><code>${name}</code> ${{value: 'differs', absent: 'is absent from the copy', unexpected: 'is only in the copy'}[difference]}</li>`)}
-      </ul>` : nothing}`;
+      <ul class="fields">${view.fields.differing.map(({name, difference}) => html`<li><code>${name}</code> ${DIFFERENCES[difference]}</li>`)}</ul>` : nothing}`;
 }

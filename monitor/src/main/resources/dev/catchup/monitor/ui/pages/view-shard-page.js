@@ -1,7 +1,7 @@
 import {getJson} from '../api.js';
 import {exportKeys} from '../components/activities.js';
 import {renderLagChart, renderPositionBar} from '../components/charts.js';
-import {PAGE_SIZE, renderFigures, renderFindingLink, renderHostLink, renderPager, renderStatus, renderTable} from '../components/elements.js';
+import {PAGE_SIZE, renderFigures, renderFindingLink, renderHostLink, renderKeyLink, renderPager, renderStatus, renderTable} from '../components/elements.js';
 import {renderFindingsTable} from '../components/findings-table.js';
 import {formatCount, formatNumber, formatRange, formatSeconds} from '../components/format.js';
 import {describeReason, renderReasonDetail} from '../components/reasons.js';
@@ -26,20 +26,24 @@ export const viewShardPage = {
     return html`
       <section id="verdict">
         <p>${renderStatus(verdict.status, context.isOutdated)} ${context.isOutdated ? `It was ${verdict.status}.` : describeVerdict(verdict)}</p>
+        ${verdict.scope_from_position ? html`<p>Only the keys that were written from position ${formatNumber(verdict.scope_from_position)} on are covered.</p>` : nothing}
         ${verdict.throttle ? html`<p>An operator has ${verdict.throttle.mode} the audit. ${verdict.throttle.note}</p>` : nothing}
         ${renderReasonDetail(verdict.reason, verdict.reason_detail)}
         ${!isCurrent && verdict.source ? html`<h2>Last known figures${context.isOutdated ? '' : `, ${formatSeconds(verdict.age_seconds)} old`}</h2>` : nothing}
         <div class=${isCurrent ? '' : 'last-known'}>${renderFigures(listFigures(verdict))}</div>
       </section>
       ${verdict.findings.length ? renderFindings(verdict, findings, context) : nothing}
-      ${verdict.unconfirmed_gaps.length ? renderGaps(verdict, qualifier) : nothing}
+      ${renderGroups(`Overdue records${qualifier}`, verdict.overdue_records, html`
+        <p><button @click=${() => exportKeys({view: verdict.view, shard: verdict.shard, overdue: true})}>Export overdue keys</button></p>`)}
+      ${renderGroups(`Unconfirmed gaps${qualifier}`, verdict.unconfirmed_gaps, nothing)}
+      ${renderGroups(`Undecidable keys${qualifier}`, verdict.undecidable_keys, nothing)}
       <section>
         <h2>Log positions${qualifier}</h2>
         ${verdict.source ? renderPositionBar(verdict, isCurrent) : 'No result has arrived yet.'}
       </section>
       <section>
         <h2>Applier lag${context.isOutdated ? qualifier : ''}</h2>
-        ${renderLagChart(history.applier_lag_seconds ?? history.lag_seconds, history.interval_seconds)}
+        ${renderLagChart(history.applier_lag_seconds, history.interval_seconds)}
       </section>`;
   },
 };
@@ -70,7 +74,7 @@ function describeTrend({lag_trend: trend, catch_up_seconds: catchUpSeconds}) {
 
 /** With a gap, lag_seconds is the age of the oldest write that the copy lacks, however far the applier is. */
 function listFigures(verdict) {
-  const hasGaps = verdict.findings.length + verdict.unconfirmed_gaps.length > 0;
+  const hasGaps = verdict.findings.length + verdict.unconfirmed_gaps.length + verdict.overdue_records.length > 0;
   return {
     'Host': renderHostLink(verdict.host),
     'Applier lag': formatSeconds(verdict.applier_lag_seconds),
@@ -97,15 +101,17 @@ function renderFindings({view, shard, findings: knownFindings}, list, {parameter
     </section>`;
 }
 
-function renderGaps(verdict, qualifier) {
-  return html`
+function renderGroups(title, groups, buttons) {
+  return groups.length ? html`
     <section>
-      <h2>Unconfirmed gaps${qualifier}</h2>
+      <h2>${title}</h2>
+      ${buttons}
       ${renderTable([
-        ['Kind', (gap) => gap.kind],
-        ['Records', (gap) => formatNumber(gap.record_count)],
+        ['First key', (group) => renderKeyLink(group.first_key), 'text'],
+        ['Kind', (group) => group.kind],
+        ['Records', (group) => formatNumber(group.record_count)],
         ['Positions', formatRange],
-        ['Age', (gap) => formatSeconds(gap.age_seconds)],
-      ], verdict.unconfirmed_gaps, (_, index) => index)}
-    </section>`;
+        ['Age', (group) => formatSeconds(group.age_seconds)],
+      ], groups, (group) => `${group.from_position} ${group.first_key}`)}
+    </section>` : nothing;
 }

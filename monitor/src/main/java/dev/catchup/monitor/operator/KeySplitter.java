@@ -1,0 +1,68 @@
+package dev.catchup.monitor.operator;
+
+import com.google.common.collect.Lists;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.protocol.v1.KeyColumns;
+import dev.catchup.protocol.v1.SourceRecordServiceGrpc;
+import dev.catchup.protocol.v1.SplitKeysRequest;
+import dev.catchup.protocol.v1.SplitKeysResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Has any source agent split the keys of one export into their columns. Not thread-safe. */
+public final class KeySplitter {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Keeps a message with long keys below its size limit. */
+  private static final int PAGE_SIZE = 5_000;
+
+  /** Each attempt may take {@link #CALL_TIMEOUT}. */
+  private static final int MAX_AGENT_COUNT = 3;
+
+  private final AgentClient agents;
+  private final Deque<String> agentNames = new ArrayDeque<>();
+  private @Nullable String lastFailure;
+
+  public KeySplitter(OperatorContext context) {
+    agents = context.agents();
+    context.config().get().listSourceAgents().stream().map(AgentConfig::name).limit(MAX_AGENT_COUNT).forEach(agentNames::add);
+  }
+
+  /** Returns the columns by key, for the keys that have any. */
+  public Map<String, KeyColumns> splitKeys(List<KeyExporter.Row> rows) throws InterruptedException {
+    Map<String, KeyColumns> columnsByKey = new HashMap<>();
+    for (List<String> keys : Lists.partition(rows.stream().flatMap(row -> row.findKeyText().stream()).toList(), PAGE_SIZE)) {
+      List<KeyColumns> columns = callAgents(SplitKeysRequest.newBuilder().addAllKeys(keys).build()).getKeysList();
+      for (int index = 0; index < columns.size(); index++) {
+        if (columns.get(index).getNamesCount() > 0) {
+          columnsByKey.put(keys.get(index), columns.get(index));
+        }
+      }
+    }
+    return columnsByKey;
+  }
+
+  /** Returns why some keys lack their columns. */
+  public Optional<String> findProblem() {
+    return Optional.ofNullable(lastFailure).filter(_ -> agentNames.isEmpty()).map(failure -> "key_columns is absent, because " + failure);
+  }
+
+  /** An agent that has failed is not asked again. */
+  private SplitKeysResponse callAgents(SplitKeysRequest request) throws InterruptedException {
+    while (!agentNames.isEmpty()) {
+      try {
+        return AgentClient.awaitResponse(agents.callAgent(agentNames.getFirst(), SourceRecordServiceGrpc::newStub, CALL_TIMEOUT, (stub, observer) -> stub.splitKeys(request, observer)));
+      } catch (AgentClient.CallException e) {
+        lastFailure = e.getMessage();
+        agentNames.removeFirst();
+      }
+    }
+    return SplitKeysResponse.getDefaultInstance();
+  }
+}
