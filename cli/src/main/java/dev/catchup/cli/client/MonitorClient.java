@@ -175,6 +175,10 @@ final class MonitorClient {
 
   /** Throws {@link CommandException} for a rejection, which every monitor would repeat. */
   private static IOException createFailure(int statusCode, JsonNode body) {
+    // The API words its own 404s, so this one is for a path that the monitor does not serve.
+    if (body.path("error").stringValue("").equals("Not Found")) {
+      return new IOException("its version lacks this request, or the URL's path is wrong");
+    }
     if (statusCode / 100 == 4
         && statusCode != HTTP_TOO_MANY_REQUESTS
         && body.path("error").isString()) {

@@ -3,7 +3,9 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
+import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.KeyFormat;
 import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
@@ -77,6 +79,15 @@ public final class PostgresSource implements Source {
         .database()
         .runQueries(
             connection -> RowLookup.normalizeKey(connection, readSchema(connection), typedKey));
+  }
+
+  @Override
+  public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
+    List<String> names =
+        table.database().runQueries(this::readSchema).listKeyColumns().stream()
+            .map(Column::name)
+            .toList();
+    return keys.stream().map(key -> KeyFormat.nameValues(key, names)).toList();
   }
 
   @Override
