@@ -9,6 +9,7 @@ import dev.catchup.spi.Options;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -97,53 +98,25 @@ public final class KeyDecoder {
     return formatColumns(columns);
   }
 
-  /** Returns the columns of a record's key; none if it is null or not an object. */
-  public List<String> listColumnNames(byte @Nullable [] sampleKey) throws IOException {
-    try {
-      Message sample = sampleKey == null ? null : parseKey(sampleKey);
-      return sample == null || !sample.payload().isObject()
-          ? List.of()
-          : List.copyOf(sample.listFields().keySet());
-    } catch (UndecodableException e) {
-      throw new IOException("cannot decode a key of the topic: " + e.getReason(), e);
-    }
-  }
-
-  /**
-   * Returns the columns of which {@code id} was made, or none if that is ambiguous.
-   *
-   * @param sampleNames from {@link #listColumnNames}
-   */
-  public Map<String, String> splitKey(String id, List<String> sampleNames) {
-    if (template != null) {
-      return KeyTemplates.splitKey(template, id);
-    }
-    Map<String, String> columns = new LinkedHashMap<>();
-    List<String> names = keyColumns.isEmpty() ? sampleNames : keyColumns;
-    if (keyColumns.isEmpty() && names.size() > 1) {
-      Message object = parseJsonKey(id.getBytes(UTF_8));
-      if (object != null && object.payload().isObject()) {
-        object.payload().forEachEntry((name, value) -> columns.put(name, formatValue(value)));
-      }
-      return columns;
-    }
-    List<String> parts = names.size() == 1 ? List.of(id) : splitColumns(id);
-    for (int index = 0; parts.size() == names.size() && index < names.size(); index++) {
-      columns.put(names.get(index), parts.get(index));
-    }
-    return columns;
-  }
-
-  /** Returns the text of each column of an ID; empty if it has none, or a template made it. */
+  /** Returns the text of each column of an ID; empty if it has none, or they are ambiguous. */
   public List<Map<String, String>> splitKeys(List<String> keys, byte[] sampleKey)
       throws IOException {
     try {
       Message sample = parseKey(sampleKey);
       Set<String> names = sample == null ? Set.of() : sample.listFields().keySet();
-      return keys.stream().map(key -> splitKey(key, names)).toList();
+      return keys.stream().map(key -> splitId(key, names)).toList();
     } catch (UndecodableException e) {
       throw new IOException("cannot decode a key: " + e.getReason(), e);
     }
+  }
+
+  /** Unlike a typed key, an ID is a JSON object only if it has several undeclared columns. */
+  private Map<String, String> splitId(String id, Set<String> sampleNames) {
+    if (template != null) {
+      return KeyTemplates.splitKey(template, id);
+    }
+    Collection<String> names = keyColumns.isEmpty() ? sampleNames : keyColumns;
+    return names.size() == 1 ? Map.of(names.iterator().next(), id) : splitKey(id, sampleNames);
   }
 
   private Map<String, String> splitKey(String key, Set<String> sampleNames) {

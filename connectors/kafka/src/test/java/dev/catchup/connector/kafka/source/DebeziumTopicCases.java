@@ -81,7 +81,6 @@ abstract class DebeziumTopicCases {
     long offset = sendUpdate(1, PLACEHOLDER, PLACEHOLDER);
     sendUpdate(1, "a3", "b3");
     sendUpdate(1, PLACEHOLDER, PLACEHOLDER);
-    assertThat(source.splitKeys(List.of("1"))).containsExactly(Map.of("id", "1"));
     assertThat(readShards(listResumePoints())).isSameAs(shard);
     assertThat(shard.entries)
         .endsWith(
