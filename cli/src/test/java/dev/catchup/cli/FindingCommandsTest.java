@@ -37,7 +37,9 @@ class FindingCommandsTest extends ClusterTestBase {
     assertThat(rows.stream().map(row -> row.path("key").asString()).collect(Collectors.toSet()))
         .hasSize(keyCount + 2)
         .contains("key-0", "only-in-copy-1", "only-in-copy-2");
-    assertThat(rows).hasSize(keyCount + 2);
+    assertThat(rows)
+        .hasSize(keyCount + 2)
+        .allMatch(row -> row.at("/key_columns/id").equals(row.path("key")));
     String id = rows.getFirst().path("finding_id").asString();
     assertThat(cluster.runCommand("findings", "show", id).output())
         .contains("key-0", "catchup findings export " + id)

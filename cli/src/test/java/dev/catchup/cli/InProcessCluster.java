@@ -19,10 +19,12 @@ import dev.catchup.config.WatermarkMode;
 import dev.catchup.monitor.Monitor;
 import dev.catchup.projection.Projection;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ final class InProcessCluster implements AutoCloseable {
   int monitorCount = 1;
   Duration roundInterval = Duration.ofMillis(100);
   Duration historyRetention = Duration.ofMinutes(5);
+  Duration gapTimeout = Duration.ofMinutes(10);
   WatermarkMode watermarkMode = WatermarkMode.CONTIGUOUS;
   Projection listingProjection = new Projection("!doc.archived", null, List.of());
 
@@ -146,6 +149,12 @@ final class InProcessCluster implements AutoCloseable {
     waitForCommand(result -> result.exitCode() == 0, "status");
   }
 
+  String readMetrics() throws IOException {
+    try (InputStream body = URI.create(getUrl(0) + "/metrics").toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
   /** Sends a GET, or a POST if there is a {@code body}, to the first monitor. */
   HttpResponse<String> sendRequest(String path, String contentType, String body)
       throws IOException, InterruptedException {
@@ -195,7 +204,7 @@ final class InProcessCluster implements AutoCloseable {
         projection,
         watermarkMode,
         ViewConfig.DEFAULT_MAX_LAG,
-        Duration.ofMinutes(10),
+        gapTimeout,
         Duration.ofHours(1));
   }
 

@@ -6,10 +6,6 @@ import dev.catchup.config.ConfigStatus;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
 import io.grpc.Server;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class NodesCommandTest extends ClusterTestBase {
@@ -22,7 +18,7 @@ class NodesCommandTest extends ClusterTestBase {
         .containsPattern("monitor-1 +monitor( \\(leader\\))? +up +\\d+\\.\\d+")
         .containsPattern("source-1 +source_agent +up")
         .containsPattern("replica +copy_agent +up");
-    assertThat(readMetrics())
+    assertThat(cluster.readMetrics())
         .contains(
             "catchup_node_source_ready_shards{node=\"source-1\"} 3",
             "catchup_node_heap_used_bytes{node=\"replica\"}",
@@ -39,7 +35,7 @@ class NodesCommandTest extends ClusterTestBase {
             "line 3: unknown key",
             "3 shards are down to 1 of 2 source agents: 0, 1, 2.");
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(readMetrics())
+    assertThat(cluster.readMetrics())
         .contains(
             "catchup_node_up{node=\"source-1\",role=\"agent\"} 0",
             "catchup_node_config_rejected{node=\"monitor-1\"} 1",
@@ -58,12 +54,6 @@ class NodesCommandTest extends ClusterTestBase {
           .doesNotContain("down to");
     } finally {
       firstRelease.shutdownNow();
-    }
-  }
-
-  private String readMetrics() throws IOException {
-    try (InputStream body = URI.create(cluster.getUrl(0) + "/metrics").toURL().openStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 }

@@ -4,12 +4,14 @@ import static dev.catchup.cli.InProcessCluster.DOCUMENT;
 import static dev.catchup.monitor.Browser.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.config.WatermarkMode;
 import dev.catchup.monitor.Browser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,7 @@ class WebUiScreensTest extends ClusterTestBase {
     }
 
     browser.driver.get(cluster.getUrl(0) + "/ui/#/view-shard?view=replica&shard=0");
+    browser.waitForText("#verdict", "Skipped", "Applier lag 0.0 s", "Oldest gap");
     WebElement link = browser.findElement("#verdict a");
     browser.driver.executeScript(
         "arguments[0].focus(); const text = [...document.querySelectorAll('dd')].at(-3).lastChild; getSelection().setBaseAndExtent(text, 0, text, 2)",
@@ -178,6 +181,35 @@ class WebUiScreensTest extends ClusterTestBase {
     browser.saveScreenshot("shrinking-lag");
     browser.clickText("Incidents");
     browser.waitForText("time", onset);
+  }
+
+  @Test
+  void listsAndExportsAnOverdueRecord(@TempDir Path downloads) throws Exception {
+    // Nothing sets a watermark for this shard.
+    int shard = cluster.shardCount++;
+    cluster.watermarkMode = WatermarkMode.MAX_APPLIED;
+    cluster.gapTimeout = Duration.ofSeconds(3);
+    browser.saveDownloadsIn(downloads);
+    startAndOpenPage("#/view-shard?view=replica&shard=" + shard);
+    browser.waitForText("#verdict", "CAUGHT_UP");
+    cluster.source.appendEntry(shard, "late", DOCUMENT);
+    AtomicInteger keyCount = new AtomicInteger();
+    waitUntilAsserted(
+        () -> {
+          for (int index = 0; index < 10; index++) {
+            String key = "key-" + keyCount.incrementAndGet();
+            cluster.replica.putRecord(
+                shard, key, DOCUMENT, cluster.source.appendEntry(shard, key, DOCUMENT));
+          }
+          assertThat(browser.getText("main"))
+              .contains("UNKNOWN", "may be late or lost", "Overdue records", " late absent");
+        });
+    browser.saveScreenshot("overdue");
+    assertThat(cluster.readMetrics()).contains("catchup_overdue_records{view=\"replica\"} 1");
+
+    browser.clickText("Export overdue keys");
+    waitUntilAsserted(
+        () -> assertThat(downloads.resolve("keys.jsonl")).content().contains("{\"id\":\"late\"}"));
   }
 
   private void startAndOpenPage(String fragment) throws IOException {

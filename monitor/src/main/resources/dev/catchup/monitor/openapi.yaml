@@ -430,8 +430,9 @@ components:
     LagHistory:
       description: Samples from the oldest to the newest
       type: object
-      required: [interval_seconds, lag_seconds]
+      required: [interval_seconds, lag_seconds, applier_lag_seconds]
       properties:
+        applier_lag_seconds: {type: array, items: {$ref: '#/components/schemas/Seconds'}}
         interval_seconds: {type: integer}
         lag_seconds: {type: array, items: {$ref: '#/components/schemas/Seconds'}}
     HeatMapView:
@@ -512,6 +513,10 @@ components:
       properties:
         key: {type: [string, 'null']}
         key_hex: {type: [string, 'null']}
+        key_columns:
+          description: Only in an export. The text of each column by name; null if the key has no columns
+          type: [object, 'null']
+          additionalProperties: {type: string}
         kind: {$ref: '#/components/schemas/Kind'}
         expected_position: {$ref: '#/components/schemas/Position'}
         found_position: {$ref: '#/components/schemas/Position'}

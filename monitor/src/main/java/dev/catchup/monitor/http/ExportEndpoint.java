@@ -15,11 +15,14 @@ import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.operator.KeyExporter;
+import dev.catchup.monitor.operator.KeySplitter;
 import dev.catchup.monitor.operator.OperatorContext;
+import dev.catchup.protocol.v1.KeyColumns;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -62,13 +65,24 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     response.complete(stream);
     try {
       writeChunk(stream, output -> output.writeBytes(format.getHeader().getBytes(UTF_8)));
+      KeySplitter splitter = new KeySplitter(operator);
       KeyExporter exporter =
           new KeyExporter(
               operator,
               CALL_TIMEOUT,
               rows -> {
+                Map<String, KeyColumns> columnsByKey =
+                    format == ExportFormat.JSONL ? splitter.splitKeys(rows) : Map.of();
                 for (List<KeyExporter.Row> chunk : Lists.partition(rows, CHUNK_ROW_COUNT)) {
-                  writeChunk(stream, output -> chunk.forEach(row -> format.writeRow(output, row)));
+                  writeChunk(
+                      stream,
+                      output ->
+                          chunk.forEach(
+                              row ->
+                                  format.writeRow(
+                                      output,
+                                      row,
+                                      row.findKeyText().map(columnsByKey::get).orElse(null))));
                 }
               });
       if (isOverdue) {
@@ -77,6 +91,7 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
         exporter.exportKeys(findings, Long.MAX_VALUE);
       }
       problems.addAll(exporter.getProblems());
+      splitter.findProblem().ifPresent(problems::add);
       writeChunk(stream, output -> format.writeSummary(output, exporter.getKeyCount(), problems));
       stream.close();
     } catch (InterruptedException | RuntimeException e) {

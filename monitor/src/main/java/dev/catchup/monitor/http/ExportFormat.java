@@ -3,17 +3,25 @@ package dev.catchup.monitor.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.monitor.operator.KeyExporter;
+import dev.catchup.protocol.v1.KeyColumns;
 import dev.catchup.spi.Positions;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** The encodings of an export. In both, a key is exactly one line. */
 enum ExportFormat {
   JSONL("application/x-ndjson", "") {
     @Override
-    void writeRow(ByteArrayOutputStream output, KeyExporter.Row row) {
-      Json.writeLine(output, json -> FindingJson.writeKey(json, row));
+    void writeRow(ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns) {
+      Json.writeLine(
+          output,
+          json -> {
+            FindingJson.writeKey(json, row);
+            writeColumns(json, columns);
+          });
     }
 
     @Override
@@ -36,7 +44,7 @@ enum ExportFormat {
       "text/csv; charset=utf-8",
       "view,shard,key,key_hex,kind,expected_position,found_position,finding_id\n") {
     @Override
-    void writeRow(ByteArrayOutputStream output, KeyExporter.Row row) {
+    void writeRow(ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns) {
       // The usual guard, a leading apostrophe, would make a resync use the wrong key.
       String key = row.findKeyText().filter(text -> !UNSAFE_CELL.matcher(text).find()).orElse("");
       String line =
@@ -79,6 +87,18 @@ enum ExportFormat {
     this.header = header;
   }
 
+  private static void writeColumns(JsonGenerator json, @Nullable KeyColumns columns) {
+    if (columns == null) {
+      json.writeNullProperty("key_columns");
+      return;
+    }
+    json.writeObjectPropertyStart("key_columns");
+    for (int index = 0; index < columns.getNamesCount(); index++) {
+      json.writeStringProperty(columns.getNames(index), columns.getValues(index));
+    }
+    json.writeEndObject();
+  }
+
   String getContentType() {
     return contentType;
   }
@@ -87,7 +107,8 @@ enum ExportFormat {
     return header;
   }
 
-  abstract void writeRow(ByteArrayOutputStream output, KeyExporter.Row row);
+  abstract void writeRow(
+      ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns);
 
   abstract void writeSummary(ByteArrayOutputStream output, long keyCount, List<String> problems);
 }

@@ -10,6 +10,7 @@ import dev.catchup.core.verdict.Verdict;
 import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.summary.LagHistory;
 import dev.catchup.monitor.summary.LagRecorder;
+import java.util.List;
 import java.util.OptionalLong;
 import tools.jackson.core.JsonGenerator;
 
@@ -23,16 +24,22 @@ record LagEndpoint(ApiContext api) implements HttpService {
         HttpStatus.OK,
         json -> {
           json.writeNumberProperty("interval_seconds", LagHistory.SAMPLE_INTERVAL_SECONDS);
-          json.writeArrayPropertyStart("lag_seconds");
-          for (float seconds : api.lagRecorder().getHistory(viewShard).listSamples()) {
-            if (Float.isNaN(seconds)) {
-              json.writeNull();
-            } else {
-              json.writeNumber(seconds);
-            }
-          }
-          json.writeEndArray();
+          LagHistory history = api.lagRecorder().getHistory(viewShard);
+          writeSamples(json, "lag_seconds", history.listSamples());
+          writeSamples(json, "applier_lag_seconds", history.listApplierSamples());
         });
+  }
+
+  private static void writeSamples(JsonGenerator json, String name, List<Float> samples) {
+    json.writeArrayPropertyStart(name);
+    for (float seconds : samples) {
+      if (Float.isNaN(seconds)) {
+        json.writeNull();
+      } else {
+        json.writeNumber(seconds);
+      }
+    }
+    json.writeEndArray();
   }
 
   /** Adds the trend to the properties of a LAGGING verdict, once enough samples exist. */

@@ -15,6 +15,8 @@ enum Metric {
   OPEN_FINDINGS("view", "Open findings, whatever the status of their view-shards is."),
   INCORRECT_RECORDS("view", "Records in the open findings."),
   MAX_LAG_SECONDS("view", "The largest lag among the view-shards that are not UNKNOWN."),
+  MAX_APPLIER_LAG_SECONDS("view", "As max_lag_seconds, but a skipped record does not raise it."),
+  OVERDUE_RECORDS("view", "Records that are overdue in copies without a watermark, as last known."),
   LAG_ENTRIES("view", "Unverified entries of the view-shards that are not UNKNOWN."),
   TRANSIENT_GAPS("view", "Gaps that closed before confirmation, since each audit session began."),
   NODE_UP("node role", "1 if the node answers this monitor, and 0 if it does not."),

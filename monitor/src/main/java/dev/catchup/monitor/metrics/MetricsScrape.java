@@ -3,6 +3,8 @@ package dev.catchup.monitor.metrics;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
@@ -108,9 +110,20 @@ public record MetricsScrape(
   private static void setCurrentFigures(Gauges gauges, String view, List<Verdict> verdicts) {
     List<Verdict> known =
         verdicts.stream().filter(verdict -> verdict.status() != Status.UNKNOWN).toList();
-    LongSummaryStatistics lagMillis = summarizeFigure(known, Measurement::lagMillis);
-    if (lagMillis.getCount() > 0) {
-      gauges.setValue(Metric.MAX_LAG_SECONDS, lagMillis.getMax() / 1000.0, view);
+    setMaxSeconds(
+        gauges, Metric.MAX_LAG_SECONDS, view, summarizeFigure(known, Measurement::lagMillis));
+    setMaxSeconds(
+        gauges,
+        Metric.MAX_APPLIER_LAG_SECONDS,
+        view,
+        summarizeFigure(known, measurement -> measurement.lag().applierMillis()));
+    long overdueCount =
+        verdicts.stream()
+            .flatMap(verdict -> verdict.listGroups(GapStatus.OVERDUE).stream())
+            .mapToLong(GapGroup::recordCount)
+            .sum();
+    if (overdueCount > 0 || verdicts.stream().allMatch(Verdict::hasCurrentEvidence)) {
+      gauges.setValue(Metric.OVERDUE_RECORDS, (double) overdueCount, view);
     }
     setSum(gauges, Metric.LAG_ENTRIES, view, summarizeFigure(known, Measurement::lagEntryCount));
     setSum(
@@ -118,6 +131,13 @@ public record MetricsScrape(
         Metric.TRANSIENT_GAPS,
         view,
         summarizeFigure(verdicts, Measurement::transientGapCount));
+  }
+
+  private static void setMaxSeconds(
+      Gauges gauges, Metric metric, String view, LongSummaryStatistics millis) {
+    if (millis.getCount() > 0) {
+      gauges.setValue(metric, millis.getMax() / 1000.0, view);
+    }
   }
 
   private static void setSum(

@@ -31,14 +31,20 @@ public final class KeySplitter {
 
   public KeySplitter(OperatorContext context) {
     agents = context.agents();
-    context.config().get().listSourceAgents().stream().map(AgentConfig::name).limit(MAX_AGENT_COUNT).forEach(agentNames::add);
+    context.config().get().listSourceAgents().stream()
+        .map(AgentConfig::name)
+        .limit(MAX_AGENT_COUNT)
+        .forEach(agentNames::add);
   }
 
   /** Returns the columns by key, for the keys that have any. */
   public Map<String, KeyColumns> splitKeys(List<KeyExporter.Row> rows) throws InterruptedException {
     Map<String, KeyColumns> columnsByKey = new HashMap<>();
-    for (List<String> keys : Lists.partition(rows.stream().flatMap(row -> row.findKeyText().stream()).toList(), PAGE_SIZE)) {
-      List<KeyColumns> columns = callAgents(SplitKeysRequest.newBuilder().addAllKeys(keys).build()).getKeysList();
+    for (List<String> keys :
+        Lists.partition(
+            rows.stream().flatMap(row -> row.findKeyText().stream()).toList(), PAGE_SIZE)) {
+      List<KeyColumns> columns =
+          callAgents(SplitKeysRequest.newBuilder().addAllKeys(keys).build()).getKeysList();
       for (int index = 0; index < columns.size(); index++) {
         if (columns.get(index).getNamesCount() > 0) {
           columnsByKey.put(keys.get(index), columns.get(index));
@@ -50,14 +56,21 @@ public final class KeySplitter {
 
   /** Returns why some keys lack their columns. */
   public Optional<String> findProblem() {
-    return Optional.ofNullable(lastFailure).filter(_ -> agentNames.isEmpty()).map(failure -> "key_columns is absent, because " + failure);
+    return Optional.ofNullable(lastFailure)
+        .filter(_ -> agentNames.isEmpty())
+        .map(failure -> "key_columns is absent, because " + failure);
   }
 
   /** An agent that has failed is not asked again. */
   private SplitKeysResponse callAgents(SplitKeysRequest request) throws InterruptedException {
     while (!agentNames.isEmpty()) {
       try {
-        return AgentClient.awaitResponse(agents.callAgent(agentNames.getFirst(), SourceRecordServiceGrpc::newStub, CALL_TIMEOUT, (stub, observer) -> stub.splitKeys(request, observer)));
+        return AgentClient.awaitResponse(
+            agents.callAgent(
+                agentNames.getFirst(),
+                SourceRecordServiceGrpc::newStub,
+                CALL_TIMEOUT,
+                (stub, observer) -> stub.splitKeys(request, observer)));
       } catch (AgentClient.CallException e) {
         lastFailure = e.getMessage();
         agentNames.removeFirst();

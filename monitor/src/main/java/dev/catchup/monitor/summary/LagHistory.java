@@ -24,6 +24,7 @@ public final class LagHistory {
   private static final double MIN_SLOPE = 0.05;
 
   private final float[] lagSeconds = new float[SAMPLE_COUNT];
+  private final float[] applierLagSeconds = new float[SAMPLE_COUNT];
   private long sampleCount;
   private long onsetMillis = -1;
 
@@ -44,16 +45,26 @@ public final class LagHistory {
     onsetMillis = -1;
   }
 
-  /** Adds a sample; NaN if the lag is unknown. */
-  synchronized void addSample(float seconds) {
+  /** Adds a sample; NaN for a figure that is unknown. */
+  synchronized void addSample(float seconds, float applierSeconds) {
+    applierLagSeconds[(int) (sampleCount % SAMPLE_COUNT)] = applierSeconds;
     lagSeconds[(int) (sampleCount++ % SAMPLE_COUNT)] = seconds;
   }
 
   /** Returns the samples from the oldest to the newest; NaN where the lag was unknown. */
-  public synchronized List<Float> listSamples() {
+  public List<Float> listSamples() {
+    return copySamples(lagSeconds);
+  }
+
+  /** As {@link #listSamples}, but a skipped record does not raise these. */
+  public List<Float> listApplierSamples() {
+    return copySamples(applierLagSeconds);
+  }
+
+  private synchronized List<Float> copySamples(float[] ring) {
     List<Float> samples = new ArrayList<>();
     for (long index = Math.max(0, sampleCount - SAMPLE_COUNT); index < sampleCount; index++) {
-      samples.add(lagSeconds[(int) (index % SAMPLE_COUNT)]);
+      samples.add(ring[(int) (index % SAMPLE_COUNT)]);
     }
     return samples;
   }

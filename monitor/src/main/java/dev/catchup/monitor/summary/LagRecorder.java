@@ -1,5 +1,6 @@
 package dev.catchup.monitor.summary;
 
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
@@ -55,6 +56,10 @@ public final class LagRecorder implements AutoCloseable {
     executor.shutdownNow();
   }
 
+  private static float convertToSeconds(long millis) {
+    return millis < 0 ? Float.NaN : millis / 1000f;
+  }
+
   private void recordSamples() {
     // Lag comes from the evidence alone, so it needs no quorum.
     List<Verdict> verdicts =
@@ -66,10 +71,11 @@ public final class LagRecorder implements AutoCloseable {
     for (Verdict verdict : verdicts) {
       Measurement measurement = verdict.measurement();
       LagHistory history = histories.computeIfAbsent(verdict.viewShard(), _ -> new LagHistory());
-      history.addSample(
-          measurement != null && measurement.lagMillis() >= 0 && verdict.hasCurrentEvidence()
-              ? measurement.lagMillis() / 1000f
-              : Float.NaN);
+      Progress.Lag lag =
+          measurement != null && verdict.hasCurrentEvidence()
+              ? measurement.lag()
+              : Progress.Lag.UNKNOWN;
+      history.addSample(convertToSeconds(lag.millis()), convertToSeconds(lag.applierMillis()));
       // An UNKNOWN interval does not show that the lag has ended.
       if (verdict.status() == Status.LAGGING) {
         recordLagOnset(verdict, timeMillis);

@@ -25,7 +25,7 @@ class LagHistoryTest {
   void keepsNewestSamples() {
     LagHistory history = new LagHistory();
     for (int sample = 0; sample < 100; sample++) {
-      history.addSample(sample);
+      history.addSample(sample, 0);
     }
     assertThat(history.listSamples()).hasSize(60).startsWith(40f).endsWith(99f);
   }
@@ -33,7 +33,7 @@ class LagHistoryTest {
   private static LagHistory createHistory(float... samples) {
     LagHistory history = new LagHistory();
     for (float sample : samples) {
-      history.addSample(sample);
+      history.addSample(sample, 0);
     }
     return history;
   }
