@@ -4,7 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.catchup.config.Address;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
-import dev.catchup.monitor.raft.ReachedAgents;
+import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;

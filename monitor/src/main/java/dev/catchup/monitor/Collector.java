@@ -3,7 +3,7 @@ package dev.catchup.monitor;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
-import dev.catchup.monitor.raft.ReachedAgents;
+import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.Transport;
 import java.time.Duration;

@@ -2,6 +2,9 @@ package dev.catchup.monitor.raft;
 
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.monitor.raft.peer.DiskStallDetector;
+import dev.catchup.monitor.raft.peer.PeerStatuses;
+import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.Problem;
+import dev.catchup.monitor.raft.peer.PeerStatuses;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
 import java.time.Duration;

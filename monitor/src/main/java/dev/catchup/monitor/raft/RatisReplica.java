@@ -4,6 +4,8 @@ import dev.catchup.config.Address;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReplicaStatus;
+import dev.catchup.monitor.raft.peer.PeerService;
+import dev.catchup.monitor.raft.peer.RatisTls;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.ReadEntriesResponse;

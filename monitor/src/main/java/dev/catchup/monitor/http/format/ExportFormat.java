@@ -1,0 +1,118 @@
+package dev.catchup.monitor.http.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.operator.KeyExporter;
+import dev.catchup.protocol.v1.KeyColumns;
+import dev.catchup.spi.Positions;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The encodings of an export. In both, a key is exactly one line. */
+public enum ExportFormat {
+  JSONL("application/x-ndjson", "") {
+    @Override
+    public void writeRow(
+        ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns) {
+      Json.writeLine(
+          output,
+          json -> {
+            FindingJson.writeKey(json, row);
+            writeColumns(json, columns);
+          });
+    }
+
+    @Override
+    public void writeSummary(ByteArrayOutputStream output, long keyCount, List<String> problems) {
+      Json.writeLine(
+          output,
+          json -> {
+            json.writeObjectPropertyStart("summary");
+            json.writeNumberProperty("key_count", keyCount);
+            json.writeBooleanProperty("complete", problems.isEmpty());
+            json.writeArrayPropertyStart("problems");
+            problems.forEach(json::writeString);
+            json.writeEndArray();
+            json.writeEndObject();
+          });
+    }
+  },
+
+  CSV(
+      "text/csv; charset=utf-8",
+      "view,shard,key,key_hex,kind,expected_position,found_position,finding_id\n") {
+    @Override
+    public void writeRow(
+        ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns) {
+      // The usual guard, a leading apostrophe, would make a resync use the wrong key.
+      String key = row.findKeyText().filter(text -> !UNSAFE_CELL.matcher(text).find()).orElse("");
+      String line =
+          String.join(
+              ",",
+              row.viewShard().view(),
+              Integer.toString(row.viewShard().shard()),
+              key.contains(",") || key.contains("\"") ? '"' + key.replace("\"", "\"\"") + '"' : key,
+              row.findKeyHex().orElse(""),
+              Json.formatEnum(row.getKind()),
+              Long.toString(row.gap().getExpectedPosition()),
+              row.gap().getFoundPosition() == Positions.NONE
+                  ? ""
+                  : Long.toString(row.gap().getFoundPosition()),
+              row.finding() == null ? "" : FindingJson.formatId(row.finding()));
+      output.writeBytes((line + "\n").getBytes(UTF_8));
+    }
+
+    @Override
+    public void writeSummary(ByteArrayOutputStream output, long keyCount, List<String> problems) {
+      for (String problem : problems) {
+        output.writeBytes(
+            ("# incomplete: " + problem.replaceAll("[\\p{Cc},;\"]", "") + "\n").getBytes(UTF_8));
+      }
+    }
+  };
+
+  /**
+   * A control character, or what starts a formula at the start of a cell under either separator.
+   */
+  private static final Pattern UNSAFE_CELL =
+      Pattern.compile(
+          "[\\p{Cc}\\p{Zl}\\p{Zp}]|(^|[,;])[\\p{Z}\"]*[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20]");
+
+  private final String contentType;
+  private final String header;
+
+  ExportFormat(String contentType, String header) {
+    this.contentType = contentType;
+    this.header = header;
+  }
+
+  private static void writeColumns(JsonGenerator json, @Nullable KeyColumns columns) {
+    if (columns == null) {
+      json.writeNullProperty("key_columns");
+      return;
+    }
+    json.writeObjectPropertyStart("key_columns");
+    for (int index = 0; index < columns.getNamesCount(); index++) {
+      json.writeStringProperty(columns.getNames(index), columns.getValues(index));
+    }
+    json.writeEndObject();
+  }
+
+  public String getContentType() {
+    return contentType;
+  }
+
+  public String getHeader() {
+    return header;
+  }
+
+  public abstract void writeRow(
+      ByteArrayOutputStream output, KeyExporter.Row row, @Nullable KeyColumns columns);
+
+  public abstract void writeSummary(
+      ByteArrayOutputStream output, long keyCount, List<String> problems);
+}

@@ -1,0 +1,156 @@
+package dev.catchup.monitor.http.format;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Throttle;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.http.support.Json;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes the properties of verdicts and findings. */
+public final class VerdictJson {
+  private static final Measurement NO_MEASUREMENT =
+      new Measurement(
+          -1,
+          "",
+          "",
+          Positions.NONE,
+          -1,
+          Positions.NONE,
+          Positions.NONE,
+          Progress.Lag.UNKNOWN,
+          -1,
+          -1,
+          0);
+
+  private VerdictJson() {}
+
+  /**
+   * Writes the properties of one verdict.
+   *
+   * @param timeMillis the wall clock when {@code verdict} was evaluated
+   */
+  public static void writeVerdict(JsonGenerator json, Verdict verdict, long timeMillis) {
+    Problem problem = verdict.problem();
+    writeViewShard(json, verdict.viewShard());
+    json.writeStringProperty(
+        "host", verdict.owner().equals(Assignment.NO_OWNER) ? null : verdict.owner());
+    json.writeStringProperty("status", verdict.status().name());
+    json.writeStringProperty("reason", problem == null ? null : Json.formatEnum(problem.reason()));
+    if (problem != null) {
+      json.writeStringProperty("reason_detail", problem.detail());
+      Json.writeSeconds(json, "reason_age_seconds", verdict.problemAgeMillis());
+    }
+    if (verdict.throttle() == null) {
+      json.writeNullProperty("throttle");
+    } else {
+      json.writeObjectPropertyStart("throttle");
+      writeThrottle(json, verdict.throttle());
+      json.writeEndObject();
+    }
+    json.writeBooleanProperty("evidence_current", verdict.hasCurrentEvidence());
+    writeSource(json, verdict.measurement());
+    writeMeasurement(
+        json, Objects.requireNonNullElse(verdict.measurement(), NO_MEASUREMENT), timeMillis);
+    Json.writeObjects(json, "findings", verdict.findings(), finding -> writeFinding(json, finding));
+    writeGroups(json, "unconfirmed_gaps", verdict.unconfirmedGaps());
+    writeGroups(json, "overdue_records", verdict.listGroups(GapStatus.OVERDUE));
+    writeGroups(json, "undecidable_keys", verdict.listGroups(GapStatus.UNDECIDABLE));
+  }
+
+  /** Writes a verdict that was just evaluated as the property {@code verdict}. */
+  public static void writeNestedVerdict(JsonGenerator json, Verdict verdict) {
+    json.writeObjectPropertyStart("verdict");
+    writeVerdict(json, verdict, System.currentTimeMillis());
+    json.writeEndObject();
+  }
+
+  public static void writeThrottle(JsonGenerator json, Throttle throttle) {
+    json.writeStringProperty(
+        "view", throttle.view().equals(Throttle.ALL_VIEWS) ? null : throttle.view());
+    json.writeStringProperty("mode", throttle.isPause() ? "paused" : "slowed");
+    Json.writeSeconds(
+        json, "round_interval_seconds", throttle.isPause() ? -1 : throttle.roundIntervalMillis());
+    json.writeStringProperty("note", throttle.note());
+    Json.writeTime(json, "set_at", throttle.setAtMillis());
+    Json.writeTime(
+        json,
+        "expires_at",
+        throttle.expiresAtMillis() == Throttle.NO_EXPIRY ? -1 : throttle.expiresAtMillis());
+  }
+
+  public static void writeViewShard(JsonGenerator json, ViewShard viewShard) {
+    json.writeStringProperty("view", viewShard.view());
+    json.writeNumberProperty("shard", viewShard.shard());
+  }
+
+  static void writeFinding(JsonGenerator json, Finding finding) {
+    GapKey firstKey = finding.group().firstKey();
+    json.writeStringProperty("id", FindingJson.formatId(finding));
+    writeRange(json, finding.group());
+    json.writeStringProperty("first_key", firstKey.name());
+    Json.writePosition(json, "found_position", firstKey.foundPosition());
+    json.writeStringProperty("history_id", finding.historyId());
+    Json.writeTime(json, "first_seen", finding.firstSeenMillis());
+  }
+
+  private static void writeSource(JsonGenerator json, @Nullable Measurement measurement) {
+    if (measurement == null) {
+      json.writeNullProperty("source");
+      return;
+    }
+    json.writeObjectPropertyStart("source");
+    json.writeStringProperty("history_id", measurement.historyId());
+    Json.writePosition(json, "position", measurement.head());
+    Json.writeTime(json, "time", measurement.headTimeMillis());
+    json.writeStringProperty("agent", measurement.sourceAgent());
+    json.writeEndObject();
+  }
+
+  private static void writeMeasurement(
+      JsonGenerator json, Measurement measurement, long timeMillis) {
+    long checkedAgeMillis = measurement.storageCheckedAgeMillis();
+    Json.writeSeconds(json, "age_seconds", measurement.ageMillis());
+    Json.writePosition(json, "watermark", measurement.watermark());
+    Json.writePosition(json, "verified_position", measurement.verifiedPosition());
+    Json.writeSeconds(json, "lag_seconds", measurement.lagMillis());
+    Json.writeCount(json, "lag_entries", measurement.lagEntryCount());
+    Json.writeSeconds(json, "applier_lag_seconds", measurement.lag().applierMillis());
+    if (measurement.firstPosition() > 0) {
+      Json.writePosition(json, "scope_from_position", measurement.firstPosition());
+    }
+    Json.writeTime(
+        json, "storage_checked_at", checkedAgeMillis < 0 ? -1 : timeMillis - checkedAgeMillis);
+    Json.writeSeconds(json, "storage_checked_age_seconds", checkedAgeMillis);
+  }
+
+  private static void writeGroups(JsonGenerator json, String name, List<GapGroup> groups) {
+    Json.writeObjects(
+        json,
+        name,
+        groups,
+        group -> {
+          writeRange(json, group);
+          json.writeStringProperty("first_key", group.firstKey().name());
+          Json.writeSeconds(json, "age_seconds", group.ageMillis());
+        });
+  }
+
+  private static void writeRange(JsonGenerator json, GapGroup group) {
+    json.writeStringProperty("kind", Json.formatEnum(group.kind()));
+    Json.writePosition(json, "from_position", group.fromPosition());
+    Json.writePosition(json, "to_position", group.toPosition());
+    json.writeNumberProperty("record_count", group.recordCount());
+  }
+}

@@ -1,0 +1,151 @@
+package dev.catchup.monitor.http.operation;
+
+import com.google.protobuf.ByteString;
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.ViewAnswer;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Measurement;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.http.format.FieldJson;
+import dev.catchup.monitor.http.format.FindingJson;
+import dev.catchup.monitor.http.support.ApiException;
+import dev.catchup.monitor.http.support.BlockingService;
+import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
+import dev.catchup.monitor.operator.Explanation;
+import dev.catchup.monitor.operator.ExplanationText;
+import dev.catchup.monitor.operator.OperatorContext;
+import dev.catchup.monitor.operator.RecordExplainer;
+import dev.catchup.protocol.v1.LocateRequest;
+import dev.catchup.spi.InvalidKeyException;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+
+/** {@code GET /api/v1/explain}. */
+record ExplainEndpoint(OperatorContext operator) implements BlockingService.SimpleHandler {
+  @Override
+  public HttpResponse createResponse(ServiceRequestContext context, AggregatedHttpRequest request)
+      throws InterruptedException {
+    Query query = new Query(context, "key", "key_hex", "shard", "position", "view", "skip_fields");
+    LocateRequest target = parseTarget(query);
+    List<String> views =
+        operator.config().get().views().stream()
+            .filter(view -> query.findText("view").map(view.name()::equals).orElse(true))
+            .filter(view -> !target.hasShard() || view.shards().containsShard(target.getShard()))
+            .map(ViewConfig::name)
+            .toList();
+    if (views.isEmpty()) {
+      throw query.createNoMatchError();
+    }
+    RecordExplainer.Result result = explainRecords(query, target, views);
+    List<Explanation> explanations = result.explanations();
+    if (explanations.stream().allMatch(explanation -> explanation.views().isEmpty())) {
+      throw new ApiException(
+          HttpStatus.NOT_FOUND, "no selected view is expected to have the record's shard");
+    }
+    return Json.createResponse(
+        HttpStatus.OK,
+        json -> {
+          json.writeStringProperty("status", Explanation.findWorstStatus(explanations).name());
+          Json.writeObjects(
+              json,
+              "records",
+              explanations,
+              explanation -> writeExplanation(json, result.target(), explanation));
+        });
+  }
+
+  private RecordExplainer.Result explainRecords(
+      Query query, LocateRequest target, List<String> views) throws InterruptedException {
+    try {
+      return new RecordExplainer(operator, views)
+          .explainRecords(
+              target, query.findText("key").isPresent(), !query.isEnabled("skip_fields"));
+    } catch (InvalidKeyException e) {
+      throw Query.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static LocateRequest parseTarget(Query query) {
+    LocateRequest.Builder target = LocateRequest.newBuilder();
+    query.findNumber("shard").ifPresent(target::setShard);
+    query.findText("key").map(ByteString::copyFromUtf8).ifPresent(target::setKey);
+    query.findText("key_hex").map(ExplainEndpoint::parseHex).ifPresent(target::setKey);
+    query.findPosition("position").ifPresent(target::setPosition);
+    long targetCount =
+        Stream.of("key", "key_hex", "position")
+            .flatMap(name -> query.findText(name).stream())
+            .count();
+    if (targetCount != 1 || (target.hasPosition() && !target.hasShard())) {
+      throw Query.createError("give either key, or key_hex, or shard and position");
+    }
+    return target.build();
+  }
+
+  private static ByteString parseHex(String text) {
+    try {
+      return ByteString.fromHex(text);
+    } catch (NumberFormatException e) {
+      throw Query.createError("key_hex must be pairs of hexadecimal digits, but is '" + text + "'");
+    }
+  }
+
+  private static void writeExplanation(
+      JsonGenerator json, LocateRequest target, Explanation explanation) {
+    SourceRecord record = explanation.record();
+    byte[] sourceKey = record == null || record.key() == null ? null : record.key().getBytes();
+    byte[] key = target.hasKey() ? target.getKey().toByteArray() : sourceKey;
+    json.writeStringProperty("key", key == null ? null : KeyNames.formatKey(key));
+    Json.writeCount(json, "shard", record == null ? -1 : record.shard());
+    Json.writePosition(json, "position", record == null ? Positions.NONE : record.position());
+    json.writeStringProperty("source_state", Json.formatEnum(explanation.getSourceState()));
+    json.writeStringProperty("message", ExplanationText.describeSource(explanation));
+    Json.writeObjects(json, "views", explanation.views(), view -> writeView(json, view));
+  }
+
+  private static void writeView(JsonGenerator json, Explanation.View view) {
+    Optional<Verdict> verdict = Optional.ofNullable(view.verdict());
+    ViewAnswer answer = view.answer();
+    GapKey gapKey = answer.gapKey();
+    json.writeStringProperty("view", view.name());
+    json.writeStringProperty(
+        "host",
+        verdict
+            .map(Verdict::owner)
+            .filter(owner -> !owner.equals(Assignment.NO_OWNER))
+            .orElse(null));
+    json.writeStringProperty("status", answer.status().name());
+    json.writeStringProperty("state", Json.formatEnum(answer.state()));
+    json.writeStringProperty("message", ExplanationText.describeView(view));
+    if (gapKey == null) {
+      json.writeNullProperty("confirmed");
+    } else {
+      json.writeBooleanProperty("confirmed", answer.finding() != null);
+    }
+    json.writeStringProperty(
+        "finding_id", answer.finding() == null ? null : FindingJson.formatId(answer.finding()));
+    Json.writePosition(
+        json, "expected_position", gapKey == null ? Positions.NONE : gapKey.expectedPosition());
+    Json.writePosition(
+        json, "found_position", gapKey == null ? Positions.NONE : gapKey.foundPosition());
+    Json.writeSeconds(json, "lag_seconds", answer.lagMillis());
+    Json.writeSeconds(
+        json,
+        "age_seconds",
+        verdict.map(Verdict::measurement).map(Measurement::ageMillis).orElse(-1L));
+    json.writeStringProperty(
+        "reason", answer.problem() == null ? null : Json.formatEnum(answer.problem().reason()));
+    Json.writeSeconds(json, "reason_age_seconds", answer.problemAgeMillis());
+    FieldJson.writeFields(json, view.fields());
+  }
+}

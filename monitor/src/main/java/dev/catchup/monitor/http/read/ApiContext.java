@@ -1,0 +1,74 @@
+package dev.catchup.monitor.http.read;
+
+import com.linecorp.armeria.common.HttpResponse;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.http.support.ApiException;
+import dev.catchup.monitor.nodes.NodeRegistry;
+import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.monitor.state.SharedState;
+import dev.catchup.monitor.summary.Incident;
+import dev.catchup.monitor.summary.IncidentGrouper;
+import dev.catchup.monitor.summary.LagRecorder;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What the endpoints of one monitor share.
+ *
+ * @param config supplies the present configuration
+ * @param listExecutor builds large responses, which would stall an event loop
+ */
+public record ApiContext(
+    String monitorName,
+    Supplier<ClusterConfig> config,
+    SharedState state,
+    ReplicatedLog log,
+    LagRecorder lagRecorder,
+    NodeRegistry nodes,
+    Executor listExecutor) {
+
+  /**
+   * Runs {@code handler} on {@code executor} with the result of {@link
+   * ReplicatedLog#awaitReadBarrier}.
+   */
+  HttpResponse respondAfterBarrier(
+      Executor executor, Function<OptionalLong, HttpResponse> handler) {
+    return HttpResponse.of(
+        log.awaitReadBarrier().thenApplyAsync(since -> callHandler(handler, since), executor));
+  }
+
+  /** Runs {@code handler} on every verdict. Without a quorum they are all UNKNOWN. */
+  HttpResponse respondWithVerdicts(Function<List<Verdict>, HttpResponse> handler) {
+    return respondAfterBarrier(
+        listExecutor,
+        noQuorumSinceNanos -> handler.apply(listVerdicts((_, _) -> true, noQuorumSinceNanos)));
+  }
+
+  List<Incident> listIncidents(List<Verdict> verdicts) {
+    long timeMillis = System.currentTimeMillis();
+    return IncidentGrouper.groupVerdicts(
+        verdicts, timeMillis, verdict -> lagRecorder.recordLagOnset(verdict, timeMillis));
+  }
+
+  List<Verdict> listVerdicts(
+      BiPredicate<ViewShard, String> filter, OptionalLong noQuorumSinceNanos) {
+    return state.read(
+        locked -> locked.listVerdicts(filter, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+  }
+
+  private HttpResponse callHandler(
+      Function<OptionalLong, HttpResponse> handler, OptionalLong noQuorumSinceNanos) {
+    try {
+      return handler.apply(noQuorumSinceNanos);
+    } catch (ApiException e) {
+      throw e.withOutageCause(log.getOutageCause());
+    }
+  }
+}

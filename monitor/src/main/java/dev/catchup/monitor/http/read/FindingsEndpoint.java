@@ -1,0 +1,127 @@
+package dev.catchup.monitor.http.read;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.http.format.FindingJson;
+import dev.catchup.monitor.http.support.ApiException;
+import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Page;
+import dev.catchup.monitor.http.support.Query;
+import dev.catchup.monitor.operator.FindingEntry;
+import dev.catchup.monitor.state.SharedState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** {@code GET /api/v1/findings}. */
+public record FindingsEndpoint(ApiContext api) implements HttpService {
+  private enum StateFilter {
+    OPEN,
+    CLOSED,
+    ALL
+  }
+
+  /** Orders the open findings. Closed ones follow them, from the newest closure to the oldest. */
+  private enum Order {
+    SHARD,
+    SIZE
+  }
+
+  private static final Comparator<FindingEntry> LARGEST_FIRST =
+      Comparator.comparingLong(
+          entry -> entry.closure() == null ? -entry.finding().group().recordCount() : 1);
+
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query query =
+        new Query(context, "view", "shard", "host", "state", "order", "offset", "limit", "partial");
+    boolean acceptsPartial = query.isEnabled("partial");
+    Page page = Page.parse(query);
+    Order order = query.findEnum("order", Order.class).orElse(Order.SHARD);
+    Predicate<ViewShard> filter = query.createViewShardFilter().and(createHostFilter(query));
+    StateFilter stateFilter = query.findEnum("state", StateFilter.class).orElse(StateFilter.OPEN);
+    return api.respondAfterBarrier(
+        api.listExecutor(),
+        noQuorumSinceNanos -> {
+          ApiException.requireQuorum(noQuorumSinceNanos);
+          String problem =
+              stateFilter == StateFilter.CLOSED
+                  ? null
+                  : describeIncompleteness(api.state(), filter).orElse(null);
+          if (problem != null && !acceptsPartial) {
+            throw ApiException.createNoQuorumError(
+                problem + "; partial=true lists the known findings");
+          }
+          List<FindingEntry> rows =
+              api.state().read(state -> listRows(state, stateFilter)).stream()
+                  .filter(row -> filter.test(row.finding().viewShard()))
+                  .sorted(order == Order.SIZE ? LARGEST_FIRST : (_, _) -> 0)
+                  .toList();
+          if (rows.isEmpty() && !api.state().read(state -> state.hasViewShard(filter))) {
+            throw query.createNoMatchError();
+          }
+          return Json.createResponse(
+              HttpStatus.OK,
+              json -> {
+                json.writeNumberProperty("total_count", rows.size());
+                json.writeStringProperty("problem", problem);
+                Json.writeObjects(
+                    json,
+                    "findings",
+                    page.selectRows(rows),
+                    row -> FindingJson.writeEntry(json, row));
+              });
+        });
+  }
+
+  /**
+   * Returns why the open findings that pass {@code filter} may be incomplete. Must be called before
+   * they are read, because a rebuild may finish in between.
+   */
+  public static Optional<String> describeIncompleteness(
+      SharedState state, Predicate<ViewShard> filter) {
+    List<ViewShard> viewShards =
+        state.read(MonitorState::listIncompleteViewShards).stream().filter(filter).toList();
+    return viewShards.stream()
+        .findFirst()
+        .map(
+            first ->
+                ("findings may be unlisted for %d view-shard(s), such as %s shard %d, that have not"
+                        + " been audited since the monitors started with an empty or possibly old log")
+                    .formatted(viewShards.size(), first.view(), first.shard()));
+  }
+
+  /** Selects the view-shards that the configuration now assigns to the parameter {@code host}. */
+  private Predicate<ViewShard> createHostFilter(Query query) {
+    String host = query.findText("host").orElse(null);
+    if (host == null) {
+      return _ -> true;
+    }
+    List<CopyConfig> copies =
+        api.config().get().findAgent(host).map(AgentConfig::copies).orElse(List.of());
+    return viewShard ->
+        copies.stream()
+            .anyMatch(
+                copy ->
+                    copy.view().equals(viewShard.view())
+                        && copy.shards().contains(viewShard.shard()));
+  }
+
+  private static List<FindingEntry> listRows(MonitorState state, StateFilter stateFilter) {
+    return switch (stateFilter) {
+      case OPEN -> FindingEntry.streamOpen(state).toList();
+      case CLOSED -> FindingEntry.streamClosed(state).toList();
+      case ALL ->
+          Stream.concat(FindingEntry.streamOpen(state), FindingEntry.streamClosed(state)).toList();
+    };
+  }
+}

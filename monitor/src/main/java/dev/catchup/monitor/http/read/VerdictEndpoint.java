@@ -1,0 +1,54 @@
+package dev.catchup.monitor.http.read;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.monitor.http.format.VerdictJson;
+import dev.catchup.monitor.http.support.ApiException;
+import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** {@code GET /api/v1/status/{view}/{shard}}. */
+public record VerdictEndpoint(ApiContext api) implements HttpService {
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    ViewShard viewShard = parseViewShard(context);
+    return api.respondAfterBarrier(
+        context.eventLoop(), noQuorumSinceNanos -> respond(viewShard, noQuorumSinceNanos));
+  }
+
+  static ViewShard parseViewShard(ServiceRequestContext context) {
+    return new ViewShard(
+        Objects.requireNonNull(context.pathParam("view")),
+        Query.parseNumber("shard", Objects.requireNonNull(context.pathParam("shard"))));
+  }
+
+  static Verdict getVerdict(ApiContext api, ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
+    return api.state()
+        .readWithPriority(
+            state ->
+                state.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    HttpStatus.NOT_FOUND, "view-shard " + viewShard + " is not in the inventory"));
+  }
+
+  private HttpResponse respond(ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
+    long timeMillis = System.currentTimeMillis();
+    Verdict verdict = getVerdict(api, viewShard, noQuorumSinceNanos);
+    return Json.createResponse(
+        HttpStatus.OK,
+        json -> {
+          VerdictJson.writeVerdict(json, verdict, timeMillis);
+          LagEndpoint.writeTrend(json, verdict, api.lagRecorder());
+        });
+  }
+}

@@ -1,0 +1,174 @@
+package dev.catchup.monitor.http.support;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.QueryParams;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.catchup.config.Scalars;
+import dev.catchup.core.verdict.ViewShard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** The validated parameters of one request. An empty value counts as absent. */
+public final class Query {
+  private static final int MAX_NOTE_LENGTH = 1_000;
+  private static final CharMatcher BLANK =
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF"));
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
+
+  private final QueryParams parameters;
+
+  /**
+   * Rejects any other parameter than {@code allowedNames}, because a typo would widen the query.
+   */
+  public Query(ServiceRequestContext context, String... allowedNames) {
+    this(context.queryParams(), "query parameter", allowedNames);
+  }
+
+  private Query(QueryParams parameters, String noun, String... allowedNames) {
+    this.parameters = parameters;
+    for (String name : parameters.names()) {
+      if (!List.of(allowedNames).contains(name)) {
+        throw createError(
+            "unknown " + noun + " '" + name + "'; expected one of " + List.of(allowedNames));
+      }
+      if (parameters.getAll(name).size() > 1) {
+        throw createError(noun + " '" + name + "' is given more than once");
+      }
+    }
+  }
+
+  /**
+   * Reads the parameters from a body that is a flat JSON object. Requiring its content type keeps
+   * the forms of other sites from posting through a browser.
+   */
+  public static Query parseBody(AggregatedHttpRequest request, String... allowedNames) {
+    MediaType type = request.contentType();
+    if (type == null || !type.is(MediaType.JSON)) {
+      throw new ApiException(
+          HttpStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json");
+    }
+    return new Query(Json.parseFlatObject(request.content().array()), "property", allowedNames);
+  }
+
+  public static ApiException createMissingError(String name) {
+    return createError(name + " is required");
+  }
+
+  public static int parseNumber(String name, String value) {
+    if (!NUMBER.matcher(value).matches()) {
+      throw createError(name + " must be an integer from 0 to 999999999, but is '" + value + "'");
+    }
+    return Integer.parseInt(value);
+  }
+
+  public Optional<String> findText(String name) {
+    return Optional.ofNullable(parameters.get(name)).filter(value -> !value.isEmpty());
+  }
+
+  /** Reads {@code true} or {@code false}, which is the default. */
+  public boolean isEnabled(String name) {
+    String value = findText(name).orElse("false");
+    if (!value.matches("(?i)true|false")) {
+      throw createError(name + " must be true or false, but is '" + value + "'");
+    }
+    return Boolean.parseBoolean(value);
+  }
+
+  public Optional<Integer> findNumber(String name) {
+    return findText(name).map(value -> parseNumber(name, value));
+  }
+
+  public Optional<Long> findPosition(String name) {
+    return findText(name)
+        .map(
+            value -> {
+              try {
+                return Scalars.parsePosition(value);
+              } catch (IllegalArgumentException e) {
+                throw createError(name + ": " + e.getMessage());
+              }
+            });
+  }
+
+  /** Reads a number of seconds, which may have a fraction. */
+  public Optional<Duration> findSeconds(String name, Duration max) {
+    return findText(name)
+        .map(
+            value -> {
+              Double seconds = Doubles.tryParse(value);
+              if (seconds == null || !(seconds >= 0 && seconds <= max.toSeconds())) {
+                throw createError(
+                    name
+                        + " must be a number from 0 to "
+                        + max.toSeconds()
+                        + ", but is '"
+                        + value
+                        + "'");
+              }
+              return Duration.ofMillis(Math.round(seconds * 1000));
+            });
+  }
+
+  /** Reads the parameter {@code note}, which is stored in the replicated state. */
+  public Optional<String> findNote() {
+    return findStoredText("note", MAX_NOTE_LENGTH);
+  }
+
+  /** Reads text for the replicated state, without surrounding spaces. A blank value is absent. */
+  public Optional<String> findStoredText(String name, int maxLength) {
+    Optional<String> text = findText(name).map(BLANK::trimFrom).filter(value -> !value.isEmpty());
+    int length = text.map(value -> value.codePointCount(0, value.length())).orElse(0);
+    if (length > maxLength) {
+      throw createError(
+          name + " must have at most " + maxLength + " characters, but has " + length);
+    }
+    return text;
+  }
+
+  /** Ignores letter case. */
+  public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
+    List<E> constants = List.of(type.getEnumConstants());
+    return findText(name)
+        .map(
+            value ->
+                constants.stream()
+                    .filter(constant -> constant.name().equalsIgnoreCase(value))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            createError(
+                                name
+                                    + " must be one of "
+                                    + constants
+                                    + ", but is '"
+                                    + value
+                                    + "'")));
+  }
+
+  /** Combines the parameters {@code view} and {@code shard}. */
+  public Predicate<ViewShard> createViewShardFilter() {
+    String view = findText("view").orElse(null);
+    int shard = findNumber("shard").orElse(-1);
+    return viewShard ->
+        (view == null || view.equals(viewShard.view()))
+            && (shard < 0 || shard == viewShard.shard());
+  }
+
+  /** Returns a 404, so that a misspelled filter does not read as an absence of problems. */
+  public ApiException createNoMatchError() {
+    return new ApiException(
+        HttpStatus.NOT_FOUND,
+        "no view-shard matches the query '" + parameters.toQueryString() + "'");
+  }
+
+  public static ApiException createError(String message) {
+    return new ApiException(HttpStatus.BAD_REQUEST, message);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.catchup.monitor.raft.peer;
+
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.NodeEndpoint;
+import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.v1.NodeServiceGrpc;
+import dev.catchup.protocol.v1.PeerServiceGrpc;
+import dev.catchup.protocol.v1.PeerStatus;
+import dev.catchup.protocol.v1.PeerStatusRequest;
+import dev.catchup.protocol.v1.ReadEntriesRequest;
+import dev.catchup.protocol.v1.ReadEntriesResponse;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** Serves a monitor's own services from the gRPC server of Ratis, which has relocated classes. */
+public final class PeerService {
+  private final PeerStatusRequest identity;
+  private final Supplier<Optional<PeerStatus>> localStatus;
+  private final Function<LogPosition, Optional<ReadEntriesResponse>> localEntries;
+
+  /**
+   * Creates the service. Both functions return empty while the local log is unavailable.
+   *
+   * @param identity the only one that is answered, so no other node counts toward a majority
+   */
+  public PeerService(
+      PeerStatusRequest identity,
+      Supplier<Optional<PeerStatus>> localStatus,
+      Function<LogPosition, Optional<ReadEntriesResponse>> localEntries) {
+    this.identity = identity;
+    this.localStatus = localStatus;
+    this.localEntries = localEntries;
+  }
+
+  public ServerServiceDefinition createDefinition() {
+    return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            relocateMethod(PeerServiceGrpc.getGetStatusMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) -> sendResponse(request, localStatus, response)))
+        .addMethod(
+            relocateMethod(PeerServiceGrpc.getReadEntriesMethod()),
+            ServerCalls.asyncUnaryCall(this::sendEntries))
+        .build();
+  }
+
+  public static ServerServiceDefinition relocateNodeService(NodeEndpoint endpoint) {
+    return ServerServiceDefinition.builder(NodeServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            relocateMethod(NodeServiceGrpc.getGetNodeStatusMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) -> {
+                  if (endpoint.isAddressedBy(request)) {
+                    response.onNext(endpoint.createStatus());
+                    response.onCompleted();
+                  } else {
+                    response.onError(
+                        Status.FAILED_PRECONDITION
+                            .withDescription("this is another node")
+                            .asException());
+                  }
+                }))
+        .build();
+  }
+
+  private void sendEntries(
+      ReadEntriesRequest request, StreamObserver<ReadEntriesResponse> response) {
+    sendResponse(
+        request.getIdentity(),
+        () -> localEntries.apply(RecoveryCodec.decodePosition(request.getAfter())),
+        response);
+  }
+
+  private <R> void sendResponse(
+      PeerStatusRequest expectedIdentity,
+      Supplier<Optional<R>> handler,
+      StreamObserver<R> response) {
+    if (!expectedIdentity.equals(identity)) {
+      String description =
+          "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();
+      response.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
+      return;
+    }
+    Optional<R> message = handler.get();
+    if (message.isEmpty()) {
+      response.onError(Status.UNAVAILABLE.withDescription("the log is not open").asException());
+      return;
+    }
+    response.onNext(message.get());
+    response.onCompleted();
+  }
+
+  private static <Q, R> MethodDescriptor<Q, R> relocateMethod(
+      io.grpc.MethodDescriptor<Q, R> method) {
+    return MethodDescriptor.newBuilder(
+            new RelocatedMarshaller<>(method.getRequestMarshaller()),
+            new RelocatedMarshaller<>(method.getResponseMarshaller()))
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(method.getFullMethodName())
+        .build();
+  }
+
+  private record RelocatedMarshaller<T>(io.grpc.MethodDescriptor.Marshaller<T> delegate)
+      implements MethodDescriptor.Marshaller<T> {
+    @Override
+    public InputStream stream(T message) {
+      return delegate.stream(message);
+    }
+
+    @Override
+    public T parse(InputStream input) {
+      return delegate.parse(input);
+    }
+  }
+}

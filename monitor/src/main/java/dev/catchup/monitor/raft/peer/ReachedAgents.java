@@ -1,0 +1,41 @@
+package dev.catchup.monitor.raft.peer;
+
+import com.google.protobuf.ByteString;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.protocol.v1.PeerStatus;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The copy agents that answered this monitor's last call, as one bit each in the order of their
+ * names. Thread-safe.
+ */
+public final class ReachedAgents {
+  private final BitSet bits = new BitSet();
+  private List<String> names = List.of();
+
+  public synchronized void applyConfig(ClusterConfig config) {
+    names = config.listCopyAgents().stream().map(AgentConfig::name).sorted().toList();
+    bits.clear();
+  }
+
+  public synchronized void recordCall(String agentName, boolean isSuccessful) {
+    int index = Collections.binarySearch(names, agentName);
+    if (index >= 0) {
+      bits.set(index, isSuccessful);
+    }
+  }
+
+  public synchronized ByteString encodeBits() {
+    return ByteString.copyFrom(bits.toByteArray());
+  }
+
+  /** Counts the agents that {@code peer} reaches and {@code leader} does not. */
+  public static int countAdditionalAgents(PeerStatus peer, PeerStatus leader) {
+    BitSet additional = BitSet.valueOf(peer.getReachedAgents().toByteArray());
+    additional.andNot(BitSet.valueOf(leader.getReachedAgents().toByteArray()));
+    return additional.cardinality();
+  }
+}

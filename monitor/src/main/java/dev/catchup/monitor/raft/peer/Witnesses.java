@@ -1,0 +1,71 @@
+package dev.catchup.monitor.raft.peer;
+
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.WitnessRecordProto;
+import dev.catchup.protocol.v1.WitnessServiceGrpc;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The copy agents that hold a {@link WitnessRecord}: the first five by name. Thread-safe. */
+public final class Witnesses implements AutoCloseable {
+  private static final int MAX_WITNESS_COUNT = 5;
+
+  /** Allows for opening the connections in a process that has just started. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  /** An entry is appended after this time regardless: unreachable agents must not hide damage. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofMillis(300);
+
+  private final Broadcaster<WitnessRecordProto, WitnessRecordProto> broadcaster;
+
+  public Witnesses(Transport transport) {
+    broadcaster = new Broadcaster<>(transport, WitnessServiceGrpc.getMergeRecordMethod());
+  }
+
+  public void applyConfig(ClusterConfig config) {
+    broadcaster.setTargets(
+        config.listCopyAgents().stream()
+            .sorted(Comparator.comparing(AgentConfig::name))
+            .limit(MAX_WITNESS_COUNT)
+            .collect(Collectors.toMap(AgentConfig::name, AgentConfig::address)));
+  }
+
+  public int getCount() {
+    return broadcaster.getTargetCount();
+  }
+
+  public List<WitnessRecord> readRecords() throws InterruptedException {
+    return mergeRecord(WitnessRecord.NONE, READ_TIMEOUT);
+  }
+
+  /** Returns {@code record} merged with those of the witnesses that responded. */
+  public WitnessRecord writeRecord(WitnessRecord record) throws InterruptedException {
+    return mergeRecord(record, WRITE_TIMEOUT).stream().reduce(record, WitnessRecord::merge);
+  }
+
+  @Override
+  public void close() {
+    broadcaster.close();
+  }
+
+  /** Returns once a majority has responded with a record, or every call has ended. */
+  private List<WitnessRecord> mergeRecord(WitnessRecord record, Duration timeout)
+      throws InterruptedException {
+    WitnessRecordProto request = RecoveryCodec.encodeWitnessRecord(record);
+    return decodeRecords(
+        broadcaster.collectResponses(
+            _ -> request,
+            timeout,
+            responses -> WitnessRecord.isHeldByMajority(decodeRecords(responses), getCount())));
+  }
+
+  private static List<WitnessRecord> decodeRecords(List<WitnessRecordProto> responses) {
+    return responses.stream().map(RecoveryCodec::decodeWitnessRecord).toList();
+  }
+}
