@@ -1,6 +1,7 @@
 package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.ValueHasher;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,8 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.RowFields;
 import java.util.ArrayList;
 import java.util.Arrays;

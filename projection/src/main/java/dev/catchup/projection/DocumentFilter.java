@@ -1,6 +1,8 @@
 package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.InvalidOptionException;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;

@@ -3,6 +3,8 @@ package dev.catchup.projection;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.value.TimestampUnit;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
 import java.util.Arrays;

@@ -3,6 +3,8 @@ package dev.catchup.projection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
 import java.time.Duration;

@@ -1,5 +1,8 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.Numbers;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.JsonNull;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.Numbers;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

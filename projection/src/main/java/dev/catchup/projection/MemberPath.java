@@ -2,6 +2,7 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.ValueHasher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,11 @@ package dev.catchup.projection;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.Numbers;
+import dev.catchup.projection.value.TimestampParser;
+import dev.catchup.projection.value.TimestampUnit;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.FieldType;
 import java.math.BigDecimal;

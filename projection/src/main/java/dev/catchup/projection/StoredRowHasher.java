@@ -1,6 +1,8 @@
 package dev.catchup.projection;
 
 import dev.catchup.projection.StoredJsonHasher.StoredField;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;

@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.TextAnalyzer;
 import java.util.ArrayList;

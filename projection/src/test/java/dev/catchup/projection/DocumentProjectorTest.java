@@ -11,6 +11,7 @@ import static dev.catchup.spi.FieldType.STRING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import java.util.BitSet;

@@ -4,6 +4,9 @@ import static dev.catchup.projection.ProjectionResult.SEED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.Numbers;
+import dev.catchup.projection.value.ValueHasher;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.OptionalLong;

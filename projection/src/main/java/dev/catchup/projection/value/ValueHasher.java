@@ -1,4 +1,4 @@
-package dev.catchup.projection;
+package dev.catchup.projection.value;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
@@ -10,7 +10,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 
 /** The seeded hash of each kind of canonical value. A tag keeps the kinds apart. */
-final class ValueHasher {
+public final class ValueHasher {
   private static final long NULL_TAG = 1;
   private static final long BOOLEAN_TAG = 2;
   private static final long LONG_TAG = 3;
@@ -29,44 +29,44 @@ final class ValueHasher {
   private final Hasher64 hasher;
   private final Hasher128 keyHasher;
 
-  ValueHasher(long seed) {
+  public ValueHasher(long seed) {
     hasher = Hashing.xxh3_64(seed);
     keyHasher = Hashing.xxh3_128(seed);
   }
 
-  KeyId hashKey(byte[] key, int offset, int length) {
+  public KeyId hashKey(byte[] key, int offset, int length) {
     HashValue128 hash = keyHasher.hashBytesTo128Bits(key, offset, length);
     return new KeyId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }
 
-  long hashName(String name) {
+  public long hashName(String name) {
     return hasher.hashCharsToLong(name);
   }
 
   /** Mixes two hashes non-linearly, so that a sum of pairs changes if values swap names. */
-  long hashPair(long firstHash, long secondHash) {
+  public long hashPair(long firstHash, long secondHash) {
     return hasher.hashLongLongToLong(firstHash, secondHash);
   }
 
-  long hashNull(boolean isJsonNull) {
+  public long hashNull(boolean isJsonNull) {
     return hashPair(NULL_TAG, isJsonNull ? 1 : 0);
   }
 
   /** Returns a hash that no valid value or row has. */
-  long hashMalformed() {
+  public long hashMalformed() {
     return hashPair(MALFORMED_TAG, 0);
   }
 
-  long hashBoolean(boolean value) {
+  public long hashBoolean(boolean value) {
     return hashPair(BOOLEAN_TAG, value ? 1 : 0);
   }
 
-  long hashLong(long value) {
+  public long hashLong(long value) {
     return hashPair(LONG_TAG, value);
   }
 
   /** Hashes a number without trailing zeros; it equals {@link #hashLong} for the same value. */
-  long hashDecimal(BigDecimal value) {
+  public long hashDecimal(BigDecimal value) {
     if (fitsLong(value)) {
       return hashLong(value.longValue());
     }
@@ -75,43 +75,43 @@ final class ValueHasher {
         DECIMAL_TAG, hasher.hashBytesToLong(digits.toByteArray()), value.scale());
   }
 
-  long hashDouble(double value) {
+  public long hashDouble(double value) {
     // Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits has a single NaN.
     return hashPair(DOUBLE_TAG, Double.doubleToLongBits(value + 0.0));
   }
 
-  long hashString(CharSequence value) {
+  public long hashString(CharSequence value) {
     return hashPair(STRING_TAG, hasher.hashCharsToLong(value));
   }
 
   /** Equals {@link #hashString} of the same characters, given in little-endian order. */
-  long hashUtf16String(byte[] characters, int offset, int byteCount) {
+  public long hashUtf16String(byte[] characters, int offset, int byteCount) {
     return hashPair(STRING_TAG, hasher.hashBytesToLong(characters, offset, byteCount));
   }
 
-  long hashTimestamp(Instant value) {
+  public long hashTimestamp(Instant value) {
     return hasher.hashLongLongLongToLong(TIMESTAMP_TAG, value.getEpochSecond(), value.getNano());
   }
 
-  long hashArray(long elementChainHash) {
+  public long hashArray(long elementChainHash) {
     return hashPair(ARRAY_TAG, elementChainHash);
   }
 
-  long hashObject(long memberHashSum) {
+  public long hashObject(long memberHashSum) {
     return hashPair(OBJECT_TAG, memberHashSum);
   }
 
-  long hashTerm(long nameHash, byte[] term, int offset, int length) {
+  public long hashTerm(long nameHash, byte[] term, int offset, int length) {
     return hasher.hashLongLongLongToLong(
         TERM_TAG, nameHash, hasher.hashBytesToLong(term, offset, length));
   }
 
-  long hashPosting(long termHash, int termPosition) {
+  public long hashPosting(long termHash, int termPosition) {
     return hasher.hashLongLongLongToLong(POSTING_TAG, termHash, termPosition);
   }
 
   /** Tests a number without trailing zeros, and never expands a large exponent. */
-  static boolean fitsLong(BigDecimal value) {
+  public static boolean fitsLong(BigDecimal value) {
     return value.scale() <= 0
         && (long) value.precision() - value.scale() <= MAX_LONG_DIGIT_COUNT
         && value.toBigInteger().bitLength() < Long.SIZE;

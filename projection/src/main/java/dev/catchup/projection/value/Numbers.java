@@ -1,4 +1,4 @@
-package dev.catchup.projection;
+package dev.catchup.projection.value;
 
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -6,9 +6,9 @@ import java.util.OptionalDouble;
 import tools.jackson.core.io.NumberInput;
 
 /** Parses numbers exactly. */
-final class Numbers {
+public final class Numbers {
   /** Bounds the time of a parse. PostgreSQL's longest numeric has 147,455 digits. */
-  static final int MAX_LENGTH = 150_000;
+  public static final int MAX_LENGTH = 150_000;
 
   /** From here on, the JDK's quadratic parser is slower than Jackson's. */
   private static final int LONG_NUMBER_LENGTH = 1000;
@@ -16,7 +16,7 @@ final class Numbers {
   private Numbers() {}
 
   /** Returns the value without trailing zeros, so that equal numbers have one representation. */
-  static BigDecimal parseDecimal(CharSequence text) {
+  public static BigDecimal parseDecimal(CharSequence text) {
     if (text.length() > MAX_LENGTH) {
       throw new InvalidValueException("number is longer than " + MAX_LENGTH + " characters");
     }
@@ -32,7 +32,7 @@ final class Numbers {
   }
 
   /** Recognizes NaN and the infinities as Java, PostgreSQL and C spell them. */
-  static OptionalDouble findNonFiniteValue(CharSequence text) {
+  public static OptionalDouble findNonFiniteValue(CharSequence text) {
     if (text.isEmpty() || !Character.isLetter(text.charAt(text.length() - 1))) {
       return OptionalDouble.empty();
     }
@@ -44,7 +44,7 @@ final class Numbers {
     };
   }
 
-  static double convertToDouble(BigDecimal value) {
+  public static double convertToDouble(BigDecimal value) {
     double result = value.doubleValue();
     if (Double.isInfinite(result)) {
       throw new InvalidValueException("number is outside the range of a double");

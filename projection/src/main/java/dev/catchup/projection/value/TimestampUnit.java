@@ -1,4 +1,4 @@
-package dev.catchup.projection;
+package dev.catchup.projection.value;
 
 import java.time.Instant;
 
@@ -20,7 +20,7 @@ public enum TimestampUnit {
   }
 
   /** Rounds down to this unit or, if {@code isToNearest}, half up. */
-  Instant round(Instant value, boolean isToNearest) {
+  public Instant round(Instant value, boolean isToNearest) {
     int remainder = value.getNano() % nanos;
     boolean isUp =
         isToNearest

@@ -1,4 +1,4 @@
-package dev.catchup.projection;
+package dev.catchup.projection.value;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -13,7 +13,7 @@ import java.time.ZoneOffset;
  * Parses ISO-8601 and PostgreSQL's text form, {@code 2027-01-07[T ]09:14[:03[.12]][Z|+01[:30]]}, in
  * one pass. It runs for each document, where {@code DateTimeFormatter} would allocate a field map.
  */
-final class TimestampParser {
+public final class TimestampParser {
   private static final int NANOS_PER_SECOND = 1_000_000_000;
   private static final int MAX_EPOCH_SCALE = 30;
 
@@ -28,7 +28,7 @@ final class TimestampParser {
   }
 
   /** Tells an epoch number in text form from a date, which has a hyphen after a digit. */
-  static boolean isEpochNumber(CharSequence text) {
+  public static boolean isEpochNumber(CharSequence text) {
     for (int index = 1; index < text.length(); index++) {
       if (text.charAt(index) == '-' && Character.isDigit(text.charAt(index - 1))) {
         return false;
@@ -38,7 +38,7 @@ final class TimestampParser {
   }
 
   /** Parses a timestamp. A missing offset is UTC, and a missing time is midnight. */
-  static Instant parseText(CharSequence text) {
+  public static Instant parseText(CharSequence text) {
     double nonFiniteValue = Numbers.findNonFiniteValue(text).orElse(0);
     if (Double.isInfinite(nonFiniteValue)) {
       return nonFiniteValue > 0 ? Instant.MAX : Instant.MIN;
@@ -50,7 +50,7 @@ final class TimestampParser {
     }
   }
 
-  static Instant convertEpoch(long count, TimestampUnit unit) {
+  public static Instant convertEpoch(long count, TimestampUnit unit) {
     long unitsPerSecond = NANOS_PER_SECOND / unit.getNanos();
     try {
       return Instant.ofEpochSecond(
@@ -61,7 +61,7 @@ final class TimestampParser {
     }
   }
 
-  static Instant convertEpoch(BigDecimal count, TimestampUnit unit) {
+  public static Instant convertEpoch(BigDecimal count, TimestampUnit unit) {
     if (Math.abs((long) count.scale()) > MAX_EPOCH_SCALE) {
       throw createRangeException();
     }
