@@ -83,11 +83,11 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     }
     long fingerprint = request.getSchemaFingerprint();
     SourceMessage reply =
-        shard.findOtherSchema(fingerprint).isPresent()
+        shard.getSchema().findOtherSchema(fingerprint).isPresent()
             ? new SourceMessage.Restart()
             : replyToMessage(request, message, arrivalNanos);
     // The schema can change while the round waits for the head.
-    Optional<SourceSchema> schema = shard.findOtherSchema(fingerprint);
+    Optional<SourceSchema> schema = shard.getSchema().findOtherSchema(fingerprint);
     if (schema.isEmpty()) {
       return reply;
     }

@@ -86,7 +86,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
     TransferResult result = recovery.requestTransfer(shard, historyId, minPosition);
     if (result instanceof TransferResult.Completed) {
       // The projections may have changed during the transfer.
-      getShard(shard).changeProjections(layout.projectionIds(), layout.pool());
+      ShardProjections.changeProjections(getShard(shard), layout.projectionIds(), layout.pool());
     }
     return result;
   }
@@ -115,7 +115,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void setSchema(int shard, SourceSchema schema) {
-    addCall(shard, target -> target.setSchema(schema));
+    addCall(shard, target -> target.getSchema().setSourceSchema(schema));
   }
 
   @Override
@@ -227,7 +227,12 @@ final class EntryIngester implements SourceSink, AutoCloseable {
             .filter(index -> isStale.test(new SourcePaths(layout.projections().get(index))))
             .boxed()
             .toList();
-    addCall(shard, target -> target.updateSchema(memberNames, staleProjections));
+    addCall(
+        shard,
+        target -> {
+          target.getSchema().setMemberNames(memberNames);
+          ShardProjections.invalidateProjections(target, staleProjections::contains);
+        });
   }
 
   private void submitRun() {

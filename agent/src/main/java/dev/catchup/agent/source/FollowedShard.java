@@ -13,33 +13,23 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
-import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardWriter;
-import dev.catchup.projection.SourcePaths;
-import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceSchema;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,48 +44,18 @@ public final class FollowedShard {
   /** The last head through which the shard was read. */
   private record Synchronization(long head, long requestedNanos, long timeMillis, String token) {}
 
-  private final class Session {
-    final AuditSession audit;
-    final LockSlice slice = new LockSlice(FollowedShard.this, environment);
-    long lastUseNanos;
-
-    /** Whether a thread is in a call of {@code audit}; it may have released the lock. */
-    boolean isBusy;
-
-    boolean isDiscarded;
-
-    Session(ViewPolicy policy) {
-      audit = new AuditSession(getState(), policy, keyLimit, this::yieldLock);
-    }
-
-    void discard() {
-      isDiscarded = true;
-      audit.releaseLimits();
-    }
-
-    private boolean yieldLock() {
-      boolean hasYielded = slice.yieldIfDue();
-      if (isDiscarded) {
-        throw new CancellationException("the session was discarded during the round");
-      }
-      return hasYielded;
-    }
-  }
-
   /** A request waits this long for a head that was read after it arrived. */
   private static final long SYNCHRONIZATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A shard this far behind is refused at once, so that it does not delay the rest of a batch. */
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  private static final long SESSION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long MAX_ENTRY_AGE_MILLIS = Duration.ofDays(3650).toMillis();
 
-  private final SharedLimit keyLimit;
   private final Environment environment;
-  private final Map<SessionKey, Session> sessions = new HashMap<>();
+  private final ShardSessions sessions;
+  private final ShardSchema schema = new ShardSchema();
   private final PathUsage pathUsage = new PathUsage();
-  private RequiredPositions requiredPositions = new RequiredPositions();
   private boolean isCheckpointRequested;
   private volatile boolean hasForeignDeletion;
 
@@ -108,15 +68,11 @@ public final class FollowedShard {
   private @Nullable Problem failure;
   private @Nullable Duration compactionAge;
 
-  /** The top-level members of the source's documents; null if the source has no schema. */
-  private volatile @Nullable Set<String> memberNames;
-
-  private volatile @Nullable SourceSchema schema;
   private volatile long retainedByteCount;
 
   public FollowedShard(SharedLimit keyLimit, Environment environment) {
     this.environment = environment;
-    this.keyLimit = keyLimit;
+    sessions = new ShardSessions(this, keyLimit, environment);
   }
 
   public synchronized void beginHistory(SourceShard newState) {
@@ -134,13 +90,12 @@ public final class FollowedShard {
     newState.beginSnapshot(position, state);
     state = null;
     beginHistory(newState);
-    memberNames = newMemberNames;
+    schema.setMemberNames(newMemberNames);
   }
 
   /** Adopts a state that holds every entry which the reader has delivered. */
   synchronized void replaceState(SourceShard newState) {
-    sessions.values().forEach(Session::discard);
-    sessions.clear();
+    sessions.discardSessions(_ -> true);
     if (state != null) {
       state.releaseMemory();
     }
@@ -152,46 +107,12 @@ public final class FollowedShard {
   synchronized void restoreState(SavedShard saved) {
     beginHistory(saved.state());
     restoredPoint = saved.resumePoint();
-    saved.requiredPositions().getReportsByView().forEach(requiredPositions::addReport);
+    saved.requiredPositions().getReportsByView().forEach(getRequiredPositions()::addReport);
     pathUsage.addUsage(saved.pathUsage());
-  }
-
-  /**
-   * Prepares for entries whose fingerprints are those of {@code projectionIds}, which are at least
-   * as many as the shard's. Until {@link #changeProjections}, it ignores those that it lacks.
-   */
-  synchronized void retireProjections(List<Long> projectionIds) {
-    List<Long> oldIds = state == null ? List.of() : state.getProjectionIds();
-    invalidateProjections(
-        projection -> !oldIds.get(projection).equals(projectionIds.get(projection)));
-  }
-
-  /** Requires {@link #retireProjections}, unless the shard has no sessions. Sessions continue. */
-  synchronized void changeProjections(List<Long> projectionIds, ChunkPool pool) {
-    if (state != null) {
-      state.changeProjections(projectionIds, pool);
-    }
-  }
-
-  synchronized void updateSchema(Set<String> newMemberNames, List<Integer> staleProjections) {
-    memberNames = newMemberNames;
-    invalidateProjections(staleProjections::contains);
-  }
-
-  /** Returns whether the shard has a state that cannot yet judge the projection at an index. */
-  synchronized boolean lacksProjection(int projection, long projectionId) {
-    return state != null
-        && !(state.isProjectionBuilt(projection)
-            && state.getProjectionIds().get(projection) == projectionId);
   }
 
   public synchronized void restorePosition(KeyId key) {
     getState().restorePosition(key);
-  }
-
-  /** Describes a path that the source's schema lacks. */
-  Optional<String> findUnknownColumn(SourcePaths paths) {
-    return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
   }
 
   long getRetainedByteCount() {
@@ -202,14 +123,13 @@ public final class FollowedShard {
     retainedByteCount = byteCount;
   }
 
-  void setSchema(SourceSchema newSchema) {
-    schema = newSchema;
+  ShardSchema getSchema() {
+    return schema;
   }
 
-  /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */
-  Optional<SourceSchema> findOtherSchema(long fingerprint) {
-    return Optional.ofNullable(schema)
-        .filter(present -> SchemaCodec.computeFingerprint(present) != fingerprint);
+  /** The caller must hold this object's lock while it uses the sessions. */
+  ShardSessions getSessions() {
+    return sessions;
   }
 
   PathUsage getPathUsage() {
@@ -234,7 +154,7 @@ public final class FollowedShard {
         && synchronization != null
         && entries.getFirst().position() == synchronization.head()) {
       // The deletion took this entry's position, which the sessions take for complete.
-      Set.copyOf(sessions.keySet()).forEach(this::discardSession);
+      sessions.discardSessions(_ -> true);
     }
     long[] keyHighs = new long[entries.size()];
     Arrays.setAll(keyHighs, index -> entries.get(index).key().high());
@@ -345,42 +265,17 @@ public final class FollowedShard {
 
   /** Returns the position above which a copy needs the history, on this agent or on a peer. */
   synchronized long getRequiredPosition() {
-    return streamSessions()
-        .mapToLong(AuditSession::getLastWatermark)
-        .reduce(requiredPositions.getLowestPosition(), Math::min);
+    return sessions.getRequiredPosition();
   }
 
   /** The caller must hold this object's lock while it uses the result. */
   RequiredPositions getRequiredPositions() {
-    return requiredPositions;
+    return sessions.getRequiredPositions();
   }
 
-  /**
-   * Writes a checkpoint, and releases this object's lock between the blocks of the history.
-   *
-   * @throws CancellationException if the shard has no state to save, or lost it meanwhile
-   */
+  /** See {@link SavedShard#writeShard}. */
   public SourceShardWriter writeCheckpoint(CheckpointOutput output) throws IOException {
-    SourceShardWriter writer;
-    synchronized (this) {
-      ResumePoint point =
-          findCheckpointPoint()
-              .orElseThrow(() -> new CancellationException("the shard has reached no head"));
-      requiredPositions.writeCheckpoint(output);
-      pathUsage.writeCheckpoint(output);
-      writer =
-          SourceShardWriter.writeIndex(
-              output, getState(), point, getRequiredPosition(), readClocks());
-    }
-    ByteArrayOutputStream block = new ByteArrayOutputStream();
-    CheckpointOutput blockOutput = new CheckpointOutput(block);
-    for (boolean hasNextBlock = true; hasNextBlock; block.reset()) {
-      synchronized (this) {
-        hasNextBlock = writer.writeHistoryBlock(blockOutput);
-      }
-      block.writeTo(output);
-    }
-    return writer;
+    return SavedShard.writeShard(output, this);
   }
 
   public void readCheckpoint(CheckpointInput input, int projectionCount, ChunkPool pool)
@@ -435,19 +330,19 @@ public final class FollowedShard {
     }
     if (last.requestedNanos() - arrivalNanos >= 0
         && getState().getHistoryFloor() <= last.head()
-        && !isBusy(key)) {
+        && !sessions.isBusy(key)) {
       RoundContext context =
           new RoundContext(
               last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
-      return callSession(
-          key, openSession(key, policy), audit -> audit.acceptSnapshot(snapshot, context));
+      sessions.openSession(key, getState(), policy);
+      return sessions.callSession(key, audit -> audit.acceptSnapshot(snapshot, context));
     }
     if (environment.readNanos() - arrivalNanos >= SYNCHRONIZATION_TIMEOUT_NANOS
         || arrivalNanos - last.requestedNanos() > MAX_DELAY_NANOS) {
       return new Refusal(
           new Problem(
               Reason.SOURCE_AGENT_BEHIND,
-              isBusy(key)
+              sessions.isBusy(key)
                   ? "it is still evaluating an earlier round"
                   : "it has not reached the source head since position " + last.head()));
     }
@@ -455,10 +350,7 @@ public final class FollowedShard {
   }
 
   public synchronized SourceMessage acceptAnswer(SessionKey key, Answer answer) {
-    Session session = sessions.get(key);
-    return session == null || session.isBusy
-        ? new Restart()
-        : callSession(key, session, audit -> audit.acceptAnswer(answer));
+    return sessions.callSession(key, audit -> audit.acceptAnswer(answer));
   }
 
   /**
@@ -490,23 +382,19 @@ public final class FollowedShard {
    * while it uses the session.
    */
   synchronized @Nullable AuditSession findSession(SessionKey key) throws InterruptedException {
-    while (isBusy(key)) {
+    while (sessions.isBusy(key)) {
       wait();
     }
-    Session session = sessions.get(key);
-    return session == null ? null : session.audit;
+    return sessions.findIdleSession(key).orElse(null);
   }
 
   /** The caller must hold this object's lock while it uses the sessions. Some may be busy. */
   Stream<AuditSession> streamSessions() {
-    return sessions.values().stream().map(session -> session.audit);
+    return sessions.streamSessions();
   }
 
   synchronized void discardSession(SessionKey key) {
-    Session session = sessions.remove(key);
-    if (session != null) {
-      session.discard();
-    }
+    sessions.discardSession(key);
   }
 
   /**
@@ -514,11 +402,7 @@ public final class FollowedShard {
    */
   public synchronized void trimHistory(long cutoffNanos, boolean keepsNeeded) {
     long maxPosition = synchronization == null ? Positions.MAX : synchronization.head();
-    for (Map.Entry<SessionKey, Session> entry : Map.copyOf(sessions).entrySet()) {
-      if (environment.readNanos() - entry.getValue().lastUseNanos > SESSION_TIMEOUT_NANOS) {
-        discardSession(entry.getKey());
-      }
-    }
+    sessions.discardUnusedSessions();
     if (state != null) {
       state.trimHistory(
           cutoffNanos, keepsNeeded ? Math.min(maxPosition, getRequiredPosition()) : maxPosition);
@@ -528,66 +412,12 @@ public final class FollowedShard {
   /** Positions of another history mean nothing in the new one. */
   private void retainRequiredPositions(SourceShard newState) {
     if (state != null && !state.getHistoryId().equals(newState.getHistoryId())) {
-      requiredPositions = new RequiredPositions();
+      sessions.clearRequiredPositions();
     }
-  }
-
-  private void invalidateProjections(IntPredicate isInvalid) {
-    if (state != null) {
-      IntStream.range(0, state.getProjectionIds().size())
-          .filter(isInvalid)
-          .forEach(state::invalidateProjection);
-    }
-    Map.copyOf(sessions)
-        .forEach(
-            (key, session) -> {
-              if (isInvalid.test(session.audit.getPolicy().projection())) {
-                discardSession(key);
-              }
-            });
   }
 
   SourceShardCodec.ClockReading readClocks() {
     return new SourceShardCodec.ClockReading(environment.readNanos(), environment.readWallMillis());
-  }
-
-  private Session openSession(SessionKey key, ViewPolicy policy) {
-    Session session = sessions.get(key);
-    if (session == null || !session.audit.getPolicy().equals(policy)) {
-      discardSession(key);
-      session = new Session(policy);
-      sessions.put(key, session);
-    }
-    session.lastUseNanos = environment.readNanos();
-    return session;
-  }
-
-  private boolean isBusy(SessionKey key) {
-    Session session = sessions.get(key);
-    return session != null && session.isBusy;
-  }
-
-  private SourceMessage callSession(
-      SessionKey key, Session session, Function<AuditSession, SourceMessage> call) {
-    session.isBusy = true;
-    session.slice.beginSlice();
-    try {
-      SourceMessage reply = call.apply(session.audit);
-      if (reply instanceof SourceMessage.Evaluation) {
-        requiredPositions.addReport(
-            key.view(),
-            new RequiredPositions.Report(session.audit.getLastWatermark(), session.lastUseNanos));
-      }
-      return reply;
-    } catch (CancellationException _) {
-      if (!session.isDiscarded) {
-        discardSession(key);
-      }
-      return new Restart();
-    } finally {
-      session.isBusy = false;
-      notifyAll(); // An inspection or a repeated request may be waiting for this session.
-    }
   }
 
   /**

@@ -116,14 +116,17 @@ final class SourceFollower implements AutoCloseable {
   private void adoptLayout() {
     ProjectionLayout present = layout.get();
     if (!present.equals(sink.getLayout())) {
-      shards.values().forEach(shard -> shard.retireProjections(present.projectionIds()));
+      shards
+          .values()
+          .forEach(shard -> ShardProjections.retireProjections(shard, present.projectionIds()));
       sink.close();
       sink = new EntryIngester(shards, present, recovery);
       unconvertedShards = shards.values().iterator();
     }
     long deadlineNanos = System.nanoTime() + readInterval.toNanos() / 2;
     while (unconvertedShards.hasNext() && System.nanoTime() - deadlineNanos < 0) {
-      unconvertedShards.next().changeProjections(present.projectionIds(), present.pool());
+      ShardProjections.changeProjections(
+          unconvertedShards.next(), present.projectionIds(), present.pool());
     }
   }
 

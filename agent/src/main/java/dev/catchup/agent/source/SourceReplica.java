@@ -178,7 +178,7 @@ final class SourceReplica implements AutoCloseable {
   /** Returns why a shard cannot judge the projection with an index and a fingerprint yet. */
   Optional<Problem> findProjectionProblem(int shard, int projection, long projectionId) {
     return Optional.ofNullable(shards.get(shard))
-        .filter(followed -> followed.lacksProjection(projection, projectionId))
+        .filter(followed -> ShardProjections.lacksProjection(followed, projection, projectionId))
         .map(followed -> followed.findFailure().orElseGet(() -> builder.describeBuild(shard)));
   }
 
@@ -195,7 +195,10 @@ final class SourceReplica implements AutoCloseable {
                     .getPathUsage()
                     .isUnresolved(path, shards.values().stream().map(FollowedShard::getPathUsage))
                 && shard.findResumePoint().isPresent();
-    return shard.findUnknownColumn(paths).or(() -> paths.findUnresolvedPath(isUnresolved));
+    return shard
+        .getSchema()
+        .findUnknownColumn(paths)
+        .or(() -> paths.findUnresolvedPath(isUnresolved));
   }
 
   CopyAssumptions createAssumptions(List<CopyConfig> copies, int projection) {

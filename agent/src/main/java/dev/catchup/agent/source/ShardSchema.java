@@ -1,0 +1,35 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.projection.SourcePaths;
+import dev.catchup.protocol.SchemaCodec;
+import dev.catchup.spi.SourceSchema;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the source has stated about the documents of one shard. Thread-safe. */
+final class ShardSchema {
+  /** The top-level members of the source's documents; null if the source has no schema. */
+  private volatile @Nullable Set<String> memberNames;
+
+  private volatile @Nullable SourceSchema schema;
+
+  void setMemberNames(Set<String> names) {
+    memberNames = names;
+  }
+
+  void setSourceSchema(SourceSchema newSchema) {
+    schema = newSchema;
+  }
+
+  /** Describes a path that the source's schema lacks. */
+  Optional<String> findUnknownColumn(SourcePaths paths) {
+    return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
+  }
+
+  /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */
+  Optional<SourceSchema> findOtherSchema(long fingerprint) {
+    return Optional.ofNullable(schema)
+        .filter(present -> SchemaCodec.computeFingerprint(present) != fingerprint);
+  }
+}
