@@ -3,6 +3,8 @@ package dev.catchup.integration;
 import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
 
 import dev.catchup.agent.AgentGroup;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ConfigLoader;
 import dev.catchup.connector.contract.CopyFixture;
 import dev.catchup.connector.contract.CopyFixture.StoredRecord;
 import dev.catchup.connector.contract.MapOptions;
@@ -13,7 +15,9 @@ import dev.catchup.projection.Projection;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Source;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +26,15 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectName;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -118,9 +125,61 @@ final class Pipeline implements AutoCloseable {
     }
   }
 
+  void commitDocument(int shard, String key, String document) throws Exception {
+    producer.send(new ProducerRecord<>(topic, shard, key, document)).get();
+  }
+
   private Future<RecordMetadata> sendEntry(int shard, String key, String title) {
     String document = title == null ? null : "{\"title\":\"" + title + "\"}";
     return producer.send(new ProducerRecord<>(topic, shard, key, document));
+  }
+
+  /**
+   * Commits the offset {@code offset} of every shard for the consumer group that is named like the
+   * topic.
+   */
+  void commitOffsets(long offset) throws Exception {
+    try (Admin admin = Admin.create(settings)) {
+      admin
+          .alterConsumerGroupOffsets(
+              topic,
+              IntStream.range(0, SHARD_COUNT)
+                  .boxed()
+                  .collect(
+                      Collectors.toMap(
+                          shard -> new TopicPartition(topic, shard),
+                          _ -> new OffsetAndMetadata(offset))))
+          .all()
+          .get();
+    }
+  }
+
+  /**
+   * Returns other agents for this topic, whose view and copy come from a configuration file. The
+   * copy's watermark is that of {@link #commitOffsets}.
+   *
+   * @param copy the members {@code connector} and {@code options} of a YAML flow mapping
+   */
+  AgentGroup configureAgents(Path directory, String copy) throws IOException {
+    String kafka =
+        "bootstrap_servers: '%s', topic: '%s'".formatted(settings.get("bootstrap.servers"), topic);
+    String text =
+"""
+cluster: test
+source: {connector: kafka, shards: %d, options: {%s}}
+views: {replica: {projection: {fields: {title: string}}}}
+copies:
+  - {view: replica, health_url: 'http://127.0.0.1:1/unused', %s,
+     watermark_source: {connector: kafka, options: {%s, group: '%s'}}}
+"""
+            .formatted(SHARD_COUNT, kafka, copy, kafka, topic);
+    ClusterConfig config =
+        ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
+    return new AgentGroup(
+        directory,
+        config.source().source(),
+        config.agents().getFirst().copies().getFirst().copy(),
+        config.views().getFirst().projection());
   }
 
   void waitUntilVerified() {
