@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what the mapping and the settings of an index make of its documents. */
 class MappingTest extends IndexTestBase {
-  private enum Outcome {
+  enum Outcome {
     INTACT,
     CORRUPT,
     MISMATCH

@@ -63,7 +63,8 @@ public record IndexSettings(
             .map(setting -> settings.path(setting).asString(NO_PIPELINE))
             .filter(id -> !id.equals(NO_PIPELINE))
             .toList(),
-        settings.path("index.derived_source.enabled").asBoolean(false));
+        Stream.of("index.derived_source.enabled", "index.knn.derived_source.enabled")
+            .anyMatch(setting -> settings.path(setting).asBoolean(false)));
   }
 
   public static String formatPath(String index) {

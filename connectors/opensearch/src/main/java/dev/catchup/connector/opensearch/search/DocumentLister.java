@@ -26,7 +26,7 @@ final class DocumentLister {
   /** Bounds the time of a listing, in which the node parses every listed document. */
   private static final long TARGET_BYTE_COUNT = 64 << 20;
 
-  private static final int MAX_LIMIT = 4000;
+  private static final int MAX_LIMIT = 1000;
   private static final int LIMIT_FACTOR = 4;
 
   private int limit = 64;
@@ -36,21 +36,8 @@ final class DocumentLister {
     int requestedCount = limit;
     JsonNode hits;
     try {
-      hits =
-          pointInTime
-              .sendSearch(
-                  """
-              "query": %s, "size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false%s
-              """
-                      .formatted(query, requestedCount, areScriptsAllowed ? SIZE_SCRIPT : ""))
-              .requiredAt("/hits/hits");
+      hits = fetchHits(pointInTime, query).requiredAt("/hits/hits");
     } catch (IOException e) {
-      if (areScriptsAllowed && isScriptRefusal(e)) {
-        LOGGER.warn(
-            "Cannot measure documents, and so reads them in small pages: {}", e.getMessage());
-        areScriptsAllowed = false;
-        return listDocuments(pointInTime, query);
-      }
       // The same listing might time out again.
       limit = Math.ceilDiv(limit, LIMIT_FACTOR);
       throw e;
@@ -75,9 +62,26 @@ final class DocumentLister {
     return new Listing(documents, isTruncated);
   }
 
-  private static boolean isScriptRefusal(IOException failure) {
-    return failure instanceof StatusException status
-        && status.getStatusCode() == HttpURLConnection.HTTP_BAD_REQUEST
-        && String.valueOf(status.getMessage()).contains("script");
+  private JsonNode fetchHits(PointInTime pointInTime, String query) throws IOException {
+    String request =
+"""
+"query": %s, "size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false
+"""
+            .formatted(query, limit);
+    if (!areScriptsAllowed) {
+      return pointInTime.sendSearch(request);
+    }
+    try {
+      return pointInTime.sendSearch(request + SIZE_SCRIPT);
+    } catch (StatusException e) {
+      if (e.getStatusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw e;
+      }
+      JsonNode response = pointInTime.sendSearch(request);
+      // A script that fails on one document is tried again on the next listing.
+      areScriptsAllowed = !String.valueOf(e.getMessage()).contains("script");
+      LOGGER.warn("Cannot measure documents, and so reads them in small pages: {}", e.getMessage());
+      return response;
+    }
   }
 }
