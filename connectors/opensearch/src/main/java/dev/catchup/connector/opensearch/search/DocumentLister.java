@@ -26,10 +26,11 @@ final class DocumentLister {
   /** Bounds the time of a listing, in which the node parses every listed document. */
   private static final long TARGET_BYTE_COUNT = 64 << 20;
 
-  private static final int MAX_LIMIT = 1000;
+  
   private static final int LIMIT_FACTOR = 4;
 
-  private int limit = 64;
+  private int maxLimit = 4000;
+private int limit = 64;
   private boolean areScriptsAllowed = true;
 
   Listing listDocuments(PointInTime pointInTime, String query) throws IOException {
@@ -40,7 +41,11 @@ final class DocumentLister {
     } catch (IOException e) {
       // The same listing might time out again.
       limit = Math.ceilDiv(limit, LIMIT_FACTOR);
-      throw e;
+if (requestedCount > 1 && String.valueOf(e.getMessage()).contains("max_result_window")) {
+maxLimit = limit;
+return listDocuments(pointInTime, query);
+}
+throw e;
     }
     List<DocumentSize> documents =
         hits.valueStream()
@@ -57,7 +62,7 @@ final class DocumentLister {
           Math.clamp(
               TARGET_BYTE_COUNT * requestedCount / (byteCount + 1),
               1,
-              Math.min(MAX_LIMIT, LIMIT_FACTOR * requestedCount));
+              Math.min(maxLimit, LIMIT_FACTOR * requestedCount));
     }
     return new Listing(documents, isTruncated);
   }
