@@ -36,3 +36,45 @@ would need that step to outlast two rounds.
   shared machine. The bound stays because it removes a quadratic term. The remaining cost was not profiled.
 - Judging searchability by the mapping alone would accept documents written before their field was mapped. Named
   `exists` queries were added for them.
+
+## Bounding responses
+
+Pages of 1,000 documents killed a node with the default heap at 500 KB a document. A search has no byte limit, and
+no size is indexed.
+
+| Option | Result |
+|---|---|
+| Derive the page size from earlier pages | Not built: large documents after small ones still give one huge page |
+| A small fixed page | Kept for clusters that refuse scripts, at 16 documents |
+| A script field that returns small documents, and the size of large ones | Not built: the script's map rounds decimals |
+| List sequence numbers with a size from a script, then fetch by those numbers | Chosen. The scrub knows the sizes, and needs no listing |
+
+Pages are now independent requests, so they can later be fetched in parallel. `filter_path` is not used on searches,
+because it rewrites `_source`.
+
+The listing costs half as much again as the read. For 500,000 documents of 290 bytes, run alternately at load average
+20 to 35:
+
+| Version | First read (s) | Scrub (s) | Heap per document |
+|---|---|---|---|
+| Unbounded pages | 32.8 (cold), 18.9, 20.5, 16.5, 20.7, 21.6 | 13.5 to 18.5 | 150 bytes |
+| Listings of 4,000 (kept) | 29.3, 31.6, 28.7 | 13.9 to 17.6 | 255 bytes, with the merging of replicas |
+| Listings of 1,000 | 38.4, 33.0, 40.4 | 14.7 to 16.9 | The same |
+
+## Replicas
+
+A view for each replica left the default blind to half of the searches. Rows of all replicas in one view would look
+like duplicates, so `ReplicaMerger` emits the oldest state, and a damaged row only on proof.
+
+A first rule called a difference damage once every replica had refreshed past the time at which it was seen. That is
+wrong for a short-lived document: one replica can refresh before its insert and again after its delete, and so never
+changes. The bound is now sampled only after the lacking replica has shown the insert. No request to a real cluster
+makes a replica lose an operation, so `ReplicaMergerTest` models that; a flipped bit is tested on real nodes.
+
+## Refresh without the interval
+
+After a flush, the first version waited two refresh intervals and then took the writes for searchable. The index API
+reports 1 s under `cluster.default.index.refresh_interval`, which gave false findings; a late refresh would have too.
+`_segments` marks the segments that searches use, and `docs.count` comes from the internal reader, so the two show a
+hidden write directly. One case remains: an insert that a flush hides, then a delete and another internal refresh,
+all before the next refresh and followed by no write. The counts then agree until that refresh.

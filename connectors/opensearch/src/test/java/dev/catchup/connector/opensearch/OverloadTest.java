@@ -23,7 +23,7 @@ class OverloadTest extends IndexTestBase {
     index = cluster.createIndex(DEFINITION);
     String json = "{\"body\": \"%s\"}".formatted("x".repeat(500_000));
     sendRequest("PUT", "/_settings", "{\"max_result_window\": 1000}");
-writeDocuments(0, 2000, "{}");
+    writeDocuments(0, 2000, "{}");
     for (int firstId = 2000; firstId < 2600; firstId += 20) {
       writeDocuments(firstId, 20, json);
     }

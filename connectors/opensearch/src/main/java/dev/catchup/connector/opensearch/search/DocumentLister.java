@@ -26,11 +26,10 @@ final class DocumentLister {
   /** Bounds the time of a listing, in which the node parses every listed document. */
   private static final long TARGET_BYTE_COUNT = 64 << 20;
 
-  
   private static final int LIMIT_FACTOR = 4;
 
   private int maxLimit = 4000;
-private int limit = 64;
+  private int limit = 64;
   private boolean areScriptsAllowed = true;
 
   Listing listDocuments(PointInTime pointInTime, String query) throws IOException {
@@ -41,11 +40,11 @@ private int limit = 64;
     } catch (IOException e) {
       // The same listing might time out again.
       limit = Math.ceilDiv(limit, LIMIT_FACTOR);
-if (requestedCount > 1 && String.valueOf(e.getMessage()).contains("max_result_window")) {
-maxLimit = limit;
-return listDocuments(pointInTime, query);
-}
-throw e;
+      if (requestedCount > 1 && String.valueOf(e.getMessage()).contains("max_result_window")) {
+        maxLimit = limit;
+        return listDocuments(pointInTime, query);
+      }
+      throw e;
     }
     List<DocumentSize> documents =
         hits.valueStream()
