@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param name the name under which the copy stores the field
  * @param from the dot-separated path of the value in the source document
  * @param analyzer only for text; null selects {@code standard}
- * @param precision only for timestamps, which are truncated to it; null selects nanoseconds
+ * @param precision only for timestamps, which are truncated to it; null selects {@code epochUnit},
+ *     or nanoseconds
  * @param epochUnit only for timestamps; null rejects timestamps that are numbers
  * @param roundsToNearest whether a timestamp is rounded to {@code precision} instead of truncated
  * @param isSinglePrecision whether a double is compared as a 32-bit float
@@ -64,7 +65,8 @@ public record FieldDeclaration(
       TextHasher.loadProvider(analyzer);
     }
     if (type == FieldType.TIMESTAMP && precision == null) {
-      precision = TimestampUnit.NANOS;
+      // A store that keeps a number of units has nothing finer.
+      precision = epochUnit == null ? TimestampUnit.NANOS : epochUnit;
     }
   }
 

@@ -142,7 +142,7 @@ class CanonicalValueTest {
   private static Projection createProjection(String type) {
     Map<String, String> attributes =
         type.equals("timestamp")
-            ? Map.of("type", type, "precision", "millis", "epoch_unit", "millis")
+            ? Map.of("type", type, "epoch_unit", "millis")
             : Map.of("type", type);
     return new Projection(null, null, List.of(FieldDeclaration.parseAttributes("v", attributes)));
   }
