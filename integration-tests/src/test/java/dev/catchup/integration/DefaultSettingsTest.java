@@ -49,13 +49,16 @@ class DefaultSettingsTest extends RealStoreTestBase {
       AuditResult result =
           agents
               .waitForReport(
-                  SHARD, report -> report.result() != null && report.result().lagMillis() > 7000)
+                  SHARD,
+                  report ->
+                      report.result() != null && report.result().progress().lag().millis() > 7000)
               .result();
-      assertThat(result.gaps()).isEmpty();
+      assertThat(result.gaps().groups()).isEmpty();
       assertThat(result.problem()).isNull();
 
       database.flush(flushOptions);
-      assertThat(agents.waitForReport(SHARD, isVerifiedTo(0)).result().lagMillis()).isZero();
+      assertThat(agents.waitForReport(SHARD, isVerifiedTo(0)).result().progress().lag().millis())
+          .isZero();
     }
   }
 
@@ -80,7 +83,7 @@ class DefaultSettingsTest extends RealStoreTestBase {
       pipeline.commitOffsets(2);
       agents.startAgents();
 
-      assertThat(agents.waitForReport(SHARD, isVerifiedTo(1)).result().gaps()).isEmpty();
+      assertThat(agents.waitForReport(SHARD, isVerifiedTo(1)).result().gaps().groups()).isEmpty();
     }
   }
 }
