@@ -295,14 +295,20 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   /** Looks up the keys that the source never had. That scans a shard, so its time is limited. */
-  private void nameKeys() throws IOException {
+  private void nameKeys() {
     long deadlineNanos = System.nanoTime() + NAMING_NANOS;
     for (AuditedShard shard : shards.values()) {
       Set<KeyId> keys = Set.copyOf(shard.getOutcome().callTable(GapTable::listKeysToSearch));
       if (!keys.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-        Map<KeyId, String> names =
-            Maps.transformValues(reader.findKeys(shard.getNumber(), keys), KeyNames::formatKey);
-        shard.getOutcome().recordKeyNames(keys, names);
+        try {
+          Map<KeyId, byte[]> foundKeys = reader.findKeys(shard.getNumber(), keys);
+          shard
+              .getOutcome()
+              .recordKeyNames(keys, Maps.transformValues(foundKeys, KeyNames::formatKey));
+        } catch (IOException e) {
+          // Closing the reader would cost a scan of the whole store; the next round tries again.
+          LOGGER.debug("Cannot list the keys of view {}", identity.view(), e);
+        }
       }
     }
   }
