@@ -13,7 +13,7 @@ CLOCK_TOLERANCE_SECONDS = 0.1
 CURRENT_REASONS = {
     None,
     *("gap_unconfirmed", "scrub_overdue", "watermark_ahead_of_source"),
-    *("history_unavailable", "undecodable_record", "unverified"),
+    *("history_unavailable", "undecodable_record", "open_transaction", "unverified"),
 }
 
 

@@ -2,6 +2,7 @@ package dev.catchup.config;
 
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.ShardRule;
+import dev.catchup.spi.ShardStorage;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public record CopyConfig(
     Copy copy,
     String signature,
     @Nullable ShardRule shardRule,
-    boolean replicatesShardLogs) {
+    ShardStorage shardStorage) {
   /** Describes a copy that assumes nothing about the source's shards. */
   public CopyConfig(
       String view,
@@ -29,6 +30,6 @@ public record CopyConfig(
       @Nullable URI healthUrl,
       Copy copy,
       String signature) {
-    this(view, shards, connector, healthUrl, copy, signature, null, false);
+    this(view, shards, connector, healthUrl, copy, signature, null, ShardStorage.SEPARATE);
   }
 }

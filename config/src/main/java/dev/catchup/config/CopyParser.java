@@ -57,7 +57,7 @@ final class CopyParser {
         configured.store(),
         configured.signature(),
         storeParser.findShardRule(copy, configured).orElse(null),
-        storeParser.replicatesShardLogs(configured));
+        storeParser.getShardStorage(configured));
   }
 
   private ViewConfig getView(String name) {

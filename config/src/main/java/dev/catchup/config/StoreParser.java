@@ -5,6 +5,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ShardRule;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
@@ -68,8 +69,8 @@ final class StoreParser {
         Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule);
   }
 
-  boolean replicatesShardLogs(ConfiguredStore<Copy> copy) {
-    return Objects.requireNonNull(copyConnectors.get(copy.connector())).replicatesShardLogs();
+  ShardStorage getShardStorage(ConfiguredStore<Copy> copy) {
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).getShardStorage();
   }
 
   ConfiguredStore<Copy> parseCopy(

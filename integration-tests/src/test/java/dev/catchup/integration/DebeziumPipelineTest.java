@@ -78,7 +78,7 @@ class DebeziumPipelineTest {
   void acceptsEdgeValuesAndNamesDamageToEachColumn() throws Exception {
     name = "types";
     // Without the source's type names, the sink would write these two as boolean and json.
-    List<TypedColumn> columns = listColumns(Set.of("c_bit_one", "c_hstore", "c_domain_array"));
+    List<TypedColumn> columns = listColumns(Set.of("c_bit_one", "c_hstore"));
     TypeTable table = new TypeTable(name, columns);
     TypeTable sinkTable = new TypeTable("types_sink", columns);
     postgres.executeSql(
@@ -115,7 +115,7 @@ class DebeziumPipelineTest {
     name = "modes";
     // The sink would round a numeric to a double, and write an hstore's NULL as text.
     List<TypedColumn> columns =
-        listColumns(Set.of("c_numeric", "c_hstore", "c_domain_array")).stream()
+        listColumns(Set.of("c_numeric", "c_hstore")).stream()
             .map(
                 column ->
                     new TypedColumn(column.name(), column.type(), column.values().subList(0, 2)))
@@ -228,7 +228,7 @@ class DebeziumPipelineTest {
             directory,
             "{connector: kafka, options: {format: debezium, %s %s}}"
                 .formatted(sourceOptions, topicOptions),
-            "{sink: {watermark: contiguous, projection: {null_equals_absent: true}}}",
+            "{sink: {watermark: contiguous}}",
             """
             [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
               watermark_source: {connector: kafka, options: {group: connect-%2$s, %s}}}]

@@ -321,7 +321,7 @@ components:
         copy_unreadable, source_agent_unreachable, source_unreachable,
         source_agent_behind, rebuilding, configuration_mismatch, no_such_record, disk_full, paused,
         internal_error, evidence_expired, gap_unconfirmed, scrub_overdue, record_overdue,
-        watermark_ahead_of_source, history_unavailable, undecodable_record, unverified,
+        watermark_ahead_of_source, history_unavailable, undecodable_record, open_transaction, unverified,
         null]
     Kind: {type: string, enum: [absent, stale, corrupt, unexpected, duplicate]}
     Position: {type: [integer, 'null'], format: int64, description: In the source log; null if unknown}

@@ -48,8 +48,7 @@ public interface CopyConnector {
     return Optional.empty();
   }
 
-  /** Returns whether a shard of the copy is a replica of that shard's log, and of nothing else. */
-  default boolean replicatesShardLogs() {
-    return false;
+  default ShardStorage getShardStorage() {
+    return ShardStorage.SEPARATE;
   }
 }

@@ -131,11 +131,14 @@ public interface SourceSink {
   void markSynchronized(int shard, long head, long headRequestedNanos, String resumeToken);
 
   /**
-   * States that {@code key} has a write above the head, which an open transaction keeps from being
-   * delivered. An applier that reads uncommitted entries may hold it. The statement ends when a
-   * head reaches {@code position}.
+   * Adds an entry above the head, which an open transaction keeps from being delivered. An applier
+   * that reads uncommitted entries may hold it. It is forgotten when a head reaches {@code
+   * position}.
+   *
+   * @param document as for {@link #appendEntry}; empty if it is not known
    */
-  default void appendPendingEntry(int shard, long position, byte[] key) {}
+  default void appendPendingEntry(
+      int shard, long position, byte[] key, byte @Nullable [] document) {}
 
   /** Describes what lies above the head of the next {@link #markSynchronized}, and of no other. */
   default void markOpenTransaction(int shard, OpenTransaction transaction) {}

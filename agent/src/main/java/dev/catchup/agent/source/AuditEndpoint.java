@@ -116,9 +116,10 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
           Reason.CONFIGURATION_MISMATCH,
           "its projection or hash_seed differs from the copy agent's");
     }
+    SessionKey key = new SessionKey(request.getView(), request.getAgentName());
     Optional<Problem> stateProblem =
         findStateProblem(view, request.getView(), message)
-            .or(() -> view.assumptions().findProblem(message.getShard(), shard));
+            .or(() -> view.assumptions().findProblem(message.getShard(), shard, key));
     if (stateProblem.isPresent()) {
       return new Refusal(stateProblem.get());
     }
@@ -130,7 +131,6 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     if (problem != null) {
       return new Refusal(problem);
     }
-    SessionKey key = new SessionKey(request.getView(), request.getAgentName());
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
     try {

@@ -1,26 +1,38 @@
 package dev.catchup.agent.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.config.CopyConfig;
+import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.ShardRule;
+import dev.catchup.spi.ShardStorage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * What the copies of one view assume of the source's shards, checked against the running source.
  */
 final class CopyAssumptions {
+  /** A copy with more gaps than this, none of them from a moved key, is damaged in any case. */
+  private static final int MAX_CHECKED_GAP_COUNT = 256;
+
   private final List<CopyConfig> copies;
+  private final Map<Integer, FollowedShard> shards;
   private final Map<ShardRule, ShardRuleCheck> checksByRule = new HashMap<>();
 
   CopyAssumptions(List<CopyConfig> copies, int projection, Map<Integer, FollowedShard> shards) {
     this.copies =
         copies.stream()
-            .filter(copy -> copy.shardRule() != null || copy.replicatesShardLogs())
+            .filter(
+                copy -> copy.shardRule() != null || copy.shardStorage() != ShardStorage.SEPARATE)
             .toList();
+    this.shards = shards;
     for (CopyConfig copy : copies) {
       if (copy.shardRule() != null) {
         checksByRule.computeIfAbsent(
@@ -29,22 +41,61 @@ final class CopyAssumptions {
     }
   }
 
-  Optional<Problem> findProblem(int shardNumber, FollowedShard shard) {
+  Optional<Problem> findProblem(
+      int shardNumber, FollowedShard shard, FollowedShard.SessionKey session) {
     return copies.stream()
         .filter(copy -> copy.shards().containsShard(shardNumber))
         .findFirst()
-        .flatMap(copy -> checkCopy(copy, shard));
+        .flatMap(
+            copy ->
+                copy.shardRule() != null
+                    ? requireNonNull(checksByRule.get(copy.shardRule())).findProblem()
+                    : copy.shardStorage() == ShardStorage.SHARED
+                        ? findMovedKey(shardNumber, shard, session)
+                        : findForeignDeletion(shard));
   }
 
-  private Optional<Problem> checkCopy(CopyConfig copy, FollowedShard shard) {
-    if (copy.replicatesShardLogs() && shard.hasForeignDeletion()) {
-      return Optional.of(
-          new Problem(
-              Reason.CONFIGURATION_MISMATCH,
-              "a truncation in another shard deleted this shard's records, which a replica of its log cannot show;"
-                  + " audit the replicas in a cluster whose source has 'format: json'"));
+  private static Optional<Problem> findForeignDeletion(FollowedShard shard) {
+    return shard.hasForeignDeletion()
+        ? Optional.of(
+            new Problem(
+                Reason.CONFIGURATION_MISMATCH,
+                "a truncation in another shard deleted this shard's records, which a replica of its log cannot show;"
+                    + " audit the replicas in a cluster whose source has 'format: json'"))
+        : Optional.empty();
+  }
+
+  /** Looks for the last round's gaps in the other shards, before a second round can confirm one. */
+  private Optional<Problem> findMovedKey(
+      int shardNumber, FollowedShard shard, FollowedShard.SessionKey session) {
+    List<KeyId> keys = shard.listGapKeys(session, MAX_CHECKED_GAP_COUNT);
+    return keys.isEmpty()
+        ? Optional.empty()
+        : shards.entrySet().stream()
+            .filter(other -> other.getKey() != shardNumber)
+            .flatMap(
+                other ->
+                    findWrittenKey(other.getValue(), keys)
+                        .map(name -> describeMovedKey(name, shardNumber, other.getKey()))
+                        .stream())
+            .findFirst();
+  }
+
+  private Optional<String> findWrittenKey(FollowedShard shard, List<KeyId> keys) {
+    synchronized (shard) {
+      return shard
+          .findState()
+          .flatMap(
+              state -> keys.stream().map(state::findKeyBytes).filter(Objects::nonNull).findFirst())
+          .map(KeyNames::formatKey);
     }
-    return Optional.ofNullable(checksByRule.get(copy.shardRule()))
-        .flatMap(ShardRuleCheck::findProblem);
+  }
+
+  private static Problem describeMovedKey(String key, int shard, int otherShard) {
+    return new Problem(
+        Reason.CONFIGURATION_MISMATCH,
+        ("the key '%s' differs in shard %d, but the source also has it in shard %d, and the copy holds one record for both."
+                + " If partitions were added, write a tombstone to each moved key's old partition, and then its record again")
+            .formatted(key, shard, otherShard));
   }
 }

@@ -4,6 +4,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.OpenTransaction;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSink;
@@ -183,6 +184,23 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   @Override
   public void deleteAllRecords(int shard, long position, long commitTimeMillis) {
     addCall(shard, target -> target.deleteAllRecords(position, commitTimeMillis));
+  }
+
+  @Override
+  public void appendPendingEntry(int shard, long position, byte[] key, byte @Nullable [] document) {
+    submitRun();
+    pipeline.addTask(
+        shard,
+        ENTRY_BYTE_COUNT + key.length + (document == null ? 0 : document.length),
+        projector -> {
+          ProjectedEntry entry = projector.projectEntry(shard, position, key, document, 0);
+          return () -> getShard(shard).appendPendingEntry(entry, layout.projectionIds());
+        });
+  }
+
+  @Override
+  public void markOpenTransaction(int shard, OpenTransaction transaction) {
+    addCall(shard, target -> target.markOpenTransaction(transaction));
   }
 
   @Override

@@ -14,11 +14,13 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.PendingEntries;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.OpenTransaction;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
@@ -42,7 +44,12 @@ public final class FollowedShard {
   public record SessionKey(String view, String agentName) {}
 
   /** The last head through which the shard was read. */
-  private record Synchronization(long head, long requestedNanos, long timeMillis, String token) {}
+  private record Synchronization(
+      long head,
+      long requestedNanos,
+      long timeMillis,
+      String token,
+      @Nullable OpenTransaction transaction) {}
 
   /** A request waits this long for a head that was read after it arrived. */
   private static final long SYNCHRONIZATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -58,6 +65,8 @@ public final class FollowedShard {
   private final PathUsage pathUsage = new PathUsage();
   private boolean isCheckpointRequested;
   private volatile boolean hasForeignDeletion;
+  private PendingEntries pendingEntries = new PendingEntries();
+  private @Nullable OpenTransaction nextTransaction;
 
   /** The history floor of the last checkpoint. */
   private long savedFloor = Positions.NONE;
@@ -79,6 +88,7 @@ public final class FollowedShard {
     retainRequiredPositions(newState);
     replaceState(newState);
     hasForeignDeletion = false;
+    pendingEntries = new PendingEntries();
     restoredPoint = null;
     synchronization = null;
     failure = null;
@@ -178,6 +188,26 @@ public final class FollowedShard {
     getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis, readClocks()));
   }
 
+  synchronized void appendPendingEntry(ProjectedEntry entry, List<Long> projectionIds) {
+    pendingEntries.appendEntry(entry.position(), entry.key(), projectionIds, entry.fingerprints());
+  }
+
+  synchronized void markOpenTransaction(OpenTransaction transaction) {
+    nextTransaction = transaction;
+  }
+
+  /** Returns a problem if an open transaction may hide the latest write of {@code key}. */
+  synchronized Optional<Problem> findPendingWrite(KeyId key) {
+    return Optional.ofNullable(synchronization)
+        .map(Synchronization::transaction)
+        .filter(_ -> pendingEntries.mayContainKey(key))
+        .map(
+            transaction ->
+                new Problem(
+                    Reason.OPEN_TRANSACTION,
+                    "the key has a write that waits for " + transaction.description()));
+  }
+
   void markForeignDeletion() {
     hasForeignDeletion = true;
   }
@@ -198,7 +228,10 @@ public final class FollowedShard {
   public synchronized void markSynchronized(long head, long requestedNanos, String token) {
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - requestedNanos);
     synchronization =
-        new Synchronization(head, requestedNanos, environment.readWallMillis() - ageMillis, token);
+        new Synchronization(
+            head, requestedNanos, environment.readWallMillis() - ageMillis, token, nextTransaction);
+    nextTransaction = null;
+    pendingEntries.advanceHead(head);
     failure = null;
     notifyAll();
   }
@@ -333,7 +366,13 @@ public final class FollowedShard {
         && !sessions.isBusy(key)) {
       RoundContext context =
           new RoundContext(
-              last.head(), last.timeMillis(), snapshotNanos, arrivalNanos, compactionAge);
+              last.head(),
+              last.timeMillis(),
+              snapshotNanos,
+              arrivalNanos,
+              compactionAge,
+              last.transaction(),
+              pendingEntries);
       sessions.openSession(key, getState(), policy);
       return sessions.callSession(key, audit -> audit.acceptSnapshot(snapshot, context));
     }
@@ -391,6 +430,17 @@ public final class FollowedShard {
   /** The caller must hold this object's lock while it uses the sessions. Some may be busy. */
   Stream<AuditSession> streamSessions() {
     return sessions.streamSessions();
+  }
+
+  /**
+   * Returns live keys that a session's last round did not find correct; none while it is in a call.
+   */
+  synchronized List<KeyId> listGapKeys(SessionKey key, int maxCount) {
+    return sessions
+        .streamGapKeys(key)
+        .limit(maxCount)
+        .filter(gap -> getState().findKeyBytes(gap) != null && !getState().isKeyDeleted(gap))
+        .toList();
   }
 
   synchronized void discardSession(SessionKey key) {

@@ -66,6 +66,11 @@ final class RecordSearch {
     RecordLocator locator = new RecordLocator(number, shard.getState());
     List<SourceRecord> records =
         key == null ? locatePosition(shard, locator) : locateKey(shard, locator, key);
+    Optional<Problem> pendingWrite = key == null ? Optional.empty() : shard.findPendingWrite(key);
+    if (records.isEmpty() && pendingWrite.isPresent()) {
+      response.setProblem(ReportCodec.encodeProblem(pendingWrite.get()));
+      return;
+    }
     if (records.isEmpty() && shard.getState().getFirstPosition() > 0) {
       Problem trimmed =
           new Problem(

@@ -1,9 +1,8 @@
 package dev.catchup.agent.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
+import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.ChangeHistory;
@@ -89,8 +88,6 @@ final class ShardRuleCheck {
   /** The messages of one request share a result. */
   private static final long MAX_RESULT_AGE_NANOS = Duration.ofMillis(50).toNanos();
 
-  private static final int MAX_KEY_LENGTH = 200;
-
   private final ShardRule rule;
   private final int projection;
   private final Map<FollowedShard, ShardCheck> checks = new LinkedHashMap<>();
@@ -135,7 +132,7 @@ final class ShardRuleCheck {
                       Reason.CONFIGURATION_MISMATCH,
                       "the source has the key '%s' in shard %d, but the copy assumes shard %d from %s"
                           .formatted(
-                              new String(key, 0, Math.min(key.length, MAX_KEY_LENGTH), UTF_8),
+                              KeyNames.formatKey(key),
                               check.shard,
                               rule.computeShard(key),
                               rule.describeRule())));

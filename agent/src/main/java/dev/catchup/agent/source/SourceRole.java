@@ -77,7 +77,8 @@ public final class SourceRole {
               replica.getLayout().projections().indexOf(view.projection()),
               view.gapTimeout(),
               ttl == null ? null : ttl.clockTolerance(),
-              cluster.source().scope() == SourceConfig.Scope.RETAINED);
+              cluster.source().scope() == SourceConfig.Scope.RETAINED,
+              view.maxLag());
       long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
       views.put(
           view.name(),

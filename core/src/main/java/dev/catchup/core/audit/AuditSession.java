@@ -123,6 +123,11 @@ public final class AuditSession {
     return sentStates.containsKey(key);
   }
 
+  /** Lists the keys that the last round found incorrect or undecidable. */
+  public Stream<KeyId> streamGapKeys() {
+    return sentStates.keySet().stream();
+  }
+
   /** Lists the keys that the last round found not to reflect the entry at {@code position}. */
   public Stream<KeyId> streamGapKeysAt(long position) {
     return sentStates.values().stream()
@@ -307,7 +312,7 @@ public final class AuditSession {
     return new Evaluation(
         progress,
         keys,
-        findProblem(progress, reporter.getUndecidableState()),
+        findProblem(progress, context, reporter.getUndecidableState()),
         reporter.getAdoptions(),
         source.getHistoryFloor());
   }
@@ -337,8 +342,9 @@ public final class AuditSession {
     return source.getFirstPosition() > 0 && !policy.isScopeRetained();
   }
 
-  private @Nullable Problem findProblem(Progress progress, @Nullable KeyState undecidable) {
-    if (progress.watermark() > progress.head()) {
+  private @Nullable Problem findProblem(
+      Progress progress, RoundContext context, @Nullable KeyState undecidable) {
+    if (progress.watermark() > context.getLastPosition()) {
       return new Problem(
           Reason.WATERMARK_AHEAD_OF_SOURCE,
           "the copy claims position %d, but the source head is %d"
@@ -351,8 +357,14 @@ public final class AuditSession {
                   + " retained' on the source to audit the keys that the log still has")
               .formatted(source.getFirstPosition()));
     }
+    if (context.measureHeldBackTime().compareTo(policy.maxLag()) > 0) {
+      return new Problem(
+          Reason.OPEN_TRANSACTION,
+          context.describeTransaction()
+              + " has held back committed records for longer than max_lag");
+    }
     if (undecidable != null) {
-      return describeUndecidable(undecidable);
+      return describeUndecidable(undecidable, context);
     }
     boolean hasPosition = progress.verifiedPosition() != Positions.NONE || differingCount == 0;
     return hasPosition && progress.lag().millis() < 0
@@ -363,9 +375,15 @@ public final class AuditSession {
         : null;
   }
 
-  private Problem describeUndecidable(KeyState state) {
+  private Problem describeUndecidable(KeyState state, RoundContext context) {
     byte[] bytes = source.findKeyBytes(state.getKey());
     String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
+    if (state.hasTrait(KeyState.Trait.UNCOMMITTED)) {
+      return new Problem(
+          Reason.OPEN_TRANSACTION,
+          "the copy holds an uncommitted write of %s, which cannot be checked until %s ends; the applier should read committed entries only"
+              .formatted(key, context.describeTransaction()));
+    }
     return state.hasTrait(KeyState.Trait.BEFORE_HISTORY)
         ? new Problem(
             Reason.HISTORY_UNAVAILABLE,

@@ -41,6 +41,7 @@ record KeyEvaluator(
    * The source had the held content at a position from the watermark on   CORRECT
    * The history does not reach back to the key's version at the watermark UNDECIDABLE
    * One of the key's versions from the watermark on cannot be decoded     UNDECIDABLE
+   * The copy may hold a write that an open transaction keeps undecided    UNDECIDABLE
    * Otherwise                                                             INCORRECT
    * </pre>
    *
@@ -59,6 +60,9 @@ record KeyEvaluator(
     }
     if (due.isUndecodable() || key.undecodableUntil >= threshold) {
       return createState(key, Type.UNDECIDABLE, due, traits);
+    }
+    if (mayHoldPendingEntry(key)) {
+      return createState(key, Type.UNDECIDABLE, due, traits | Trait.UNCOMMITTED.getMaskIf(true));
     }
     SourceVersion latest = source.getLatestVersion(key.key, policy.projection());
     return createState(
@@ -146,6 +150,16 @@ record KeyEvaluator(
         position,
         findPreviousPosition(expected, position),
         traits | Trait.OLDER_VERSION.getMaskIf(isOlderVersion));
+  }
+
+  /** Content that no version explains may be a pending entry of several rows, half applied. */
+  private boolean mayHoldPendingEntry(Deviation key) {
+    long projectionId = source.getProjectionIds().get(policy.projection());
+    return context.pendingEntries().mayContainKey(key.key)
+        && (isUnexplainedContent(key)
+            || context
+                .pendingEntries()
+                .mayExplainRecord(key.key, projectionId, key.heldFingerprint));
   }
 
   private static boolean isUnexplainedContent(Deviation key) {

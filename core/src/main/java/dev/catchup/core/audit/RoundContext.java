@@ -1,5 +1,7 @@
 package dev.catchup.core.audit;
 
+import dev.catchup.core.source.PendingEntries;
+import dev.catchup.spi.OpenTransaction;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +13,47 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotNanos when the snapshot was taken, by its stated age
  * @param arrivalNanos when the snapshot arrived
  * @param compactionAge the age from which the source may drop an overwritten entry; null if never
+ * @param transaction what keeps entries above {@code head} from being delivered, if anything
  */
 public record RoundContext(
     long head,
     long headTimeMillis,
     long snapshotNanos,
     long arrivalNanos,
-    @Nullable Duration compactionAge) {}
+    @Nullable Duration compactionAge,
+    @Nullable OpenTransaction transaction,
+    PendingEntries pendingEntries) {
+  /** Describes a source that has no open transaction. */
+  public RoundContext(
+      long head,
+      long headTimeMillis,
+      long snapshotNanos,
+      long arrivalNanos,
+      @Nullable Duration compactionAge) {
+    this(
+        head,
+        headTimeMillis,
+        snapshotNanos,
+        arrivalNanos,
+        compactionAge,
+        null,
+        new PendingEntries());
+  }
+
+  /** Returns the highest position that an applier may have read, committed or not. */
+  long getLastPosition() {
+    return transaction == null ? head : Math.max(head, transaction.lastPosition());
+  }
+
+  /** Returns how long the open transaction has held back a committed entry; 0 if it has none. */
+  Duration measureHeldBackTime() {
+    return transaction == null || transaction.heldBackSinceNanos().isEmpty()
+        ? Duration.ZERO
+        : Duration.ofNanos(
+            Math.max(0, snapshotNanos - transaction.heldBackSinceNanos().getAsLong()));
+  }
+
+  String describeTransaction() {
+    return transaction == null ? "an open transaction" : transaction.description();
+  }
+}

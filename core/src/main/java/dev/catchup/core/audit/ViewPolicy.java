@@ -9,12 +9,23 @@ import org.jspecify.annotations.Nullable;
  * @param projection the index of the view's projection in the source shard
  * @param ttlClockTolerance how long before its expiry a record may be purged; null without a TTL
  * @param isScopeRetained whether the operator limits the audit to what a trimmed log still has
+ * @param maxLag how long an open transaction may hold back a committed entry unreported
  */
 public record ViewPolicy(
     int projection,
     Duration gapTimeout,
     @Nullable Duration ttlClockTolerance,
-    boolean isScopeRetained) {
+    boolean isScopeRetained,
+    Duration maxLag) {
+  /** Tolerates an open transaction for as long as a gap. */
+  public ViewPolicy(
+      int projection,
+      Duration gapTimeout,
+      @Nullable Duration ttlClockTolerance,
+      boolean isScopeRetained) {
+    this(projection, gapTimeout, ttlClockTolerance, isScopeRetained, gapTimeout);
+  }
+
   public ViewPolicy(int projection, Duration gapTimeout) {
     this(projection, gapTimeout, null, false);
   }

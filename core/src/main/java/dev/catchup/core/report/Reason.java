@@ -34,12 +34,19 @@ public enum Reason {
   RECORD_OVERDUE,
   HISTORY_UNAVAILABLE,
   UNDECODABLE_RECORD,
+  /** A transaction in the source holds back committed entries, or a copy holds its writes. */
+  OPEN_TRANSACTION,
   UNVERIFIED;
 
   /** Returns whether the evidence still proves the keys that this reason is not about. */
   public boolean concernsSingleKeys() {
     return switch (this) {
-      case GAP_UNCONFIRMED, RECORD_OVERDUE, HISTORY_UNAVAILABLE, UNDECODABLE_RECORD, UNVERIFIED ->
+      case GAP_UNCONFIRMED,
+          RECORD_OVERDUE,
+          HISTORY_UNAVAILABLE,
+          UNDECODABLE_RECORD,
+          OPEN_TRANSACTION,
+          UNVERIFIED ->
           true;
       default -> false;
     };

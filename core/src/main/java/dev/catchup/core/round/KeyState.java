@@ -48,7 +48,9 @@ public record KeyState(
     /** {@code validUntil} only says that the trimmed log has no entry of the key until then. */
     ASSUMED(32),
     /** The key is undecidable because the watermark is below the start of the history. */
-    BEFORE_HISTORY(64);
+    BEFORE_HISTORY(64),
+    /** The key is undecidable because the copy may hold a write of an open transaction. */
+    UNCOMMITTED(128);
 
     private final int mask;
 

@@ -113,7 +113,7 @@ public final class RecordingSourceSink implements SourceSink {
   }
 
   @Override
-  public void appendPendingEntry(int shard, long position, byte[] key) {
+  public void appendPendingEntry(int shard, long position, byte[] key, byte @Nullable [] document) {
     getShard(shard).pendingKeys.put(position, new String(key, UTF_8));
   }
 

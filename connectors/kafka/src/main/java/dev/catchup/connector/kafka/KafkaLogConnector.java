@@ -7,6 +7,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ShardStorage;
 import java.util.List;
 
 /** Audits the replicas of a topic in one broker's log directory as a copy of that topic. */
@@ -27,7 +28,7 @@ public final class KafkaLogConnector implements CopyConnector {
   }
 
   @Override
-  public boolean replicatesShardLogs() {
-    return true;
+  public ShardStorage getShardStorage() {
+    return ShardStorage.LOG_REPLICA;
   }
 }

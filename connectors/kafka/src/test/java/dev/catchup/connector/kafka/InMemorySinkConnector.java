@@ -10,15 +10,48 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardRule;
+import dev.catchup.spi.ShardStorage;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.kafka.common.utils.Utils;
 
-/** A sink table with one shard and one string field, and neither positions nor a watermark. */
+/**
+ * A sink table with one string field, and neither positions nor a watermark. A row's shard follows
+ * from the option {@code partition_count}, or else from {@link #SHARDS_BY_KEY}, or is 0.
+ */
 public final class InMemorySinkConnector implements CopyConnector, Copy {
   static final Map<String, String> TITLES_BY_KEY = new ConcurrentHashMap<>();
+
+  static final Map<String, Integer> SHARDS_BY_KEY = new ConcurrentHashMap<>();
+
+  record Partitioner(int partitionCount) implements ShardRule {
+    @Override
+    public int computeShard(byte[] key) {
+      return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+    }
+
+    @Override
+    public String describeRule() {
+      return "partition_count " + partitionCount;
+    }
+  }
+
+  private ShardRule rule;
+
+  @Override
+  public Optional<ShardRule> findShardRule(Options options) {
+    return options.findLong("partition_count").map(count -> new Partitioner(count.intValue()));
+  }
+
+  @Override
+  public ShardStorage getShardStorage() {
+    return ShardStorage.SHARED;
+  }
 
   @Override
   public String getName() {
@@ -27,7 +60,9 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
-    return this;
+    InMemorySinkConnector copy = new InMemorySinkConnector();
+    copy.rule = findShardRule(options).orElse(null);
+    return copy;
   }
 
   @Override
@@ -37,14 +72,16 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
 
   @Override
   public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
-    return new Reader(hasher);
+    return new Reader(shards, hasher);
   }
 
-  private static final class Reader implements CopyReader {
+  private final class Reader implements CopyReader {
+    private final Set<Integer> shards;
     private final RowHasher hasher;
     private Map<String, String> deliveredTitles;
 
-    Reader(RowHasher hasher) {
+    Reader(Set<Integer> shards, RowHasher hasher) {
+      this.shards = shards;
       this.hasher = hasher;
     }
 
@@ -53,11 +90,13 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
       Map<String, String> titles = Map.copyOf(TITLES_BY_KEY);
       if (!titles.equals(deliveredTitles)) {
         deliveredTitles = titles;
-        sink.resetShard(0);
+        shards.forEach(sink::resetShard);
         titles.forEach(
             (key, title) ->
                 sink.putRecord(
-                    0,
+                    rule == null
+                        ? SHARDS_BY_KEY.getOrDefault(key, 0)
+                        : rule.computeShard(key.getBytes(UTF_8)),
                     hasher.hashKey(key.getBytes(UTF_8), 0, key.length()),
                     Positions.NONE,
                     hasher.hashString(0, title)));

@@ -1,23 +1,14 @@
 package dev.catchup.connector.kafka;
 
 import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
-import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.agent.Agent;
-import dev.catchup.config.ClusterConfig;
-import dev.catchup.config.ConfigLoader;
-import dev.catchup.monitor.Monitor;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -48,10 +39,7 @@ class KafkaPipelineTest {
   private final String topic = "topic-" + UUID.randomUUID();
 
   private KafkaProducer<String, String> producer;
-  private int httpPort;
-  private ClusterConfig config;
-  private Monitor monitor;
-  private Agent agent;
+  private TestAuditor auditor;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
@@ -71,52 +59,32 @@ class KafkaPipelineTest {
     TITLES_BY_KEY.clear();
     createTopic(List.of(0));
     producer = cluster.createProducer(Map.of());
-    httpPort = findFreePort();
     String options =
         "topic: %s, bootstrap_servers: '%s', properties: %s"
             .formatted(
                 topic,
                 cluster.getSecureServer(),
                 JsonMapper.shared().writeValueAsString(cluster.createSecureProperties()));
-    String text =
-        """
-      cluster: test
-      audit: {round_interval: 200ms}
-      monitors: [{name: monitor, http_address: "127.0.0.1:%d", raft_address: "127.0.0.1:%d"}]
-      source: {connector: kafka, options: {format: debezium, %3$s}}
-      views:
-        sink: {watermark: contiguous, max_lag: 1s, projection: {fields: {title: string}}}
-        replica: {watermark: contiguous, scrub_period: 5s}
-      agents:
-        - name: agent
-          address: "127.0.0.1:%4$d"
-          source: true
-          copies:
-            - view: sink
-              connector: memory
-              watermark_source: {connector: kafka, options: {group: %5$s, %3$s}}
-            - view: replica
-              connector: kafka-log
-              health_url: "tcp://%6$s"
-              options: {path: "%7$s", format: debezium, %3$s}
-      """
-            .formatted(
-                httpPort,
-                findFreePort(),
-                options,
-                findFreePort(),
-                topic,
-                cluster.getSecureServer(),
-                cluster.getLogDirectory(0));
-    config = ConfigLoader.load(Files.writeString(directory.resolve("a.yaml"), text));
-    monitor = Monitor.start(config, "monitor");
-    agent = Agent.start(config, "agent");
+    auditor =
+        new TestAuditor(
+            directory,
+            "{connector: kafka, options: {format: debezium, %s}}".formatted(options),
+            """
+            {sink: {watermark: contiguous, max_lag: 1s, projection: {fields: {title: string}}},
+             replica: {watermark: contiguous, scrub_period: 5s}}
+            """,
+            """
+            [{view: sink, connector: memory,
+              watermark_source: {connector: kafka, options: {group: %2$s, %1$s}}},
+             {view: replica, connector: kafka-log, health_url: "tcp://%3$s",
+              options: {path: "%4$s", format: debezium, %1$s}}]
+            """
+                .formatted(options, topic, cluster.getSecureServer(), cluster.getLogDirectory(0)));
   }
 
   @AfterEach
   void stopAuditor() throws Exception {
-    agent.close();
-    monitor.close();
+    auditor.close();
     producer.close(Duration.ZERO);
   }
 
@@ -126,11 +94,11 @@ class KafkaPipelineTest {
       writeRow(producer, key, "title");
     }
     TITLES_BY_KEY.putAll(Map.of("1", "title", "3", "title"));
-    waitForUnknown("no watermark");
+    auditor.waitForUnknown("sink", "no watermark");
     commitOffset(1);
-    assertThat(waitForVerdict("sink", "LAGGING", 0).get("findings")).isEmpty();
+    assertThat(auditor.waitForVerdict("sink", "LAGGING", 0).get("findings")).isEmpty();
     commitOffset(3);
-    waitForFinding("sink", "absent", "2");
+    auditor.waitForFinding("sink", "absent", "2");
   }
 
   @Test
@@ -140,7 +108,7 @@ class KafkaPipelineTest {
     producer.send(new ProducerRecord<>(topic, "{\"id\":1}", "{\"op\":\"d\"}")).get();
     producer.send(new ProducerRecord<>(topic, "{\"id\":1}", null)).get();
     commitOffset(3);
-    waitForFinding("sink", "unexpected", "1");
+    auditor.waitForFinding("sink", "unexpected", "1");
   }
 
   @Test
@@ -154,14 +122,14 @@ class KafkaPipelineTest {
       writeRow(transactions, "2", "uncommitted");
       TITLES_BY_KEY.put("1", "title");
       commitOffset(1);
-      waitForVerdict("sink", "CAUGHT_UP", 1);
-      waitForVerdict("replica", "CAUGHT_UP", 1);
+      auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+      auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
       transactions.abortTransaction();
     }
-    waitForVerdict("sink", "CAUGHT_UP", 3);
-    waitForVerdict("replica", "CAUGHT_UP", 3);
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 3);
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 3);
     writeRow(producer, "3", "title");
-    waitForVerdict("sink", "LAGGING", 3);
+    auditor.waitForVerdict("sink", "LAGGING", 3);
   }
 
   @Test
@@ -169,14 +137,14 @@ class KafkaPipelineTest {
     writeRow(producer, "1", "title");
     TITLES_BY_KEY.put("1", "title");
     commitOffset(5);
-    waitForUnknown("watermark_ahead_of_source");
+    auditor.waitForUnknown("sink", "watermark_ahead_of_source");
     commitOffset(1);
-    waitForVerdict("sink", "CAUGHT_UP", 0);
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
     admin.deleteConsumerGroups(List.of(topic)).all().get();
-    waitForUnknown("no watermark");
+    auditor.waitForUnknown("sink", "no watermark");
     commitOffset(1);
     admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
-    waitForUnknown("has 2 partitions, but source.shards is 1");
+    auditor.waitForUnknown("sink", "has 2 partitions, but source.shards is 1");
   }
 
   @Test
@@ -184,7 +152,7 @@ class KafkaPipelineTest {
     writeRow(producer, "1", "old");
     TITLES_BY_KEY.put("1", "old");
     commitOffset(1);
-    JsonNode oldHistoryId = waitForVerdict("sink", "CAUGHT_UP", 0).at("/source/history_id");
+    JsonNode oldHistoryId = auditor.waitForVerdict("sink", "CAUGHT_UP", 0).at("/source/history_id");
     admin.deleteTopics(List.of(topic)).all().get();
     createTopic(List.of(0));
     try (var newProducer = cluster.createProducer(Map.of())) {
@@ -193,8 +161,8 @@ class KafkaPipelineTest {
     }
     commitOffset(2);
     // The old title is no version of the new history.
-    waitForFinding("sink", "corrupt", "1");
-    assertThat(waitForVerdict("replica", "CAUGHT_UP", 1).at("/source/history_id"))
+    auditor.waitForFinding("sink", "corrupt", "1");
+    assertThat(auditor.waitForVerdict("replica", "CAUGHT_UP", 1).at("/source/history_id"))
         .isNotEqualTo(oldHistoryId);
   }
 
@@ -203,17 +171,17 @@ class KafkaPipelineTest {
     writeRow(producer, "1", "damaged title");
     TITLES_BY_KEY.put("1", "damaged title");
     commitOffset(1);
-    waitForVerdict("replica", "CAUGHT_UP", 0);
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 0);
     LogDirectory.flipBit(cluster.getFirstSegment(0, topic, 0), "damaged title");
-    waitForFinding("replica", "corrupt", "1");
-    waitForVerdict("sink", "CAUGHT_UP", 0);
+    auditor.waitForFinding("replica", "corrupt", "1");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
     writeRow(producer, "1", "newer title");
-    waitForVerdict("replica", "CAUGHT_UP", 1);
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
   @Test
   void blamesLeaderAndNotSinkForHiddenBatch() throws Exception {
-    agent.close();
+    auditor.stopAgent();
     admin.deleteTopics(List.of(topic)).all().get();
     createTopic(List.of(0, 1));
     try (var newProducer = cluster.createProducer(Map.of())) {
@@ -224,12 +192,24 @@ class KafkaPipelineTest {
     }
     commitOffset(3);
     LogDirectory.flipBit(cluster.getFirstSegment(0, topic, 0), 0, 7);
-    agent = Agent.start(config, "agent");
-    waitForStatus(
+    auditor.startAgent();
+    auditor.waitForStatus(
         "replica",
+        0,
         "MISSING",
         verdict -> verdict.at("/findings/0/kind").asString().equals("absent"));
-    assertThat(waitForVerdict("sink", "CAUGHT_UP", 2).get("findings")).isEmpty();
+    assertThat(auditor.waitForVerdict("sink", "CAUGHT_UP", 2).get("findings")).isEmpty();
+  }
+
+  @Test
+  void completesToastPlaceholderInSourceAndReplica() throws Exception {
+    writeRow(producer, "1", "large");
+    String event = "{\"op\":\"u\",\"after\":{\"title\":\"__debezium_unavailable_value\"}}";
+    producer.send(new ProducerRecord<>(topic, "{\"id\":1}", event)).get();
+    TITLES_BY_KEY.put("1", "large");
+    commitOffset(2);
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
   private void createTopic(List<Integer> replicas) throws Exception {
@@ -246,35 +226,5 @@ class KafkaPipelineTest {
   private void commitOffset(long offset) throws Exception {
     var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
     admin.alterConsumerGroupOffsets(topic, offsets).all().get();
-  }
-
-  private void waitForUnknown(String reasonText) {
-    waitForStatus("sink", "UNKNOWN", verdict -> verdict.toString().contains(reasonText));
-  }
-
-  private void waitForFinding(String view, String expectedKind, String expectedKey) {
-    JsonNode findings = waitForStatus(view, "MISSING", _ -> true).get("findings");
-    assertThat(findings).hasSize(1);
-    assertThat(findings.at("/0/kind").asString()).isEqualTo(expectedKind);
-    assertThat(findings.at("/0/first_key").asString()).isEqualTo(expectedKey);
-  }
-
-  private JsonNode waitForVerdict(String view, String status, long verifiedPosition) {
-    return waitForStatus(
-        view, status, verdict -> verdict.path("verified_position").asLong(-2) == verifiedPosition);
-  }
-
-  private JsonNode waitForStatus(String view, String status, Predicate<JsonNode> condition) {
-    URI url = URI.create("http://127.0.0.1:" + httpPort + "/api/v1/status/" + view + "/0");
-    return await()
-        .atMost(TIMEOUT)
-        .ignoreExceptions()
-        .until(
-            () -> {
-              try (InputStream body = url.toURL().openStream()) {
-                return JsonMapper.shared().readTree(body);
-              }
-            },
-            verdict -> verdict.path("status").asString().equals(status) && condition.test(verdict));
   }
 }

@@ -104,7 +104,7 @@ public final class TestAuditor implements AutoCloseable {
     monitor.close();
   }
 
-  private JsonNode fetchJson(String path) throws IOException {
+  public JsonNode fetchJson(String path) throws IOException {
     try (InputStream body =
         URI.create("http://127.0.0.1:" + httpPort + "/api/v1/" + path).toURL().openStream()) {
       return JsonMapper.shared().readTree(body);

@@ -14,6 +14,7 @@ import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardRule;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.ViewDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -28,6 +29,11 @@ public final class OpenSearchConnector implements CopyConnector {
   @Override
   public String getName() {
     return "opensearch";
+  }
+
+  @Override
+  public ShardStorage getShardStorage() {
+    return ShardStorage.SHARED;
   }
 
   @Override

@@ -25,6 +25,7 @@ const SENTENCES = {
   watermark_ahead_of_source: () => 'The copy claims a position that the source has not reached.',
   history_unavailable: () => 'The source agents lack the history that some keys need.',
   undecodable_record: () => 'A source record cannot be decoded.',
+  open_transaction: () => 'A transaction in the source has not ended.',
   unverified: () => 'No position could be verified yet.',
 };
 

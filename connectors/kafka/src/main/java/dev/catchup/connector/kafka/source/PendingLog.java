@@ -104,7 +104,12 @@ final class PendingLog {
       Change change =
           format.decodeRecord(
               Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value()));
-      sink.appendPendingEntry(partition.partition(), record.offset(), change.key);
+      byte[] document = change.omittedColumns.isEmpty() ? change.document : new byte[0];
+      sink.appendPendingEntry(
+          partition.partition(),
+          record.offset(),
+          change.key,
+          change.kind == Change.Kind.DELETE ? null : document);
     }
     if (batch.isTransactional()) {
       transactionsByProducer.merge(

@@ -1,0 +1,349 @@
+package dev.catchup.connector.kafka;
+
+import static dev.catchup.connector.kafka.InMemorySinkConnector.SHARDS_BY_KEY;
+import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.client.RecordFetcher;
+import dev.catchup.spi.ShardRule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The verdicts for a sink on compacted, trimmed, transactional and repartitioned topics. */
+class TopicVerdictTest {
+  private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
+
+  /** Several rounds more than the view's {@code gap_timeout}. */
+  private static final Duration DETECTION_TIME = Duration.ofMillis(2500);
+
+  private static TestCluster cluster;
+  private static Admin admin;
+  private static KafkaProducer<String, String> producer;
+
+  /** Also the name of the consumer group. */
+  private final String topic = "topic-" + UUID.randomUUID();
+
+  @TempDir private Path directory;
+  private TestAuditor auditor;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+    cluster = new TestCluster(clusterDirectory, 1);
+    admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+    producer = cluster.createProducer(Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    producer.close(Duration.ZERO);
+    admin.close(Duration.ZERO);
+    cluster.close();
+  }
+
+  @AfterEach
+  void stopAuditor() {
+    auditor.close();
+    TITLES_BY_KEY.clear();
+    SHARDS_BY_KEY.clear();
+  }
+
+  @Test
+  void findsDroppedWritesOfRewrittenKeyWhileCleanerHasNotRun() throws Exception {
+    createTopic(1, COMPACTED);
+    replicateRow(0, "other");
+    startAuditor("", "", "");
+    for (int version = 1; version <= 4; version++) {
+      writeRow(producer, 0, "hot", "title-" + version);
+    }
+    auditor.waitForVerdict("sink", "LAGGING", 0);
+    commitOffset(0, 3);
+    assertThat(auditor.waitForFinding("sink", "absent", "hot").get("to_position").asLong())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void findsRewrittenRowThatStoppedCopyLoses() throws Exception {
+    createTopic(1, COMPACTED);
+    replicateRow(0, "other");
+    replicateRow(0, "lost");
+    startAuditor("", "", "");
+    writeRow(producer, 0, "lost", "rewritten");
+    auditor.waitForVerdict("sink", "LAGGING", 1);
+    TITLES_BY_KEY.remove("lost");
+    assertThat(auditor.waitForFinding("sink", "absent", "lost").get("to_position").asLong())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void excusesRemovedVersionUntilWatermarkPassesItsSuccessor() throws Exception {
+    createTopic(
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    replicateRow(0, "other");
+    startAuditor("", "", "");
+    writeRow(producer, 0, "hot", "removed");
+    writeRow(producer, 0, "later", "title");
+    auditor.waitForStatus(
+        "sink", 0, "LAGGING", verdict -> verdict.at("/source/position").asLong() == 2);
+    writeRow(producer, 0, "hot", "successor");
+    try (RecordFetcher fetcher =
+        new RecordFetcher(
+            new KafkaSettings(
+                new MapOptions(
+                    Map.of("bootstrap_servers", cluster.getBootstrapServers(), "topic", topic))),
+            "test")) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                writeRow(producer, 0, UUID.randomUUID().toString(), "padding");
+                return fetcher.findRecord(0, 1) == null;
+              });
+    }
+    TITLES_BY_KEY.put("later", "title");
+    commitOffset(0, 3);
+    auditor.waitForStatus("sink", 0, "LAGGING", verdict -> verdict.get("watermark").asLong() == 2);
+    auditor.assertNoFinding("sink", DETECTION_TIME);
+    commitOffset(0, 4);
+    auditor.waitForFinding("sink", "absent", "hot");
+  }
+
+  @Test
+  void namesScopeForTrimmedTopicAndAuditsWithIt() throws Exception {
+    createTopic(1, Map.of());
+    for (String key : List.of("a", "b", "a", "b")) {
+      replicateRow(0, key);
+    }
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    startAuditor("", "", "");
+    auditor.waitForUnknown("sink", "scope: retained");
+    auditor.close();
+    startAuditor("scope: retained,", "", "");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 3);
+    TITLES_BY_KEY.remove("a");
+    auditor.waitForFinding("sink", "absent", "a");
+  }
+
+  @Test
+  void namesTransactionThatHoldsBackAcknowledgedRecord() throws Exception {
+    createTopic(1, Map.of());
+    replicateRow(0, "first");
+    replicateRow(0, "second");
+    startAuditor("", "", "");
+    try (var transactions = beginTransaction()) {
+      writeRow(transactions, 0, "second", "undecided");
+      writeRow(producer, 0, "acknowledged", "title");
+      auditor.waitForUnknown("sink", "at offset 2 of " + topic + "-0 has held back");
+      assertThat(auditor.fetchJson("explain?key=acknowledged").toString())
+          .contains("open_transaction");
+
+      // The pending write does not explain the loss of its key.
+      TITLES_BY_KEY.remove("second");
+      auditor.waitForFinding("sink", "absent", "second");
+      TITLES_BY_KEY.putAll(Map.of("second", "title", "acknowledged", "title"));
+      transactions.abortTransaction();
+    }
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 4);
+  }
+
+  @Test
+  void blamesUncommittedReadOnlyAfterAbort() throws Exception {
+    createTopic(1, Map.of());
+    for (String key : List.of("updated", "deleted", "other")) {
+      replicateRow(0, key);
+    }
+    startAuditor("", "", "");
+    try (var transactions = beginTransaction()) {
+      applyRow(transactions, 0, "inserted", "uncommitted");
+      applyRow(transactions, 0, "updated", "uncommitted");
+      applyRow(transactions, 0, "deleted", null);
+      auditor.waitForUnknown("sink", "holds an uncommitted write");
+      auditor.assertNoFinding("sink", DETECTION_TIME);
+      transactions.commitTransaction();
+      auditor.waitForVerdict("sink", "CAUGHT_UP", 6);
+
+      transactions.beginTransaction();
+      applyRow(transactions, 0, "aborted", "uncommitted");
+      auditor.waitForUnknown("sink", "open_transaction");
+      auditor.assertNoFinding("sink", Duration.ZERO);
+      transactions.abortTransaction();
+    }
+    auditor.waitForFinding("sink", "unexpected", "aborted");
+  }
+
+  /** The sink either derives each row's shard from its key, or stores it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"partition_count: 2", ""})
+  void namesKeyThatAddedPartitionHasMoved(String copyOptions) throws Exception {
+    ShardRule rule = new InMemorySinkConnector.Partitioner(2);
+    List<String> keys = List.of("a", "b", "c", "d", "e", "f");
+    List<String> movedKeys =
+        keys.stream().filter(key -> rule.computeShard(key.getBytes(UTF_8)) == 1).toList();
+    createTopic(1, Map.of());
+    for (String key : keys) {
+      replicateRow(0, key);
+    }
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    for (String key : keys) {
+      applyRow(producer, rule.computeShard(key.getBytes(UTF_8)), key, "rewritten");
+    }
+    startAuditor("shards: 2,", "", copyOptions);
+    auditor.waitForUnknown("sink", "in shard 0, but the");
+    Thread.sleep(DETECTION_TIME);
+
+    for (String key : movedKeys) {
+      commitOffset(0, writeRow(producer, 0, key, null) + 1);
+    }
+    auditor.waitForStatus("sink", 0, "CAUGHT_UP", _ -> true);
+    auditor.waitForStatus("sink", 1, "CAUGHT_UP", _ -> true);
+    auditor.assertNoFinding("sink", Duration.ZERO);
+    TITLES_BY_KEY.remove(
+        keys.stream().filter(key -> !movedKeys.contains(key)).findFirst().orElseThrow());
+    auditor.waitForStatus("sink", 0, "MISSING", _ -> true);
+    auditor.waitForStatus("sink", 1, "CAUGHT_UP", _ -> true);
+  }
+
+  @Test
+  void tellsLagFromSkippedTruncationInAnotherPartition() throws Exception {
+    createTopic(2, Map.of());
+    replicateRow(0, "truncated");
+    startAuditor("shards: 2,", "format: debezium,", "");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
+    auditor.waitForStatus("sink", 1, "CAUGHT_UP", _ -> true);
+    producer
+        .send(new ProducerRecord<>(topic, 1, null, "{\"op\":\"t\",\"source\":{\"lsn\":20}}"))
+        .get();
+    auditor.waitForVerdict("sink", "LAGGING", 0);
+    auditor.assertNoFinding("sink", DETECTION_TIME);
+    TITLES_BY_KEY.clear();
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+
+    // This record has the position that the truncation took.
+    commitOffset(0, writeRow(producer, 0, "skipped", "title") + 1);
+    auditor.waitForFinding("sink", "absent", "skipped");
+  }
+
+  @Test
+  void auditsAvroTopicAndNamesOnlyItsUndecodableRecord() throws Exception {
+    createTopic(1, Map.of());
+    Schema row =
+        new Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "Value", "fields": [{"name": "title",
+                  "type": ["null", {"type": "int", "connect.name": "io.debezium.time.Date"}]}]}""");
+    Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getBootstrapServers());
+    try (TestRegistry registry = new TestRegistry();
+        var binary =
+            new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      byte[] value =
+          registry.encodeDatum(row, new GenericRecordBuilder(row).set("title", 1).build());
+      for (String key : List.of("intact", "damaged")) {
+        binary
+            .send(
+                new ProducerRecord<>(
+                    topic, registry.encodeDatum(Schema.create(Schema.Type.STRING), key), value))
+            .get();
+        TITLES_BY_KEY.put(key, "1970-01-02");
+      }
+      commitOffset(0, 2);
+      startAuditor(
+          "", "format: connect, schema_registry_url: '%s',".formatted(registry.getUrl()), "");
+      auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+      binary
+          .send(new ProducerRecord<>(topic, "odd".getBytes(UTF_8), Arrays.copyOf(value, 5)))
+          .get();
+      commitOffset(0, 3);
+      auditor.waitForUnknown(
+          "sink", "key 'odd' at position 2 cannot be checked: the record does not fit");
+      TITLES_BY_KEY.put("damaged", "1970-01-03");
+      auditor.waitForFinding("sink", "corrupt", "damaged");
+    }
+  }
+
+  private void createTopic(int partitionCount, Map<String, String> config) throws Exception {
+    admin
+        .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(config)))
+        .all()
+        .get();
+  }
+
+  private void startAuditor(String sourceKeys, String sourceOptions, String copyOptions)
+      throws IOException {
+    String options =
+        "topic: %s, bootstrap_servers: '%s'".formatted(topic, cluster.getBootstrapServers());
+    auditor =
+        new TestAuditor(
+            directory,
+            "{connector: kafka, %s options: {%s %s}}".formatted(sourceKeys, sourceOptions, options),
+            "{sink: {max_lag: 500ms, gap_timeout: 1s, projection: {fields: {title: string}}}}",
+            "[{view: sink, connector: memory, options: {%s}, watermark_source: {connector: kafka, options: {group: %s, %s}}}]"
+                .formatted(copyOptions, topic, options));
+  }
+
+  private KafkaProducer<String, String> beginTransaction() {
+    var transactions = cluster.createProducer(Map.of("transactional.id", topic));
+    transactions.initTransactions();
+    transactions.beginTransaction();
+    return transactions;
+  }
+
+  private long writeRow(
+      KafkaProducer<String, String> writer, int partition, String key, String title)
+      throws Exception {
+    String document = title == null ? null : LogDirectory.createDocument(title);
+    return writer.send(new ProducerRecord<>(topic, partition, key, document)).get().offset();
+  }
+
+  private void replicateRow(int partition, String key) throws Exception {
+    applyRow(producer, partition, key, "title");
+  }
+
+  /** Writes a row, applies it to the sink, and commits its offset. A null title deletes it. */
+  private void applyRow(
+      KafkaProducer<String, String> writer, int partition, String key, String title)
+      throws Exception {
+    long offset = writeRow(writer, partition, key, title);
+    SHARDS_BY_KEY.put(key, partition);
+    TITLES_BY_KEY.compute(key, (_, _) -> title);
+    commitOffset(partition, offset + 1);
+  }
+
+  private void commitOffset(int partition, long offset) throws Exception {
+    admin
+        .alterConsumerGroupOffsets(
+            topic, Map.of(new TopicPartition(topic, partition), new OffsetAndMetadata(offset)))
+        .all()
+        .get();
+  }
+}
