@@ -35,7 +35,7 @@ public final class InMemorySource implements Source {
     return appendEntry(shard, key, document, System.currentTimeMillis());
   }
 
-  long appendEntry(int shard, String key, String document, long timeMillis) {
+  public long appendEntry(int shard, String key, String document, long timeMillis) {
     getLog(shard).add(new Entry(key, document, timeMillis));
     return getLog(shard).size() - 1L;
   }

@@ -12,27 +12,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** What an operator sees in a browser, with real agents. */
+@Execution(ExecutionMode.CONCURRENT)
 class WebUiScreensTest extends ClusterTestBase {
-  private static Browser browser;
-
-  @BeforeAll
-  static void startBrowser() {
-    browser = new Browser();
-  }
-
-  @AfterAll
-  static void stopBrowser() {
-    browser.close();
-  }
+  @AutoClose private final Browser browser = new Browser();
 
   @Test
   void keepsNotesDraftsFocusAndSelectionAndFitsEveryScreen() throws Exception {
@@ -133,13 +125,14 @@ class WebUiScreensTest extends ClusterTestBase {
     browser.clickText("1 monitor or agent has a problem");
     browser.waitForText(
         "main", "3 shards are down to 1 of 2 source agents", "source-0 source agent DOWN");
-    cluster.stopNodes("source-1", "replica");
+    cluster.stopNodes("source-1");
     browser.clickText("Findings");
     browser.clickText("Export");
     browser.waitForText("#activities", "Recheck of f-1", "Incomplete, so it was not saved");
     browser.saveScreenshot("activities");
     assertThat(downloads).isEmptyDirectory();
 
+    cluster.stopNodes("replica");
     browser.clickText("By view");
     browser.waitForText("[data-status=MISSING]", "1 with open findings 1 now UNKNOWN");
     browser.saveScreenshot("unknown-with-findings");
@@ -154,30 +147,34 @@ class WebUiScreensTest extends ClusterTestBase {
 
   @Test
   void keepsTheOnsetOfALagThatShrinks() throws Exception {
-    startAndOpenPage("#/incidents");
-    browser.waitForText("main", "Every view-shard has caught up");
-    int entryCount = 40;
-    for (int index = 0; index < entryCount; index++) {
-      cluster.listing.putRecord(
-          0, "key-" + index, DOCUMENT, cluster.source.appendEntry(0, "key-" + index, DOCUMENT));
-      cluster.listing.setWatermark(0, index + 1);
-      Thread.sleep(400);
+    // A further shard has one entry for each of the last 1,000 seconds, none of them in the
+    // replica.
+    int shard = cluster.shardCount++;
+    long firstMillis = System.currentTimeMillis() - 1_000_000;
+    for (int position = 0; position < 1_000; position++) {
+      cluster.source.appendEntry(
+          shard, "key-" + position, DOCUMENT, firstMillis + 1_000L * position);
+      cluster.listing.putRecord(shard, "key-" + position, DOCUMENT, position);
     }
+    cluster.listing.setWatermark(shard, 999);
+    cluster.replica.setWatermark(shard, -1);
+    startAndOpenPage("#/incidents?status=LAGGING");
     browser.waitForText("main", "1 view-shard behind the source");
     String onset = browser.getText("time");
-    browser.clickText("replica 0");
+    browser.clickText("replica " + shard);
 
-    // The applier takes 250 ms for each 400 ms of the backlog, while the source goes on.
-    for (int index = 0; !browser.getText("#verdict").contains("The lag is shrinking"); index++) {
-      assertThat(index).as("entries applied without a shrinking lag").isLessThan(150);
-      String newKey = "key-" + (entryCount + index);
-      cluster.listing.putRecord(
-          0, newKey, DOCUMENT, cluster.source.appendEntry(0, newKey, DOCUMENT));
-      cluster.listing.setWatermark(0, entryCount + index + 1);
-      cluster.replica.putRecord(0, "key-" + index, DOCUMENT, index + 1);
-      cluster.replica.setWatermark(0, index + 1);
-      Thread.sleep(250);
-    }
+    long startNanos = System.nanoTime();
+    AtomicInteger appliedCount = new AtomicInteger();
+    waitUntilAsserted(
+        () -> {
+          while (appliedCount.get()
+              < Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 200) {
+            int position = appliedCount.getAndIncrement();
+            cluster.replica.putRecord(shard, "key-" + position, DOCUMENT, position);
+            cluster.replica.setWatermark(shard, position);
+          }
+          assertThat(browser.getText("#verdict")).contains("The lag is shrinking");
+        });
     browser.saveScreenshot("shrinking-lag");
     browser.clickText("Incidents");
     browser.waitForText("time", onset);
@@ -217,11 +214,11 @@ class WebUiScreensTest extends ClusterTestBase {
     browser.openPage(cluster.getUrl(0) + "/ui/" + fragment);
   }
 
-  private static void searchRecord(String text) {
+  private void searchRecord(String text) {
     browser.findElement("[name=query]").sendKeys(Keys.chord(Keys.CONTROL, "a"), text, Keys.ENTER);
   }
 
-  private static void submitNote(String text, String expectedMessage) {
+  private void submitNote(String text, String expectedMessage) {
     browser.findElement("[name=note]").sendKeys(Keys.chord(Keys.CONTROL, "a"), text);
     browser.clickText("Acknowledge");
     browser.waitForText(".note-form", expectedMessage);

@@ -1,7 +1,7 @@
 // The drawings stretch with the screen. Their labels are ordinary text, and so keep their size.
 
 import {html, nothing, svg} from '../lit/lit-html.js';
-import {formatNumber, formatSeconds} from './format.js';
+import {formatNumber, formatPosition, formatSeconds} from './format.js';
 
 const SAMPLE_COUNT = 60;
 const MIN_RANGE_PERCENT = 0.5;
@@ -22,11 +22,11 @@ export function renderPositionBar(verdict, isCurrent) {
     const percent = getPercent(position);
     return position === null ? nothing : svg`
       <line class="marker" x1="${percent}%" x2="${percent}%" y1=${fromY} y2=${textY - 4}></line>
-      <text x="${percent}%" dx=${percent > 50 ? -5 : 5} y=${textY} text-anchor=${percent > 50 ? 'end' : 'start'}>${name} ${formatNumber(position)}</text>`;
+      <text x="${percent}%" dx=${percent > 50 ? -5 : 5} y=${textY} text-anchor=${percent > 50 ? 'end' : 'start'}>${name} ${formatPosition(position)}</text>`;
   };
   return html`
     <svg height="88" role="img" aria-label="Log positions">
-      ${verified === null ? nothing : renderRange(isCurrent ? 'verified' : 'last-verified', first, verified)}
+      ${verified === null || verified < 0 ? nothing : renderRange(isCurrent ? 'verified' : 'last-verified', first, verified)}
       ${renderRange('track', first, head)}
       ${verdict.findings.map((gap) => renderRange('finding', gap.from_position - 1, gap.to_position))}
       ${[...verdict.unconfirmed_gaps, ...verdict.overdue_records].map((gap) => renderRange('gap', gap.from_position - 1, gap.to_position))}

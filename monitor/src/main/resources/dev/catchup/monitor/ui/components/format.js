@@ -2,6 +2,11 @@ export function formatNumber(value) {
   return value?.toLocaleString('en-US') ?? 'unknown';
 }
 
+/** Position -1 lies before the first entry of the log. */
+export function formatPosition(position) {
+  return position === -1 ? 'none' : formatNumber(position);
+}
+
 export function formatCount(count, noun, pluralNoun = `${noun}s`) {
   return `${formatNumber(count)} ${count === 1 ? noun : pluralNoun}`;
 }

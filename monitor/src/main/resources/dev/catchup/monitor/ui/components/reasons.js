@@ -30,7 +30,8 @@ const SENTENCES = {
 };
 
 /** The detail of these is the remedy or names the keys, so it is never folded away. */
-const EXPLAINED_REASONS = ['configuration_mismatch', 'disk_full', 'paused', 'scrub_overdue', 'undecodable_record'];
+const EXPLAINED_REASONS = [
+  'configuration_mismatch', 'disk_full', 'history_unavailable', 'paused', 'record_overdue', 'scrub_overdue', 'undecodable_record'];
 
 export const REASONS = Object.keys(SENTENCES);
 

@@ -3,7 +3,7 @@ import {exportKeys} from '../components/activities.js';
 import {renderLagChart, renderPositionBar} from '../components/charts.js';
 import {PAGE_SIZE, renderFigures, renderFindingLink, renderHostLink, renderKeyLink, renderPager, renderStatus, renderTable} from '../components/elements.js';
 import {renderFindingsTable} from '../components/findings-table.js';
-import {formatCount, formatNumber, formatRange, formatSeconds} from '../components/format.js';
+import {formatCount, formatNumber, formatPosition, formatRange, formatSeconds} from '../components/format.js';
 import {describeReason, renderReasonDetail} from '../components/reasons.js';
 import {html, nothing} from '../lit/lit-html.js';
 
@@ -52,7 +52,7 @@ function describeVerdict(verdict) {
   const recordCount = verdict.findings.reduce((sum, finding) => sum + finding.record_count, 0);
   switch (verdict.status) {
     case 'CAUGHT_UP':
-      return `Every record is correct through position ${formatNumber(verdict.verified_position)}.`;
+      return verdict.source.position < 0 ? 'The source and the copy are both empty.' : `Every record is correct through position ${formatNumber(verdict.verified_position)}.`;
     case 'LAGGING':
       return `Behind by ${formatSeconds(verdict.lag_seconds)}; nothing is lost. ${describeTrend(verdict)}`;
     case 'MISSING':
@@ -81,9 +81,9 @@ function listFigures(verdict) {
     ...(hasGaps
       ? {'Oldest gap': verdict.lag_seconds === null ? 'unknown' : `${formatSeconds(verdict.lag_seconds)} old`}
       : {'Entries behind': formatNumber(verdict.lag_entries)}),
-    'Verified to': formatNumber(verdict.verified_position),
-    'Watermark': formatNumber(verdict.watermark),
-    'Source head': formatNumber(verdict.source?.position),
+    'Verified to': formatPosition(verdict.verified_position),
+    'Watermark': formatPosition(verdict.watermark),
+    'Source head': formatPosition(verdict.source?.position),
     'Evidence age': formatSeconds(verdict.age_seconds),
     'Storage check age': formatSeconds(verdict.storage_checked_age_seconds),
   };

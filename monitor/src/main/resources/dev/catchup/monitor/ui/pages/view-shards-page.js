@@ -1,7 +1,7 @@
 import {getJson} from '../api.js';
 import {PAGE_SIZE, renderHostLink, renderPager, renderStatus, renderTable, renderViewShardLink} from '../components/elements.js';
 import {HOST_FILTER, REASON_FILTER, SHARD_FILTER, STATUS_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
-import {formatCount, formatNumber, formatSeconds} from '../components/format.js';
+import {formatCount, formatPosition, formatSeconds} from '../components/format.js';
 import {describeReason} from '../components/reasons.js';
 import {html, nothing} from '../lit/lit-html.js';
 import {formatUrl} from '../route.js';
@@ -27,7 +27,7 @@ export const viewShardsPage = {
           ['Status', (verdict) => renderStatus(verdict.status, isOutdated)],
           ['Host', (verdict) => renderHostLink(verdict.host)],
           ['Applier lag', (verdict) => renderFigure(verdict, formatSeconds(verdict.applier_lag_seconds))],
-          ['Verified to', (verdict) => renderFigure(verdict, formatNumber(verdict.verified_position))],
+          ['Verified to', (verdict) => renderFigure(verdict, formatPosition(verdict.verified_position))],
           ['Problem', renderProblem, 'text'],
         ], verdicts, (verdict) => `${verdict.view}/${verdict.shard}`) : nothing}
       </section>`;
