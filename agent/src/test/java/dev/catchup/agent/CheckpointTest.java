@@ -108,7 +108,7 @@ class CheckpointTest {
   @Test
   void continuesFromOldPeriodicCheckpoint() throws IOException {
     cluster.startAgents();
-    int fileCount = SOURCE_AGENTS.size() * AgentGroup.SHARD_COUNT + 1;
+    int fileCount = SOURCE_AGENTS.size() * AgentGroup.SHARD_COUNT + 2;
     await().atMost(Duration.ofMinutes(1)).until(() -> listCheckpoints().size() == fileCount);
     Map<Path, byte[]> oldFiles = new HashMap<>();
     for (Path file : listCheckpoints()) {

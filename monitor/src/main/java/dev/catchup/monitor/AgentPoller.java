@@ -35,6 +35,8 @@ final class AgentPoller implements AutoCloseable {
   private final ReachedAgents reachedAgents;
   private final Runnable onPendingChanges;
   private final ManagedChannel channel;
+  private final FindingWatch watch;
+  private volatile Duration lastTimeout = Duration.ZERO;
   private final AtomicBoolean isCallPending = new AtomicBoolean();
   private final AtomicBoolean isFailing = new AtomicBoolean();
 
@@ -55,6 +57,7 @@ final class AgentPoller implements AutoCloseable {
     this.reachedAgents = reachedAgents;
     this.onPendingChanges = onPendingChanges;
     this.channel = transport.openChannel(agentName, address.host(), address.port());
+    watch = new FindingWatch(channel, () -> pollAgent(lastTimeout));
   }
 
   Address getAddress() {
@@ -63,6 +66,7 @@ final class AgentPoller implements AutoCloseable {
 
   /** Starts a call, unless one is in flight. Never throws, which would cancel the schedule. */
   void pollAgent(Duration timeout) {
+    lastTimeout = timeout;
     if (!isCallPending.compareAndSet(false, true)) {
       return;
     }
@@ -117,6 +121,7 @@ final class AgentPoller implements AutoCloseable {
       state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
       cursor = OptionalLong.of(response.getCursor());
       reachedAgents.recordCall(agentName, true);
+      watch.startCall();
       if (state.read(MonitorState::hasPendingChanges)) {
         onPendingChanges.run();
       }

@@ -80,9 +80,9 @@ class MonitorClusterTest extends ClusterFixture {
 
   @Test
   void returnsItsBackupsToAnAgentThatWasDown() throws Exception {
-    JsonNode findings = openFinding(0, 2);
+    openFinding(0, 2);
     cluster.getAgent().close();
-    assertUnprovenFindings(0, 2, findings);
+    waitForStatus(0, 2, "UNKNOWN");
 
     cluster.getAgent().start();
     waitForStatus(0, 2, "MISSING");

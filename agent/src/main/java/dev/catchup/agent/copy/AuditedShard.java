@@ -56,6 +56,7 @@ public final class AuditedShard {
   private boolean isClosed;
   private boolean isInRound;
   private boolean isFlooded;
+  private boolean needsSecondRead;
   private long nextRoundNanos;
 
   /** Creates a shard; all shards of a store share {@code hasViewMatched}. */
@@ -153,11 +154,17 @@ public final class AuditedShard {
     sourceAgents = agents;
   }
 
+  /** Returns whether an early round would confirm a gap. A flood waits for its regular one. */
+  synchronized boolean needsSecondRead() {
+    return needsSecondRead && !isFlooded;
+  }
+
   /** Opens a round unless one is open. Must be called between two reads of the store. */
   public synchronized Optional<Round> openRound(ReadTime readTime) {
     if (readProblem != null) {
       outcome.recordFailure(readProblem);
       readProblem = null;
+      needsSecondRead = false;
       return Optional.empty();
     }
     if (sourceAgents.isEmpty()) {
@@ -172,6 +179,7 @@ public final class AuditedShard {
         outcome.callTable(
             table -> session.takeSnapshot(table, readTime.startNanos(), environment.readNanos()));
     isInRound = true;
+    needsSecondRead = false;
     return Optional.of(
         new Round(
             this, sourceAgents.get(sourceAgentIndex % sourceAgents.size()), snapshot, isFlooded));
@@ -194,6 +202,7 @@ public final class AuditedShard {
               : session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
       result.ifPresent(present -> outcome.recordResult(present, readTime, sourceAgent));
       hasViewMatched.compareAndSet(false, table.hasMatched());
+      needsSecondRead = table.needsSecondRead();
       isFlooded = table.getKeyCount() > FLOOD_GAP_COUNT;
       boolean hasFinding =
           result.stream()

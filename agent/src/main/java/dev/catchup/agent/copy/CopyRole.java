@@ -20,6 +20,7 @@ public final class CopyRole {
   private final RateLimiter scrubLimiter =
       RateLimiter.create(AgentConfig.DEFAULT_SCRUB_MAX_BYTES_PER_SECOND);
   private final GapLimits limits = GapLimits.createForMemory(Runtime.getRuntime().maxMemory() / 4);
+  private final FindingSignal findingSignal = new FindingSignal();
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
   private volatile List<StoreAuditor> auditors = List.of();
@@ -56,6 +57,7 @@ public final class CopyRole {
                 checkpoints,
                 new StoreControl(copy.view(), throttles),
                 limits,
+                findingSignal,
                 auditor);
         auditor.start();
       }
@@ -70,6 +72,10 @@ public final class CopyRole {
     auditors = List.of();
     stopped.parallelStream().forEach(StoreAuditor::shutDown);
     client.closeChannels();
+  }
+
+  FindingSignal getFindingSignal() {
+    return findingSignal;
   }
 
   List<ViewShardReport> createReports(OptionalLong sinceNanos) {

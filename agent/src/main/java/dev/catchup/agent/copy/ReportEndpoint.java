@@ -1,5 +1,7 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.protocol.v1.FindingChanges;
+import java.time.Duration;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
@@ -16,6 +18,8 @@ import java.util.OptionalLong;
 
 /** Serves the reports that monitors collect. */
 public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBase {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
   private final String agentName;
   private final CopyRole role;
 
@@ -27,6 +31,16 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
   @Override
   public void collectReports(CollectRequest request, StreamObserver<CollectResponse> observer) {
     UnaryCalls.completeCall(observer, () -> collectReports(request));
+  }
+
+  @Override
+  public void waitForFindingChange(FindingChanges known, StreamObserver<FindingChanges> observer) {
+    UnaryCalls.completeCall(
+        observer,
+        () ->
+            FindingChanges.newBuilder()
+                .setCount(role.getFindingSignal().waitForChange(known.getCount(), WAIT_TIMEOUT))
+                .build());
   }
 
   private CollectResponse collectReports(CollectRequest request) throws StatusException {

@@ -1,5 +1,8 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.core.report.GapGroup;
+import java.util.stream.Collectors;
+import java.util.List;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
@@ -35,11 +38,13 @@ public final class ShardOutcome {
   private final String view;
   private final int shard;
   private final TableKeeper keeper;
+  private final Runnable onFindingChange;
   private final Environment environment;
   private @Nullable Latest latest;
   private @Nullable Failure failure;
 
-  public ShardOutcome(String view, int shard, TableKeeper keeper, Environment environment) {
+  public ShardOutcome(String view, int shard, TableKeeper keeper, Runnable onFindingChange, Environment environment) {
+    this.onFindingChange = onFindingChange;
     this.environment = environment;
     this.keeper = keeper;
     this.view = view;
@@ -62,10 +67,14 @@ public final class ShardOutcome {
   synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
     long nowNanos = environment.readNanos();
     keeper.recordResult(nowNanos);
+    boolean hasChanged = !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result()));
     latest =
         new Latest(
             result, readTime, sourceAgent, nowNanos, keeper.getBackup(), keeper.getBackupNanos());
     failure = null;
+    if (hasChanged) {
+      onFindingChange.run();
+    }
   }
 
   synchronized void recordFailure(Problem problem) {
@@ -143,6 +152,15 @@ public final class ShardOutcome {
               latest.backup(),
               latest.backupNanos());
     }
+  }
+
+  private static Map<Long, Long> listGroupSizes(AuditResult result) {
+    List<GapGroup> groups = result.gaps().groups();
+    return groups.isEmpty()
+        ? Map.of()
+        : groups.stream()
+            .filter(GapGroup::isConfirmed)
+            .collect(Collectors.toMap(GapGroup::id, GapGroup::recordCount));
   }
 
   private long computeAgeMillis(long nanos) {

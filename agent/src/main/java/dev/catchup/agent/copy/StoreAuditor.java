@@ -76,7 +76,7 @@ final class StoreAuditor implements AutoCloseable {
   private final ReorderingGuard reorderingGuard = new ReorderingGuard();
   private final @Nullable LivenessProbe probe;
   private final PeriodicThread thread;
-  private volatile Duration roundInterval = Duration.ZERO;
+  private final RoundSchedule roundSchedule = new RoundSchedule();
   private volatile @Nullable Failure readFailure;
   private volatile boolean needsFinalCheckpoint;
 
@@ -92,6 +92,7 @@ final class StoreAuditor implements AutoCloseable {
       CheckpointDirectory checkpointDirectory,
       StoreControl control,
       GapLimits limits,
+      FindingSignal signal,
       @Nullable StoreAuditor predecessor) {
     this.control = control;
     this.client = client;
@@ -105,7 +106,7 @@ final class StoreAuditor implements AutoCloseable {
           number,
           new AuditedShard(
               number,
-              outcome == null ? createOutcome(number, limits) : outcome,
+              outcome == null ? createOutcome(number, limits, signal) : outcome,
               view.projection().ttl() != null,
               createPolicy(cluster, view),
               hasViewMatched,
@@ -168,7 +169,8 @@ final class StoreAuditor implements AutoCloseable {
 
   /** Adopts the settings that need no rescan of the store. */
   void applySettings(ClusterConfig cluster) {
-    roundInterval = cluster.audit().roundInterval();
+    Duration roundInterval = cluster.audit().roundInterval();
+    roundSchedule.setInterval(roundInterval);
     ViewConfig view = getView(cluster, identity.view());
     scrubSchedule.setPeriod(view.scrubPeriod());
     reorderingGuard.applySettings(view, roundInterval);
@@ -226,12 +228,13 @@ final class StoreAuditor implements AutoCloseable {
     scrubSchedule.setPaused(control.isPaused());
     // The files of a dead server prove nothing, and may be in the middle of a restore.
     if (probe != null && probe.getFailure() != null) {
-      return roundInterval.dividedBy(4);
+      return roundSchedule.getInterval().dividedBy(4);
     }
     control.runLookup(reader);
     if (!control.tryStartRead()) {
-      return roundInterval;
+      return roundSchedule.getInterval();
     }
+    boolean isSecondRead = roundSchedule.beginStep();
     try {
       long startNanos = System.nanoTime();
       ReadTime readTime = reader.readChanges();
@@ -246,7 +249,7 @@ final class StoreAuditor implements AutoCloseable {
       }
       reorderingGuard.recordWindow(reader.getReorderingWindow());
       if (reorderingGuard.getFailure() == null) {
-        runRounds(readTime);
+        runRounds(readTime, isSecondRead);
       }
       nameKeys();
       reader.writeCheckpoint(false);
@@ -257,20 +260,21 @@ final class StoreAuditor implements AutoCloseable {
     } catch (RuntimeException e) {
       failStore(Reason.INTERNAL_ERROR, e.toString(), e);
     }
-    return roundInterval;
+    return roundSchedule.endStep(
+        readFailure == null && shards.values().stream().anyMatch(AuditedShard::needsSecondRead));
   }
 
-  private void runRounds(ReadTime readTime) throws InterruptedException {
+  private void runRounds(ReadTime readTime, boolean isSecondRead) throws InterruptedException {
     if (readTime.storageCheckedNanos().isEmpty()) {
       shards.values().forEach(AuditedShard::skipRoundIfRestored);
     }
     long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
-        shards.values().stream().flatMap(shard -> shard.openRound(readTime).stream()).toList();
+        shards.values().stream().filter(shard -> !isSecondRead || shard.needsSecondRead()).flatMap(shard -> shard.openRound(readTime).stream()).toList();
     List<Thread> awaitedThreads = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     AuditRequest header =
-        requestHeader.toBuilder().setSchemaFingerprint(reader.computeSchemaFingerprint()).build();
+        requestHeader.toBuilder().setSchemaFingerprint(reader.computeSchemaFingerprint()).setIsSecondRead(isSecondRead).build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
       Thread batchThread =
           Thread.startVirtualThread(() -> runBatch(batch, header, readTime, deadlineNanos));
@@ -349,10 +353,10 @@ final class StoreAuditor implements AutoCloseable {
     }
   }
 
-  private ShardOutcome createOutcome(int shard, GapLimits limits) {
+  private ShardOutcome createOutcome(int shard, GapLimits limits, FindingSignal signal) {
     long storeId = Hashing.sha256().hashString(identity.toString(), UTF_8).asLong();
     TableKeeper keeper = new TableKeeper(storeId, limits, Environment.SYSTEM::generateId);
-    return new ShardOutcome(identity.view(), shard, keeper, Environment.SYSTEM);
+    return new ShardOutcome(identity.view(), shard, keeper, signal::signalChange, Environment.SYSTEM);
   }
 
   private static GapPolicy createPolicy(ClusterConfig cluster, ViewConfig view) {

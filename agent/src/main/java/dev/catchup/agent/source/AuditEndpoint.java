@@ -44,6 +44,10 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     AuditResponse.Builder response = AuditResponse.newBuilder();
     try {
       ProtocolVersion.checkVersion(request.getProtocolVersion());
+      SourceReplica replica = role.findReplica();
+      if (replica != null && request.getIsSecondRead()) {
+        replica.requestRead();
+      }
       for (CopyMessageProto message : request.getMessagesList()) {
         if (Context.current().isCancelled()) {
           return;

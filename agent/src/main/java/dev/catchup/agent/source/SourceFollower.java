@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import java.util.concurrent.TimeUnit;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -45,6 +46,7 @@ final class SourceFollower implements AutoCloseable {
   private Iterator<FollowedShard> unconvertedShards = Collections.emptyIterator();
   private @Nullable SourceReader reader;
   private @Nullable Problem lastFailure;
+  private long lastReadNanos;
 
   SourceFollower(
       String name,
@@ -62,6 +64,7 @@ final class SourceFollower implements AutoCloseable {
     this.recovery = recovery;
     sink = new EntryIngester(shards, layout.get(), recovery);
     this.readInterval = readInterval;
+    lastReadNanos = System.nanoTime() - readInterval.toNanos();
     thread = new PeriodicThread(name, this::readEntries, this::closeReader);
   }
 
@@ -76,13 +79,26 @@ final class SourceFollower implements AutoCloseable {
     sink.close();
   }
 
-  private Duration readEntries() {
+  /** Starts the next read early. Reads stay half an interval apart, which spares the store. */
+  void requestRead() {
+    thread.wakeUp();
+  }
+
+  private Duration readEntries() throws InterruptedException {
+    long stepNanos = System.nanoTime();
+    TimeUnit.NANOSECONDS.sleep(lastReadNanos + readInterval.toNanos() / 2 - stepNanos);
+    lastReadNanos = System.nanoTime();
+    readShards();
+    return readInterval.plusNanos(lastReadNanos - stepNanos);
+  }
+
+  private void readShards() {
     adoptLayout();
     if (isPaused.getAsBoolean()) {
       Problem problem =
           new Problem(Reason.PAUSED, "every view is paused, so it does not read the source");
       shards.values().forEach(shard -> shard.markUnavailable(problem));
-      return readInterval;
+      return;
     }
     try {
       if (reader == null) {
@@ -106,7 +122,6 @@ final class SourceFollower implements AutoCloseable {
       failShards(new Problem(Reason.INTERNAL_ERROR, "reading the source failed: " + e), e);
       closeReader();
     }
-    return readInterval;
   }
 
   /**

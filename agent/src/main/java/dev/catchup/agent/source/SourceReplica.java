@@ -182,6 +182,10 @@ final class SourceReplica implements AutoCloseable {
         .map(followed -> followed.findFailure().orElseGet(() -> builder.describeBuild(shard)));
   }
 
+  void requestRead() {
+    follower.requestRead();
+  }
+
   @Nullable FollowedShard findShard(int shard) {
     return shards.get(shard);
   }

@@ -17,7 +17,7 @@ final class TestShards {
         new TableKeeper(1, GapLimits.createForMemory(1 << 20), Environment.SYSTEM::generateId);
     return new AuditedShard(
         number,
-        new ShardOutcome("view", number, keeper, Environment.SYSTEM),
+        new ShardOutcome("view", number, keeper, () -> {}, Environment.SYSTEM),
         false,
         new GapPolicy(false, false, Duration.ofSeconds(45), Duration.ofSeconds(1)),
         new AtomicBoolean(),

@@ -155,6 +155,15 @@ record GapRule(
     return claim != WatermarkClaim.NONE || (!gap.isOlderVersion() && (!isAbsent || wasHeld));
   }
 
+  /** Returns whether only a second read is missing before {@code gap} can be confirmed. */
+  boolean needsSecondRead(Gap gap, KeyState state, KeyFacts facts) {
+    return gap.stage() == Stage.OPEN
+        && state.type() == KeyState.Type.INCORRECT
+        && mayConfirm
+        && isClaimed(gap, facts)
+        && cannotBeInFlight(state, facts);
+  }
+
   private boolean cannotBeInFlight(KeyState state, KeyFacts facts) {
     return !state.hasTrait(LATER_WRITE)
         && !mayBeReplay(state, facts)

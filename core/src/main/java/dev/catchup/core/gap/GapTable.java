@@ -50,6 +50,7 @@ public final class GapTable {
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
   private boolean isSettled;
+  private boolean needsSecondRead;
   private long transientGapCount;
   private long confirmationCount;
   private long changeCount;
@@ -88,6 +89,11 @@ public final class GapTable {
   /** Returns a number that rises whenever a key joins a group. */
   long getConfirmationCount() {
     return confirmationCount;
+  }
+
+  /** Returns whether the next round would confirm a gap, however soon it follows. */
+  public boolean needsSecondRead() {
+    return needsSecondRead;
   }
 
   public boolean hasMatched() {
@@ -200,6 +206,7 @@ public final class GapTable {
     names.addNames(keys.names());
     TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
     rows.forEachRow(scan::addRow);
+    needsSecondRead = scan.needsSecondRead();
     return scan.createResult(
         new Round(id, ++roundNumber), evaluation, summarizeGaps(scan, evaluation, rule));
   }

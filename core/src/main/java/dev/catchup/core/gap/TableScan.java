@@ -27,6 +27,7 @@ final class TableScan {
   private long accountedPosition;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
+  private boolean needsSecondRead;
 
   /** Creates a scan; every key outside the table was correct through {@code coveredPosition}. */
   TableScan(GapRule rule, StoreRead read, long coveredPosition) {
@@ -52,7 +53,12 @@ final class TableScan {
             && key.status() == GapStatus.UNCONFIRMED
             && row.state().type() == KeyState.Type.INCORRECT;
     hasUndecidedInitialGap |= facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent());
+    needsSecondRead |= row.gap() != null && rule.needsSecondRead(row.gap(), row.state(), facts);
     hasDamage |= row.getGroupId() != GapGroup.NO_ID || (row.gap() != null && facts.wasUnreadable());
+  }
+
+  boolean needsSecondRead() {
+    return needsSecondRead;
   }
 
   GroupListing getListing() {

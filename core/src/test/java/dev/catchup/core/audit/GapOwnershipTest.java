@@ -116,6 +116,18 @@ class GapOwnershipTest {
         .containsExactly(GapKind.ABSENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksForAnEarlyRoundOnlyIfThatConfirmsAGap(boolean isContiguous) {
+    AuditFixture fixture = createVerifiedCopy(isContiguous);
+    fixture.skipWrite(500, 1);
+
+    fixture.runRound();
+    assertThat(fixture.keeper.getTable().needsSecondRead()).isEqualTo(isContiguous);
+    fixture.runRound();
+    assertThat(fixture.keeper.getTable().needsSecondRead()).isFalse();
+  }
+
   @Test
   void growsOneGroupForARunOfSkippedEntries() {
     AuditFixture fixture = createVerifiedCopy(false);
