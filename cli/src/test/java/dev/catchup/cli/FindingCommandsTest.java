@@ -99,13 +99,13 @@ class FindingCommandsTest extends ClusterTestBase {
             "replica,0,,6c696e650a627265616b,absent,3,",
             "replica,0,größe,6772c3b6c39f65,absent,4,");
 
-    cluster.stopNodes("replica");
-    assertThat(runExport("--format=csv").errorOutput())
-        .contains("incomplete, with 5 keys", "replica/1: 1 keys have no name");
     cluster.stopNodes("source-0", "source-1");
+    assertThat(runExport("--format=csv").errorOutput())
+        .contains("incomplete, with 5 keys", "replica/0: 4 keys have no name");
+    cluster.stopNodes("replica");
     CommandResult result = runExport();
     assertThat(result.errorOutput())
-        .contains("incomplete, with 0 keys", "replica/0: the call to agent source-");
+        .contains("incomplete, with 0 keys", "replica/0: the call to agent replica");
     assertThat(result.exitCode()).isEqualTo(3);
   }
 

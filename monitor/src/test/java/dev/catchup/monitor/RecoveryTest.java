@@ -4,6 +4,7 @@ import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -199,10 +200,11 @@ class RecoveryTest extends ClusterFixture {
     damageDisks(disk, 0, 1, 2);
 
     cluster.startMonitors(0, 1, 2);
-    assertFindingsAreWithheld();
+    // Empty disks look like a new cluster, which names the failed link.
+    assertFindingsAreWithheld(disk == Disk.EMPTY ? "copy_agent_unreachable" : "no_quorum");
     cluster.stopMonitors(0, 1, 2);
     cluster.startMonitors(0, 1, 2);
-    assertFindingsAreWithheld();
+    assertFindingsAreWithheld("no_quorum", "copy_agent_unreachable");
 
     cluster.getAgent().start();
     assertThat(waitForAnswer(0, 1).get("findings")).hasSize(1);
@@ -230,10 +232,10 @@ class RecoveryTest extends ClusterFixture {
     assertThat(cluster.getNode(0).dataDirectory().resolve("raft.diverged")).isDirectory();
   }
 
-  private void assertFindingsAreWithheld() throws Exception {
+  private void assertFindingsAreWithheld(String... reasons) throws Exception {
     for (int index = 0; index < 3; index++) {
       waitForQuorum(index);
-      assertThat(cluster.getVerdict(index, 1).get("reason").asString()).isEqualTo("no_quorum");
+      assertThat(cluster.getVerdict(index, 1).get("reason").asString()).isIn(List.of(reasons));
       assertThat(cluster.get(index, "/api/v1/findings").statusCode()).isEqualTo(503);
       JsonNode partial = cluster.get(index, "/api/v1/findings?partial=true").body();
       assertThat(partial.get("problem").asString()).contains("4 view-shard(s)");

@@ -1,7 +1,5 @@
 package dev.catchup.agent.copy;
 
-import dev.catchup.protocol.v1.FindingChanges;
-import java.time.Duration;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
@@ -9,11 +7,13 @@ import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
+import dev.catchup.protocol.v1.FindingChanges;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.OptionalLong;
 
 /** Serves the reports that monitors collect. */

@@ -1,21 +1,21 @@
 package dev.catchup.agent.copy;
 
-import dev.catchup.core.report.GapGroup;
-import java.util.stream.Collectors;
-import java.util.List;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,12 @@ public final class ShardOutcome {
   private @Nullable Latest latest;
   private @Nullable Failure failure;
 
-  public ShardOutcome(String view, int shard, TableKeeper keeper, Runnable onFindingChange, Environment environment) {
+  public ShardOutcome(
+      String view,
+      int shard,
+      TableKeeper keeper,
+      Runnable onFindingChange,
+      Environment environment) {
     this.onFindingChange = onFindingChange;
     this.environment = environment;
     this.keeper = keeper;
@@ -67,7 +72,8 @@ public final class ShardOutcome {
   synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
     long nowNanos = environment.readNanos();
     keeper.recordResult(nowNanos);
-    boolean hasChanged = !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result()));
+    boolean hasChanged =
+        !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result()));
     latest =
         new Latest(
             result, readTime, sourceAgent, nowNanos, keeper.getBackup(), keeper.getBackupNanos());

@@ -270,11 +270,17 @@ final class StoreAuditor implements AutoCloseable {
     }
     long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
-        shards.values().stream().filter(shard -> !isSecondRead || shard.needsSecondRead()).flatMap(shard -> shard.openRound(readTime).stream()).toList();
+        shards.values().stream()
+            .filter(shard -> !isSecondRead || shard.needsSecondRead())
+            .flatMap(shard -> shard.openRound(readTime).stream())
+            .toList();
     List<Thread> awaitedThreads = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     AuditRequest header =
-        requestHeader.toBuilder().setSchemaFingerprint(reader.computeSchemaFingerprint()).setIsSecondRead(isSecondRead).build();
+        requestHeader.toBuilder()
+            .setSchemaFingerprint(reader.computeSchemaFingerprint())
+            .setIsSecondRead(isSecondRead)
+            .build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
       Thread batchThread =
           Thread.startVirtualThread(() -> runBatch(batch, header, readTime, deadlineNanos));
@@ -356,7 +362,8 @@ final class StoreAuditor implements AutoCloseable {
   private ShardOutcome createOutcome(int shard, GapLimits limits, FindingSignal signal) {
     long storeId = Hashing.sha256().hashString(identity.toString(), UTF_8).asLong();
     TableKeeper keeper = new TableKeeper(storeId, limits, Environment.SYSTEM::generateId);
-    return new ShardOutcome(identity.view(), shard, keeper, signal::signalChange, Environment.SYSTEM);
+    return new ShardOutcome(
+        identity.view(), shard, keeper, signal::signalChange, Environment.SYSTEM);
   }
 
   private static GapPolicy createPolicy(ClusterConfig cluster, ViewConfig view) {

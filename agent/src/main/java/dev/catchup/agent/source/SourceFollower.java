@@ -1,6 +1,5 @@
 package dev.catchup.agent.source;
 
-import java.util.concurrent.TimeUnit;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -66,6 +66,11 @@ final class FindingPlanner {
         Math.max(plannedFindingId, reservedFindingId));
   }
 
+  /** Returns whether a witness knew of findings when this monitor started. */
+  boolean hasReservedIds() {
+    return reservedFindingId > 0;
+  }
+
   void reserveFindingIds(long lastFindingId) {
     reservedFindingId = Math.max(reservedFindingId, lastFindingId);
     backlog.clear();

@@ -301,7 +301,8 @@ public final class MonitorState {
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
-    return new VerdictEvaluator(
-        settings, evidenceTable, replicated, recovery, getLastFindingId() > 0, time);
+    boolean isNewCluster =
+        !findingPlanner.hasReservedIds() && !replicated.getRebuilds().hasEarlierAudit();
+    return new VerdictEvaluator(settings, evidenceTable, replicated, recovery, isNewCluster, time);
   }
 }

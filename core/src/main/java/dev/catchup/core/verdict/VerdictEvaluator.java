@@ -27,7 +27,7 @@ final class VerdictEvaluator {
   private final ThrottleTable throttleTable;
   private final RebuildTable rebuildTable;
   private final RecoveryState recovery;
-  private final boolean hasIssuedFinding;
+  private final boolean isNewCluster;
   private final ReadTime time;
 
   VerdictEvaluator(
@@ -35,9 +35,9 @@ final class VerdictEvaluator {
       EvidenceTable evidenceTable,
       ReplicatedState replicated,
       RecoveryState recovery,
-      boolean hasIssuedFinding,
+      boolean isNewCluster,
       ReadTime time) {
-    this.hasIssuedFinding = hasIssuedFinding;
+    this.isNewCluster = isNewCluster;
     this.recovery = recovery;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
@@ -82,10 +82,8 @@ final class VerdictEvaluator {
     if (time.noQuorumSinceNanos().isEmpty()
         && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      // Where no node knows of any finding, as in a new cluster, the failed link is the root cause.
-      boolean isNew =
-          !hasIssuedFinding && (evidence != null || recovery.findSourceRead(viewShard) == null);
-      if (!isNew || failure == null) {
+      // Where nothing shows an earlier audit, the failed link is the root cause.
+      if (!isNewCluster || failure == null) {
         failure = rebuildTable.createFailure(failure);
         evidenceFailure = failure;
       }
