@@ -16,7 +16,6 @@ final class JsonHasher {
   private final boolean nullEqualsAbsent;
   private final boolean distinguishesJsonNull;
   private final long initialValuesNameHash;
-  private final Predicate<Node> isPresent = node -> !isAbsent(node);
 
   JsonHasher(ValueHasher hasher, Projection projection) {
     this.hasher = hasher;
@@ -27,7 +26,7 @@ final class JsonHasher {
 
   long hashValue(Node node) {
     return switch (node.kind) {
-      case OBJECT -> hashObject(node, isPresent);
+      case OBJECT -> hashObject(node, member -> !isAbsent(member));
       case ARRAY -> hashArray(node);
       case STRING -> node.hashString();
       case LONG -> hasher.hashLong(node.longValue);

@@ -6,7 +6,6 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.KeyState.Trait;
-import dev.catchup.core.round.KeyState.Type;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -56,18 +55,20 @@ record KeyEvaluator(
     }
     SourceVersion due = findVersionAsOf(key, threshold);
     if (due.position() > threshold || (!due.isWritten() && source.getHistoryFloor() > threshold)) {
-      return createState(key, Type.UNDECIDABLE, due, traits | Trait.BEFORE_HISTORY.getMaskIf(true));
+      return createState(
+          key, KeyState.Type.UNDECIDABLE, due, traits | Trait.BEFORE_HISTORY.getMaskIf(true));
     }
     if (due.isUndecodable() || key.undecodableUntil >= threshold) {
-      return createState(key, Type.UNDECIDABLE, due, traits);
+      return createState(key, KeyState.Type.UNDECIDABLE, due, traits);
     }
     if (mayHoldPendingEntry(key)) {
-      return createState(key, Type.UNDECIDABLE, due, traits | Trait.UNCOMMITTED.getMaskIf(true));
+      return createState(
+          key, KeyState.Type.UNDECIDABLE, due, traits | Trait.UNCOMMITTED.getMaskIf(true));
     }
     SourceVersion latest = source.getLatestVersion(key.key, policy.projection());
     return createState(
         key,
-        Type.INCORRECT,
+        KeyState.Type.INCORRECT,
         isUnexplainedContent(key) ? findIntendedVersion(key, latest) : due,
         traits
             | Trait.LATER_WRITE.getMaskIf(latest.position() > watermark)
@@ -91,7 +92,7 @@ record KeyEvaluator(
 
   /** Returns whether the state stays the same under any higher watermark, until a write. */
   boolean isStable(Deviation key, KeyState state) {
-    return state.type() == Type.INCORRECT
+    return state.type() == KeyState.Type.INCORRECT
         && state.hasTrait(Trait.AT_REST)
         && !state.hasTrait(Trait.LATER_WRITE)
         && !expiry.hasTtl()
@@ -134,7 +135,8 @@ record KeyEvaluator(
     return first.position() <= context.head() ? first : version;
   }
 
-  private KeyState createState(Deviation key, Type type, SourceVersion expected, int traits) {
+  private KeyState createState(
+      Deviation key, KeyState.Type type, SourceVersion expected, int traits) {
     // The record may have been correct until a delete at the floor, which the history has dropped.
     long unexpectedPosition = Math.max(key.heldPosition, source.getHistoryFloor());
     long position =

@@ -8,7 +8,6 @@ import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyReport.KeyName;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.KeyState;
-import dev.catchup.core.round.KeyState.Type;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -84,11 +83,11 @@ final class KeyReporter {
     List<Deviation> offloaded = new ArrayList<>();
     for (Deviation key : model.getDeviations()) {
       yieldPoint.run();
-      Type type = reportKey(key);
+      KeyState.Type type = reportKey(key);
       countKey(key, type);
-      if (type == null || (type == Type.CORRECT && adoptPosition(key))) {
+      if (type == null || (type == KeyState.Type.CORRECT && adoptPosition(key))) {
         removed.add(key);
-      } else if (type == Type.CORRECT && key.isEquivalentToCursorVersion()) {
+      } else if (type == KeyState.Type.CORRECT && key.isEquivalentToCursorVersion()) {
         offloaded.add(key);
       }
     }
@@ -156,28 +155,28 @@ final class KeyReporter {
   }
 
   /** Returns null for an incorrect key that exceeds the limit, which the model must forget. */
-  private @Nullable Type reportKey(Deviation key) {
+  private KeyState.@Nullable Type reportKey(Deviation key) {
     SentState sent = key.stableState;
     if (sent != null && sent.state != null) {
       markVisited(sent); // A flood then costs no lookup.
-      return Type.INCORRECT;
+      return KeyState.Type.INCORRECT;
     }
     sent = sentStates.get(key.key);
     // The quick search can only understate validUntil, and a key's first round decides nothing.
     model.findValidUntil(key, sent != null);
     KeyState state = evaluateKey(key, sent);
-    if (state.type() == Type.UNDECIDABLE && undecidableState == null) {
+    if (state.type() == KeyState.Type.UNDECIDABLE && undecidableState == null) {
       undecidableState = state;
     }
-    if (state.type() == Type.CORRECT) {
+    if (state.type() == KeyState.Type.CORRECT) {
       if (sent != null) {
         states.add(state);
         sentStates.remove(key.key);
       }
-      return Type.CORRECT;
+      return KeyState.Type.CORRECT;
     }
     if (sent == null) {
-      boolean mayBeGap = state.type() == Type.INCORRECT;
+      boolean mayBeGap = state.type() == KeyState.Type.INCORRECT;
       boolean hasCapacity = sentStates.size() < (mayBeGap ? keyLimit : keyLimit / 2);
       if (!hasCapacity && mayBeGap) {
         addOverflow(state.position());
@@ -202,7 +201,7 @@ final class KeyReporter {
 
   private KeyState evaluateKey(Deviation key, @Nullable SentState sent) {
     KeyState state = evaluator.evaluateKey(key, sent != null && sent.wasRemoved);
-    return state.type() == Type.INCORRECT && evaluator.mayBeCompacted(key, state)
+    return state.type() == KeyState.Type.INCORRECT && evaluator.mayBeCompacted(key, state)
         ? state.addTraits(logChecks.findTraitMask(key, state.position(), sent != null))
         : state;
   }
@@ -219,9 +218,9 @@ final class KeyReporter {
         .toList();
   }
 
-  private void countKey(Deviation key, @Nullable Type type) {
+  private void countKey(Deviation key, KeyState.@Nullable Type type) {
     lowestValidUntil = Math.min(lowestValidUntil, key.validUntil);
-    differingCount += type == null || type == Type.CORRECT ? 0 : 1;
+    differingCount += type == null || type == KeyState.Type.CORRECT ? 0 : 1;
     hasSourceRecord |= key.cursorVersion.fingerprint() != ABSENT;
     if (key.heldFingerprint != ABSENT) {
       boolean isMatched = key.validUntil != Positions.NONE && !key.isAssumed();

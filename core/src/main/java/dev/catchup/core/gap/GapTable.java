@@ -112,7 +112,7 @@ public final class GapTable {
    * @param isRemoval a copy without a watermark had a record for the key, and now has none
    */
   public void markWritten(long keyHigh, long keyLow, boolean isRemoval) {
-    TrackedKey row = rows.getSize() == 0 ? null : rows.findRow(keyHigh, keyLow);
+    TrackedKey row = rows.getSize() == 0 ? null : rows.findRow(new KeyId(keyHigh, keyLow));
     if (row != null) {
       // To remove content that no version explains is no loss.
       boolean wasHeld = !row.state().isAbsent() && row.state().validUntil() != Positions.NONE;

@@ -70,13 +70,9 @@ final class TrackedKeyStore {
     return table.getSize();
   }
 
-  @Nullable TrackedKey findRow(long keyHigh, long keyLow) {
-    long slot = table.findSlot(keyLow, keyHigh);
-    return slot == NO_SLOT ? null : readRow(slot);
-  }
-
   @Nullable TrackedKey findRow(KeyId key) {
-    return findRow(key.high(), key.low());
+    long slot = table.findSlot(key.low(), key.high());
+    return slot == NO_SLOT ? null : readRow(slot);
   }
 
   void putRow(TrackedKey row) {

@@ -73,7 +73,7 @@ class AmbiguousLagTest {
   void restartsAgeOfKeyThatMovedForwardBehindTheHistory(int roundCount) {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, 77);
-    AuditResult before = fixture.runRounds(roundCount);
+    fixture.runRounds(roundCount);
     fixture.replicateWrite(5, 78);
     fixture.skipWrite(5, 79);
     fixture.source.markCompacted(fixture.head);
@@ -86,7 +86,7 @@ class AmbiguousLagTest {
   void confirmsNoAbsenceThatADeleteAboveTheWatermarkMayHaveEnded() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77);
-    AuditResult unconfirmed = fixture.runRounds(10);
+    fixture.runRounds(10);
     fixture.commitEntry(fixture.head + 1, 500, null);
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);
@@ -102,7 +102,7 @@ class AmbiguousLagTest {
   void confirmsNoPresumedGapWhileALaterInsertIsInFlight() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77); // In flight; the copy then applies it and the delete.
-    AuditResult unconfirmed = fixture.runRound();
+    fixture.runRound();
     fixture.skipWrite(500, null);
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);
@@ -122,7 +122,7 @@ class AmbiguousLagTest {
     }
     fixture.source.markCompacted(fixture.head);
     fixture.replaceSession();
-    AuditResult before = fixture.runRounds(43);
+    fixture.runRounds(43);
     fixture.skipWrite(500, 1);
     fixture.source.beginSnapshot(fixture.head, null);
     fixture.source.markCompacted(fixture.head);

@@ -184,7 +184,7 @@ class CompactedLogTest {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.skipWrite(5, 77);
-    AuditResult unconfirmed = fixture.runRounds(30);
+    fixture.runRounds(30);
     fixture.source.markCompacted(fixture.head);
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.replaceSession();
@@ -214,7 +214,7 @@ class CompactedLogTest {
   void confirmsNoGapThatAHiddenDeleteMayHaveEnded() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77);
-    AuditResult unconfirmed = fixture.runRounds(30);
+    fixture.runRounds(30);
     fixture.commitEntry(fixture.head + 1, 500, null);
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.markCompacted(fixture.head);
@@ -230,7 +230,7 @@ class CompactedLogTest {
   void confirmsNoGapThatADeleteBeforeASnapshotMayHaveEnded() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(500, 77);
-    AuditResult unconfirmed = fixture.runRound();
+    fixture.runRound();
     fixture.skipWrite(500, null);
     fixture.commitEntry(fixture.head + 1, 500, 78);
     fixture.source.beginSnapshot(fixture.head, null);

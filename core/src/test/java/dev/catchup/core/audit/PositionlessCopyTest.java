@@ -138,9 +138,9 @@ class PositionlessCopyTest {
 
   @Test
   void defersGapWhoseRecordChangedDuringNewSnapshot() {
-    AuditResult before = skipWriteForSeconds(40);
+    skipWriteForSeconds(40);
     fixture.putRecord(1, Positions.NONE, 7); // Possibly a version that the snapshot hides.
-    takeNewSnapshot(before);
+    takeNewSnapshot();
 
     AuditResult result = fixture.runRounds(60);
 
@@ -153,7 +153,8 @@ class PositionlessCopyTest {
     fixture.runRound();
     fixture.commitEntry(fixture.head + 1, RECORD_COUNT, 1);
     fixture.putRecord(RECORD_COUNT, Positions.NONE, 2);
-    takeNewSnapshot(fixture.runRounds(40));
+    fixture.runRounds(40);
+    takeNewSnapshot();
     assertThat(listConfirmed(fixture.runRounds(10))).isEmpty();
 
     for (int key = 2; key < 200; key++) {
@@ -177,16 +178,16 @@ class PositionlessCopyTest {
     assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
-  private AuditResult skipWriteForSeconds(int seconds) {
+  private void skipWriteForSeconds(int seconds) {
     fixture.runRound();
     fixture.commitEntry(fixture.head + 1, 1, 1);
     fixture.commitEntry(fixture.head + 1, 2, 1);
     fixture.putRecord(2, Positions.NONE, 1);
-    return fixture.runRounds(seconds);
+    fixture.runRounds(seconds);
   }
 
   /** Dates every record at a later position, and replaces the source agent. */
-  private void takeNewSnapshot(AuditResult lastResult) {
+  private void takeNewSnapshot() {
     long position = fixture.head + 100;
     fixture.source.beginSnapshot(position, null);
     for (int key = 0; key <= RECORD_COUNT; key++) {
