@@ -7,8 +7,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+from checker.exceptions import Exceptions
 from checker.finding_rules import measure_detection
-from checker.limits import Limits
 from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
@@ -51,22 +51,20 @@ def main():
     run_directory = parser.parse_args().run_directory
     truth, replies = Truth(run_directory), read_records(run_directory, "replies")
     listings = extract_listings(truth, replies)
-    limits = Limits(truth, listings)
-    violation_counts, limit_counts = Counter(), Counter()
+    exceptions = Exceptions(truth, listings)
+    violation_counts, exception_counts = Counter(), Counter()
     with open(run_directory / "violations.jsonl", "w") as output_file:
         for rule, reply, detail in find_violations(truth, replies):
-            if limit := limits.find_limit(rule, reply, detail):
-                rule = f"{rule} ({limit})"
-            (limit_counts if limit else violation_counts)[rule] += 1
+            if exception := exceptions.find_exception(rule, reply, detail):
+                rule = f"{rule} (exception {exception})"
+            (exception_counts if exception else violation_counts)[rule] += 1
             request = reply and {name: reply[name] for name in ("monitor", "request", "sent", "received")}
             seconds = reply and round(reply["sent"] - truth.end["start"], 2)
             line = {"rule": rule, "seconds": seconds, "request": request, "detail": detail}
             print(json.dumps(line, default=vars), file=output_file)
     summary = summarize_coverage(truth, replies, listings)
-    print(json.dumps(summary | {"limits": limit_counts, "violations": violation_counts}))
-    # The other limits are documented too, but they fall short of P2 or P4.
-    breaks_promise = any(not rule.endswith("(history_or_compaction)") for rule in limit_counts)
-    sys.exit(1 if violation_counts else 2 if breaks_promise else 0)
+    print(json.dumps(summary | {"exceptions": exception_counts, "violations": violation_counts}))
+    sys.exit(1 if violation_counts else 0)
 
 
 if __name__ == "__main__":

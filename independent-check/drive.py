@@ -34,6 +34,17 @@ def record_log(poll_log, writer):
         time.sleep(0.15)
 
 
+def record_removals(source, shard, writer):
+    """Records when compaction removes each entry: after the start of the last scan that still found it."""
+    removed_positions, previous_start = set(), 0
+    while True:
+        start = time.time()
+        positions = retry_call(source.list_removed_positions, shard) - removed_positions
+        writer.append(earliest=previous_start, positions={shard: sorted(positions)})
+        removed_positions, previous_start = removed_positions | positions, start
+        time.sleep(2)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
@@ -48,6 +59,10 @@ def main():
     copy_feed = ChangeFeed(PostgresqlClient(plan["addresses"][COPY]))
     start_thread(record_log, source.poll_log, RecordWriter(run_directory, "source-log"))
     start_thread(record_log, copy_feed.read_entries, RecordWriter(run_directory, "copy-log"))
+    if plan["source"] == "kafka-compacted":
+        removal_writer = RecordWriter(run_directory, "removals")
+        for shard in range(plan["shard_count"]):
+            start_thread(record_removals, source, shard, removal_writer)
     for copy in copies:
         copy.start_applier()
     load = Load(run_directory, source, seeded_random)

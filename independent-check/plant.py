@@ -10,7 +10,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checker.limits import Limits
+from checker.exceptions import Exceptions
 from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
@@ -33,7 +33,7 @@ def change_verdicts(predicate, build_changes):
 
 def change_findings(predicate, changes):
     def falsify_reply(reply):
-        is_list = reply["code"] == 200 and reply["request"][0] == "findings"
+        is_list = reply["code"] == 200 and reply["request"] == ["findings"]
         findings = [finding for finding in reply["body"]["findings"] if predicate(finding)] if is_list else []
         for finding in findings:
             finding.update(changes)
@@ -80,6 +80,20 @@ def keep_closed_findings():
     return change_verdicts(has_status("MISSING"), build_changes)
 
 
+def close_open_findings(reply):
+    is_list = reply["code"] == 200 and reply["request"] == ["findings"] and bool(reply["body"]["findings"])
+    if is_list:
+        reply["request"].append({"state": "closed"})
+        for finding in reply["body"]["findings"]:
+            finding.update(resolution="repaired", closed_at=finding["first_seen"])
+    return is_list
+
+
+def promote_overdue_records(verdict):
+    identity = {"id": "f-0", "kind": "absent", "first_seen": ""}
+    return {"findings": [identity | record for record in verdict["overdue_records"]]}
+
+
 def has_status(status):
     return lambda verdict: verdict["status"] == status
 
@@ -89,6 +103,7 @@ def has_reason(*reasons):
 
 
 HEALTHY = {"status": "CAUGHT_UP", "reason": None, "findings": []}
+INTACT_RECORD = {"first_key": "churn-1", "record_count": 1}
 UNREACHABLE_REASONS = "copy_agent_unreachable", "copy_unreadable", "source_unreachable", "source_agent_unreachable"
 # The expected rule, and a function that falsifies a reply in place and returns whether it did.
 FALSIFICATIONS = {
@@ -101,6 +116,8 @@ FALSIFICATIONS = {
         lambda finding: (finding["first_key"] or "").startswith("skipped"), {"from_position": 1}
     ),
     "P2 gap_not_reported": remove_findings,
+    "P2 finding_without_claim": change_verdicts(lambda verdict: verdict.get("overdue_records"), promote_overdue_records),
+    "P2 false_overdue_record": change_verdicts(has_status("LAGGING"), lambda _: {"overdue_records": [INTACT_RECORD]}),
     "P3 age_understated": change_verdicts(
         lambda verdict: (verdict["age_seconds"] or 0) > 1, lambda _: {"age_seconds": 0}
     ),
@@ -110,6 +127,7 @@ FALSIFICATIONS = {
     "P4 finding_forgotten": change_verdicts(
         has_status("MISSING"), lambda verdict: {"findings": verdict["findings"][1:]}
     ),
+    "P4 closed_unrepaired": close_open_findings,
     "P4 answer_without_quorum": change_verdicts(has_reason("no_quorum"), lambda _: {"reason": "rebuilding"}),
     "findings acknowledgement_lost": change_findings(
         lambda finding: finding["acknowledgement"], {"acknowledgement": None}
@@ -118,6 +136,9 @@ FALSIFICATIONS = {
     "findings id_reused": change_findings(bool, {"id": "f-1"}),
     "status caught_up_while_behind": change_verdicts(has_status("LAGGING"), lambda _: HEALTHY),
     "status healthy_with_gap": change_verdicts(has_status("MISSING"), lambda _: HEALTHY | {"status": "LAGGING"}),
+    "status false_undecidable_key": change_verdicts(
+        has_status("LAGGING"), lambda _: {"undecidable_keys": [INTACT_RECORD]}
+    ),
     "explain correct_for_wrong_record": change_explanations("MISSING", {}, {"status": "CAUGHT_UP"}),
     "explain behind_for_lost_record": change_explanations("MISSING", {}, {"status": "LAGGING"}),
     "explain missing_for_intact_record": change_explanations("CAUGHT_UP", {}, {"status": "MISSING"}),
@@ -127,9 +148,9 @@ FALSIFICATIONS = {
 
 
 def count_violations(truth, replies):
-    """Omits documented limits, so that a limit that covers too much makes a falsification go unnoticed."""
-    limits = Limits(truth, extract_listings(truth, replies))
-    return Counter(violation[0] for violation in find_violations(truth, replies) if not limits.find_limit(*violation))
+    """Omits the exceptions, so that one that covers too much makes a falsification go unnoticed."""
+    exceptions = Exceptions(truth, extract_listings(truth, replies))
+    return Counter(item[0] for item in find_violations(truth, replies) if not exceptions.find_exception(*item))
 
 
 def main():

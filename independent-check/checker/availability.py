@@ -6,15 +6,13 @@ A set of instants is a set of tick numbers, so that set operations combine outag
 import itertools
 import math
 
-from deployment.topology import COMPACTION_LAG_SECONDS, COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
+from deployment.topology import COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
 
 TICK_SECONDS = 0.25
 # P2's clock resumes this long after a process accepts connections again.
 RECOVERY_SECONDS = 8
 # A host that records no probe for this long has lost power.
 MAX_PROBE_INTERVAL_SECONDS = 4
-# PostgreSQL drops the slot of an agent that has not responded for this long.
-SLOT_TIMEOUT_SECONDS = 60
 
 
 def get_ticks(start, end):
@@ -41,8 +39,6 @@ class Availability:
                     possible |= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
         self._copy_agent_ticks = self._get_link(self._possible, COPY_AGENT, COPY)
         self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
-        self._source_read_ticks = set.union(*(self._get_link(self._possible, agent, SOURCE) for agent in SOURCE_AGENTS))
-        self._history_restart_ticks = {agent: self._compute_history_restart_ticks(agent) for agent in SOURCE_AGENTS}
         self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
         self._no_quorum_ticks = {
             monitor: set.intersection(
@@ -62,9 +58,12 @@ class Availability:
     def count_clock_seconds(self, view, start, end):
         return len(self.get_clock_ticks(view, start, end)) * TICK_SECONDS
 
-    def has_history_restart(self, agent, start, end):
-        """Tells whether the source agent may have taken a snapshot, or read a compacted log, in the interval."""
-        return not get_ticks(start, end).isdisjoint(self._history_restart_ticks[agent])
+    def list_common_outages(self, processes):
+        """Returns the intervals in which all the processes may have been unable to read the source."""
+        ticks = set.intersection(*(self._get_link(self._possible, process, SOURCE) for process in processes))
+        starts = sorted(tick for tick in ticks if tick - 1 not in ticks)
+        ends = sorted(tick for tick in ticks if tick + 1 not in ticks)
+        return [(start * TICK_SECONDS, end * TICK_SECONDS) for start, end in zip(starts, ends)]
 
     def list_restarts(self, processes, start, end):
         """Returns the outages, other than pauses, that overlap the interval before their recovery ends."""
@@ -81,16 +80,11 @@ class Availability:
             if {loss["process"] for loss in losses if abs(loss["start"] - time) < 1} >= set(processes)
         ]
 
-    def get_next_quorum_time(self, time):
-        """Returns the time of the first tick, from that of time, at which a majority of the monitors had recovered."""
-        down_ticks = [self._possible[self._plan["driver_host"], monitor] for monitor in MONITORS]
-        for tick in itertools.count(math.floor(time / TICK_SECONDS)):
-            if 2 * sum(tick in ticks for ticks in down_ticks) < len(MONITORS):
-                return tick * TICK_SECONDS
+    def is_clock_running(self, view, time):
+        return round(time / TICK_SECONDS) not in self._stopped_ticks[view]
 
     def is_undisturbed(self, view, monitor, time):
-        tick = round(time / TICK_SECONDS)
-        return tick not in self._stopped_ticks[view] and tick not in self._monitor_ticks[monitor]
+        return self.is_clock_running(view, time) and round(time / TICK_SECONDS) not in self._monitor_ticks[monitor]
 
     def is_store_unreachable(self, monitor, start, end):
         """Tells whether one link between the monitor and the stores was down throughout the interval."""
@@ -99,9 +93,6 @@ class Availability:
 
     def is_quorum_lost(self, monitor, start, end):
         return get_ticks(start, end) <= self._no_quorum_ticks[monitor]
-
-    def is_source_read_interrupted(self, start, end):
-        return not get_ticks(start, end).isdisjoint(self._source_read_ticks)
 
     def _get_link(self, ticks_by_link, caller, callee):
         """A link is also down while its caller is, which the driver's host observes."""
@@ -112,18 +103,6 @@ class Availability:
         ticks = self._possible[self._plan["driver_host"], outage["process"]]
         later_ticks = itertools.count(math.ceil(outage["end"] / TICK_SECONDS))
         return next(tick for tick in later_ticks if tick not in ticks) * TICK_SECONDS
-
-    def _compute_history_restart_ticks(self, agent):
-        """A paused agent keeps its PostgreSQL slot, but can miss entries of a compacted log."""
-        if self._plan["source"] == "kafka":
-            return set()
-        max_pause_seconds = SLOT_TIMEOUT_SECONDS if self._plan["source"] == "postgresql" else COMPACTION_LAG_SECONDS
-        ticks = self._get_link(self._possible, agent, SOURCE)
-        for outage in self.outages:
-            is_pause = (outage["process"], outage["action"]) == (agent, "pause")
-            if is_pause and outage["end"] - outage["start"] < max_pause_seconds:
-                ticks -= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
-        return ticks
 
     def _get_source_path(self, ticks_by_link):
         return set.intersection(

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 VISIBILITY_SECONDS = 0.2
 # A watermark may exceed the progress by this many entries that left no unique row, such as deletes.
 WATERMARK_SLACK_ENTRY_COUNT = 12
+# An inferred watermark may trail the progress by this many entries, of which few may have keys that are not hot.
+INFERENCE_SLACK_ENTRY_COUNT = 100
 
 
 @dataclass(eq=False)
@@ -19,7 +21,8 @@ class Gap:
     key: str
     row: tuple
     limit: int
-    progress: int
+    watermark: int
+    is_damage: bool
     start: float
     end: float
 
@@ -27,8 +30,11 @@ class Gap:
 class CopyHistory:
     """certain_gaps held throughout their intervals; possible_gaps cover every instant at which one may have held."""
 
-    def __init__(self, source_log, project_row, polls, table, faulty_keys):
-        self.source_log, self._project_row = source_log, project_row
+    def __init__(self, source_log, project_row, polls, table, faulty_keys, is_observed):
+        """is_observed is None if the copy stores a watermark, and else tells whether its writes at a time are seen."""
+        self.source_log, self._project_row, self._is_observed = source_log, project_row, is_observed
+        self.first_damage_times, self._watermark, self._watermark_by_poll = {}, -1, []
+        self._observed_entry_count = 0
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
         self._limits, self._row_changes = {}, {}
         self._starts, self._ends, self._verified_positions, self._progress_by_poll = [], [], [], []
@@ -38,6 +44,7 @@ class CopyHistory:
             self._starts.append(previous_sent)
             self._ends.append(poll["received"] + VISIBILITY_SECONDS)
             self._replay_poll(poll, table)
+            self._advance_watermark(poll)
             self._track_gaps(faulty_keys, poll, previous_sent)
             previous_sent = poll["sent"]
 
@@ -46,8 +53,18 @@ class CopyHistory:
         first_index, end_index = self._select_polls(start, end)
         return max(self._verified_positions[first_index:end_index], default=math.inf)
 
-    def get_progress(self, time):
-        return self._progress_by_poll[bisect.bisect_left(self._ends, time) - 1]
+    def get_watermark(self, time):
+        """Returns a lower bound of the stored or inferred watermark."""
+        return self._watermark_by_poll[bisect.bisect_left(self._ends, time) - 1]
+
+    def get_highest_watermark(self, time):
+        progress = self._progress_by_poll[bisect.bisect_right(self._starts, time) - 1]
+        return self.source_log.get_entry_above(progress, WATERMARK_SLACK_ENTRY_COUNT).position
+
+    def has_held_version(self, key, entry, time):
+        row = self._project_row(entry.changes[key])
+        is_unique = row is not None and row[0] > 0
+        return is_unique and any(row == held and self._ends[poll] < time for poll, held in self._row_changes.get(key, []))
 
     def get_key_limit(self, key, start, end):
         """Returns the highest limit of the rows that the key had in the interval, against the source at its end."""
@@ -84,6 +101,27 @@ class CopyHistory:
         self._verified_positions.append(verified_position)
         self._progress_by_poll.append(self._progress)
 
+    def _advance_watermark(self, poll):
+        """Only writes that an audit round sees advance an inferred watermark."""
+        if self._is_observed is None:
+            self._watermark = self._progress
+        elif not self._is_observed(poll["sent"]):
+            self._observed_entry_count = 0
+        elif len(self._progress_by_poll) > 1:
+            previous_index, index = map(self.source_log.count_entries_through, self._progress_by_poll[-2:])
+            self._observed_entry_count += index - previous_index
+            if self._observed_entry_count > INFERENCE_SLACK_ENTRY_COUNT:
+                self._watermark = self.source_log.entries[index - INFERENCE_SLACK_ENTRY_COUNT - 1].position
+        self._watermark_by_poll.append(self._watermark)
+
+    def _is_damage(self, key, row):
+        """The content is no version's, or the copy lost a row that the source has not removed from the view."""
+        if row is not None:
+            return row[0] < 0
+        versions = [entry for entry in self.source_log.get_versions(key) if entry.earliest <= self._ends[-1]]
+        was_held = any(held for _, held in self._row_changes.get(key, []))
+        return was_held and all(self._project_row(entry.changes[key]) for entry in versions)
+
     def _update_limit(self, key, time):
         self._limits[key] = self._compute_limit(key, self.rows.get(key), time)
 
@@ -100,17 +138,18 @@ class CopyHistory:
         highest_watermark = self.source_log.get_entry_above(self._progress, WATERMARK_SLACK_ENTRY_COUNT).position
         for key in faulty_keys:
             limit, row = self._limits.get(key, math.inf), self.rows.get(key)
-            if limit < self._progress:
+            is_damage = limit < highest_watermark and self._is_damage(key, row)
+            if is_damage:
+                self.first_damage_times.setdefault(key, previous_sent)
+            if limit < self._watermark:
                 gaps = self.certain_gaps.setdefault(key, [])
                 if gaps and gaps[-1].end == previous_sent and (gaps[-1].row, gaps[-1].limit) == (row, limit):
                     gaps[-1].end = poll["sent"]
                 else:
-                    gaps.append(
-                        Gap(key, row, limit, self._progress, poll["received"] + VISIBILITY_SECONDS, poll["sent"])
-                    )
+                    gaps.append(Gap(key, row, limit, self._watermark, is_damage, self._ends[-1], poll["sent"]))
             gaps = self.possible_gaps.setdefault(key, [])
             if gaps and gaps[-1].end == math.inf:
                 if limit >= highest_watermark:
                     gaps[-1].end = self._ends[-1]
             elif limit < highest_watermark:
-                gaps.append(Gap(key, row, limit, self._progress, previous_sent, math.inf))
+                gaps.append(Gap(key, row, limit, self._watermark, is_damage, previous_sent, math.inf))

@@ -52,7 +52,7 @@ def _check_answer(truth, history, key, reply, record, answer):
         # A lost write is not lag, unless a later write that is on its way stands for it.
         positions = [entry.position for entry in history.source_log.get_versions(key) if entry.earliest <= end]
         for gap in history.list_certain_gaps(start, end):
-            if gap.key == key and max(positions, default=0) <= gap.progress:
+            if gap.key == key and max(positions, default=0) <= gap.watermark and truth.is_claimed(answer["view"], gap):
                 if truth.availability.count_clock_seconds(answer["view"], gap.start, start) > HEALTHY_WITH_GAP_SECONDS:
                     yield "explain behind_for_lost_record"
     elif answer["status"] == "MISSING":

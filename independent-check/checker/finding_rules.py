@@ -1,9 +1,11 @@
 """P2, P4 and the life of a finding. Each rule yields (rule name, reply, detail) for each violation."""
 
 import math
+from datetime import datetime
 
 from checker.listings import list_named_keys, list_stated_positions
-from deployment.topology import MONITORS
+from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
+from deployment.topology import MONITORS, has_watermark
 
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
@@ -15,7 +17,7 @@ def measure_detection(truth, listings):
         for gaps in history.certain_gaps.values():
             for gap in gaps:
                 candidates = (item for item in listings[view, shard] if gap.start < item.reply["received"] < gap.end)
-                first = next((item for item in candidates if _is_gap_listed(history, gap, item)), None)
+                first = next((item for item in candidates if _is_gap_reported(truth, view, history, gap, item)), None)
                 end = first.reply["received"] if first else gap.end
                 yield gap, view, first, truth.availability.count_clock_seconds(view, gap.start, end)
 
@@ -28,7 +30,35 @@ def check_findings(truth, listings):
     for (view, shard), history in truth.histories.items():
         yield from _check_durability(view, history, listings[view, shard])
         yield from _check_foundation(truth, view, history, listings[view, shard])
+        yield from _check_overdue_records(truth, view, history, listings[view, shard])
     yield from _check_identity(truth, [listing for items in listings.values() for listing in items])
+
+
+def check_closures(truth, replies):
+    """A finding closes as repaired only after its key was correct. One that is merged falls under P4."""
+    checked_findings = set()
+    for reply in replies:
+        if reply["code"] == 200 and reply["request"] == ["findings", {"state": "closed"}]:
+            for finding in reply["body"]["findings"]:
+                identity = finding["id"], finding["closed_at"]
+                if finding["resolution"] == "repaired" and finding["first_key"] and identity not in checked_findings:
+                    checked_findings.add(identity)
+                    start, end = (datetime.fromisoformat(finding[name]).timestamp() for name in ("first_seen", "closed_at"))
+                    history = truth.histories[finding["view"], finding["shard"]]
+                    limit = history.get_key_limit(finding["first_key"], start - MAX_VERDICT_AGE_SECONDS, end)
+                    if limit < 0 or limit < min(finding["from_position"], _get_last_position(history, finding)):
+                        yield "P4 closed_unrepaired", reply, finding
+
+
+def _get_last_position(history, finding):
+    """Returns the position of the key's last version through the finding's, which may be a snapshot's."""
+    positions = [entry.position for entry in history.source_log.get_versions(finding["first_key"])]
+    return max((position for position in positions if position <= finding["from_position"]), default=0)
+
+
+def _is_gap_reported(truth, view, history, gap, listing):
+    is_overdue = not truth.is_claimed(view, gap) and gap.key in listing.overdue_keys
+    return is_overdue or _is_gap_listed(history, gap, listing)
 
 
 def _is_gap_listed(history, gap, listing):
@@ -61,6 +91,8 @@ def _check_foundation(truth, view, history, listings):
             # Before its fault a key can lack only a compacted version, which is lag.
             if not gap or reply["received"] < truth.first_fault_times[view, key]:
                 yield "P2 false_finding", reply, {"view": view, "key": key}
+            elif not _may_be_finding(truth, view, history, key, reply):
+                yield "P2 finding_without_claim", reply, {"view": view, "key": key}
             elif listing.is_complete and gap.end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
                 if truth.availability.count_clock_seconds(view, gap.end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
                     yield "findings not_closed", reply, {"view": view, "gap": gap}
@@ -79,13 +111,26 @@ def _check_foundation(truth, view, history, listings):
                     yield "P2 false_finding", reply, {"view": view, "finding": finding}
 
 
+def _may_be_finding(truth, view, history, key, reply):
+    has_claim = truth.plan["views"][view]["watermark"] != "none"
+    return has_claim or history.first_damage_times.get(key, math.inf) <= reply["received"]
+
+
+def _check_overdue_records(truth, view, history, listings):
+    """Only a copy without a watermark has overdue records, and lag alone makes none."""
+    for listing in listings:
+        for key in {record["first_key"] for record in listing.overdue_records} - {None}:
+            if has_watermark(truth.plan, view) or not history.get_last_possible_gap(key, listing.reply["received"]):
+                yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
+
+
 def _has_true_position(truth, history, finding, reply):
     versions = history.source_log.get_versions(finding["first_key"])
     if not versions or any(entry.position == finding["from_position"] for entry in versions):
         return True
-    if not truth.availability.is_source_read_interrupted(versions[0].earliest, reply["received"]):
+    if not any(truth.is_before_hole(entry, reply["received"]) for entry in versions):
         return False
-    # A source agent that missed a write knows it by its snapshot's position, and a delete not at all.
+    # Behind a hole, a write is known by its snapshot's position, and a delete not at all.
     is_snapshot_position = truth.plan["source"] == "postgresql" and finding["from_position"] > versions[0].position
     return is_snapshot_position or finding["kind"] == "unexpected"
 

@@ -14,7 +14,8 @@ class Listing:
     keys: set
     is_complete: bool
     export_lines: list = field(default_factory=list)
-    unconfirmed_gap_count: int = 0
+    overdue_records: list = field(default_factory=list)
+    overdue_keys: set = field(default_factory=set)
 
 
 def extract_listings(truth, replies):
@@ -23,21 +24,22 @@ def extract_listings(truth, replies):
     for reply in replies:
         for verdict in list_verdicts(reply):
             view_shard = verdict["view"], verdict["shard"]
-            keys = _list_covered_keys(truth, view_shard, verdict["findings"])
+            keys = _list_covered_keys(truth, view_shard, verdict["findings"], reply)
             listing = Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum")
-            listing.unconfirmed_gap_count = sum(gap["record_count"] for gap in verdict["unconfirmed_gaps"])
+            listing.overdue_records = verdict.get("overdue_records", [])
+            listing.overdue_keys = _list_covered_keys(truth, view_shard, listing.overdue_records, reply)
             listings[view_shard].append(listing)
         path, body = reply["request"][0], reply["body"]
         for view_shard in listings if reply["code"] == 200 else []:
-            if path == "findings":
+            if reply["request"] == ["findings"]:
                 findings = _select_view_shard(body["findings"], view_shard)
                 listings[view_shard].append(
-                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings), True)
+                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings, reply), True)
                 )
             elif path.endswith("/ack"):
                 findings = _select_view_shard([body], view_shard)
                 listings[view_shard].append(
-                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings), False)
+                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings, reply), False)
                 )
             elif path == "findings/export":
                 lines = _select_view_shard(body[:-1], view_shard)
@@ -60,15 +62,19 @@ def _select_view_shard(items, view_shard):
     return [item for item in items if (item["view"], item["shard"]) == view_shard]
 
 
-def _list_covered_keys(truth, view_shard, findings):
-    """A range covers a faulty key that has a version in it, or that a PostgreSQL snapshot may have placed in it."""
+def _list_covered_keys(truth, view_shard, findings, reply):
+    """A range covers a faulty key that has a version in it, or whose version only a later snapshot has dated."""
     history = truth.histories[view_shard]
     keys = {finding["first_key"] for finding in findings} - {None}
     for finding in findings:
         if finding["record_count"] > 1 or finding["first_key"] is None:
-            lowest_position = 0 if truth.plan["source"] == "postgresql" else finding["from_position"]
             for key in history.certain_gaps:
-                positions = [entry.position for entry in history.source_log.get_versions(key)] or [lowest_position]
-                if any(lowest_position <= position <= finding["to_position"] for position in positions):
+                versions = history.source_log.get_versions(key)
+                if not versions or any(_may_be_in_range(truth, entry, finding, reply) for entry in versions):
                     keys.add(key)
     return keys
+
+
+def _may_be_in_range(truth, entry, finding, reply):
+    is_undated = truth.plan["source"] == "postgresql" and truth.is_before_hole(entry, reply["received"])
+    return entry.position <= finding["to_position"] and (is_undated or entry.position >= finding["from_position"])

@@ -1,7 +1,7 @@
 """Applies every rule to the replies of a run."""
 
 from checker.explain_rules import check_explanations
-from checker.finding_rules import check_findings
+from checker.finding_rules import check_closures, check_findings
 from checker.listings import extract_listings
 from checker.verdict_rules import check_verdicts
 
@@ -10,6 +10,7 @@ def find_violations(truth, replies):
     """Yields (rule name, reply or None, detail). replies are in the order of their arrival."""
     yield from check_verdicts(truth, replies)
     yield from check_findings(truth, extract_listings(truth, replies))
+    yield from check_closures(truth, replies)
     yield from check_explanations(truth, replies)
     for reply in replies:
         if reply["code"] not in (None, 200, 404, 409, 503):

@@ -4,6 +4,8 @@ import bisect
 import math
 from dataclasses import dataclass
 
+from deployment.topology import COMPACTION_LAG_SECONDS
+
 
 @dataclass
 class Entry:
@@ -13,10 +15,12 @@ class Entry:
     """The commit was no earlier than this."""
     latest: float
     """The commit was no later than this."""
+    removal_time: float = math.inf
+    """The log was later seen to lack the entry, and compaction removed it no earlier than this."""
 
 
 class SourceLog:
-    def __init__(self, shard, polls, writes):
+    def __init__(self, shard, polls, writes, removals):
         write_by_version = {row[0]: write for write in writes for _, row in write["rows"] if row and row[0] > 0}
         self.entries, self.entries_by_key, self.position_by_version = [], {}, {}
         previous_sent = 0
@@ -36,10 +40,17 @@ class SourceLog:
             entry.earliest = max(entry.earliest, previous.earliest)
         for entry, previous in zip(self.entries[::-1], self.entries[-2::-1]):
             previous.latest = min(previous.latest, entry.latest)
+        for removal in removals:
+            for position in removal["positions"].get(str(shard), []):
+                entry = self.get_entry_above(position - 1)
+                entry.removal_time = max(removal["earliest"], entry.earliest + COMPACTION_LAG_SECONDS)
+
+    def count_entries_through(self, position):
+        return bisect.bisect_right(self.entries, position, key=lambda entry: entry.position)
 
     def get_entry_above(self, position, skip_count=0):
         """Returns the first entry above position, after skipping skip_count of them."""
-        index = bisect.bisect_right(self.entries, position, key=lambda entry: entry.position) + skip_count
+        index = self.count_entries_through(position) + skip_count
         return self.entries[index] if index < len(self.entries) else Entry(math.inf, {}, math.inf, math.inf)
 
     def get_versions(self, key):

@@ -4,8 +4,9 @@ import functools
 
 from checker.availability import Availability
 from checker.copy_history import CopyHistory
+from checker.decidability import list_holes
 from checker.source_log import SourceLog
-from deployment.topology import get_table_name, list_view_shards, project_row
+from deployment.topology import get_table_name, has_watermark, list_view_shards, project_row
 from record import read_plan, read_records
 from workload.sources import get_shard
 
@@ -23,7 +24,9 @@ class Truth:
             read_records(run_directory, name) for name in ["source-log", "copy-log", "writes", "probes-*", "outages-*"]
         )
         self.availability = Availability(plan, probes, outages)
-        self.source_logs = [SourceLog(shard, source_polls, writes) for shard in range(plan["shard_count"])]
+        self.holes = list_holes(plan, self.availability, self.end["start"])
+        removals = read_records(run_directory, "removals")
+        self.source_logs = [SourceLog(shard, source_polls, writes, removals) for shard in range(plan["shard_count"])]
         self.histories = {}
         for view, shard in list_view_shards(plan):
             keys = {key for fault in self.faults if fault["view"] == view for key in fault["keys"]}
@@ -33,8 +36,17 @@ class Truth:
                 copy_polls,
                 get_table_name(plan, view, shard),
                 [key for key in keys if get_shard(plan, key) == shard],
+                None if has_watermark(plan, view) else functools.partial(self.availability.is_clock_running, view),
             )
         self._assert_consistency(writes)
+
+    def is_claimed(self, view, gap):
+        """Tells whether the gap must become a finding. In a copy that claims nothing, a late record is only overdue."""
+        return gap.is_damage or self.plan["views"][view]["watermark"] != "none"
+
+    def is_before_hole(self, entry, time):
+        """Tells whether the source agents may know the entry only from a snapshot, or not at all."""
+        return any(hole.loss_time <= time and hole.start <= entry.latest and entry.earliest <= hole.end for hole in self.holes)
 
     def _assert_consistency(self, writes):
         """Raises if the logs miss a write, which would be an error of the harness or of a store."""

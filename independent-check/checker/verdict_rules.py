@@ -2,6 +2,7 @@
 
 from datetime import datetime
 
+from checker.decidability import is_undecidable
 from deployment.topology import list_view_shards
 
 MAX_VERDICT_AGE_SECONDS = 10
@@ -14,6 +15,7 @@ CURRENT_REASONS = {
     None,
     *("gap_unconfirmed", "scrub_overdue", "watermark_ahead_of_source"),
     *("history_unavailable", "undecodable_record", "open_transaction", "unverified"),
+    "record_overdue",
 }
 
 
@@ -36,7 +38,7 @@ def check_verdicts(truth, replies):
             if {(verdict["view"], verdict["shard"]) for verdict in verdicts} != set(list_view_shards(truth.plan)):
                 yield "P3 verdict_omitted", reply, reply["body"]
         for verdict in verdicts:
-            for check in (_check_form, _check_evidence, _check_reachability):
+            for check in (_check_form, _check_evidence, _check_undecidable_keys, _check_reachability):
                 for rule, detail in check(truth, reply, verdict):
                     yield rule, reply, {"detail": detail, "verdict": verdict}
         if reply["code"] == 200 and reply["request"][0] == "wait" and reply["body"]["verified"]:
@@ -89,9 +91,20 @@ def _check_evidence(truth, reply, verdict):
         yield "status caught_up_while_behind", {"true_lag_seconds": true_lag_seconds}
     if verdict["status"] in ("CAUGHT_UP", "LAGGING"):
         for gap in history.list_certain_gaps(start, end):
-            if truth.availability.count_clock_seconds(verdict["view"], gap.start, start) > HEALTHY_WITH_GAP_SECONDS:
+            seconds = truth.availability.count_clock_seconds(verdict["view"], gap.start, start)
+            if truth.is_claimed(verdict["view"], gap) and seconds > HEALTHY_WITH_GAP_SECONDS:
                 yield "status healthy_with_gap", gap
                 break
+
+
+def _check_undecidable_keys(truth, reply, verdict):
+    """A key is undecidable only behind a hole. While an outage stops P2's clock, the hole may be one agent's."""
+    history = truth.histories[verdict["view"], verdict["shard"]]
+    for key in {group["first_key"] for group in verdict.get("undecidable_keys", [])} - {None}:
+        start, end = get_window(reply, verdict["age_seconds"] or 0)
+        is_audited = all(truth.availability.is_clock_running(verdict["view"], time) for time in (start, end))
+        if is_audited and not is_undecidable(truth, history, key, start - HEALTHY_WITH_GAP_SECONDS):
+            yield "status false_undecidable_key", key
 
 
 def _check_reachability(truth, reply, verdict):

@@ -62,6 +62,8 @@ def _prepare_postgresql(plan, data_directory, host, port):
         "unix_socket_directories": "",
         "wal_level": "logical",
         "max_replication_slots": 50,
+        # With a bound, the source agents use durable slots.
+        "max_slot_wal_keep_size": "4GB",
         "max_wal_senders": 50,
         "wal_retrieve_retry_interval": "1s",
         "dynamic_shared_memory_type": "mmap",

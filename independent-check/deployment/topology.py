@@ -12,19 +12,29 @@ DOCUMENTS = "documents"
 # The broker compacts no younger entry.
 COMPACTION_LAG_SECONDS = 5
 
-# A filtered view omits archived documents. Views with an inferred watermark are not contiguous.
+# A filtered view omits archived documents. The last two store no watermark; "inferred" declares a claim.
 POSTGRESQL_VIEWS = {
     "subscriber": {"watermark": "subscription", "filtered": False},
     "sink": {"watermark": "inferred", "filtered": True},
+    "mirror": {"watermark": "none", "filtered": False},
 }
 KAFKA_VIEWS = {
     "consumer": {"watermark": "group", "filtered": False},
     "sink": {"watermark": "inferred", "filtered": True},
+    "mirror": {"watermark": "none", "filtered": False},
 }
 
 
 def list_view_shards(plan):
     return [(view, shard) for view in plan["views"] for shard in range(plan["shard_count"])]
+
+
+def has_watermark(plan, view):
+    return plan["views"][view]["watermark"] not in ("inferred", "none")
+
+
+def has_position_column(plan, view):
+    return plan["source"] != "postgresql" and plan["views"][view]["watermark"] == "inferred"
 
 
 def get_table_name(plan, view, shard):
@@ -53,8 +63,8 @@ def build_cluster_file(plan):
         view = {"projection": {"fields": {"version": "integer", "state": "string", "body": "string"}}}
         if settings["filtered"]:
             view["projection"]["filter"] = "doc.state != 'archived'"
-        if settings["watermark"] != "inferred":
-            view["watermark"] = "contiguous"
+        if settings["watermark"] != "none":
+            view["watermark"] = "inferred" if settings["watermark"] == "inferred" else "contiguous"
         return view
 
     def build_copy(view, shard):
@@ -62,10 +72,10 @@ def build_cluster_file(plan):
         copy = {"view": view, "shards": [shard], "connector": "postgresql", "options": options}
         watermark = plan["views"][view]["watermark"]
         if watermark == "subscription":
-            options["watermark_source"] = "subscription"
+            copy["watermark_source"] = "subscription"
         elif watermark == "group":
             copy["watermark_source"] = {"connector": "kafka", "options": {**topic_options, "group": view}}
-        elif plan["source"] != "postgresql":
+        elif has_position_column(plan, view):
             options["position_column"] = "source_position"
         return copy
 

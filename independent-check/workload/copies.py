@@ -5,7 +5,7 @@ import time
 
 from clients.postgresql import PostgresqlClient
 from concurrency import retry_call, start_thread
-from deployment.topology import COPY, DOCUMENTS, SOURCE, get_table_name, project_row
+from deployment.topology import COPY, DOCUMENTS, SOURCE, get_table_name, has_position_column, project_row
 from workload.sources import get_shard
 from workload.tables import format_create_table, format_write
 
@@ -45,7 +45,7 @@ class Copy:
     def __init__(self, plan, view, source):
         self.view, self.applier_lock = view, threading.Lock()
         self._plan, self._source = plan, source
-        self._has_position = plan["source"] != "postgresql" and plan["views"][view]["watermark"] == "inferred"
+        self._has_position = has_position_column(plan, view)
         self._client = PostgresqlClient(plan["addresses"][COPY])
         for shard in range(plan["shard_count"]):
             table = get_table_name(plan, view, shard)

@@ -24,6 +24,7 @@ class Recorder:
         clients = [
             (lambda: ("status",), 0.25),
             (lambda: (self._random.choice(["findings", "findings/export"]),), 0.7),
+            (lambda: ("findings", {"state": "closed"}), 10),
             (self._draw_explain, 0.1),
             (self._draw_wait, 0.3),
             (self._draw_acknowledgement, 8),
@@ -44,7 +45,8 @@ class Recorder:
             if code == 200 and request[0] == "status":
                 findings = [finding for verdict in body["verdicts"] for finding in verdict["findings"]]
                 self._open_finding_ids = [finding["id"] for finding in findings]
-                self.listed_keys.update(finding["first_key"] for finding in findings)
+                overdue_records = [item for verdict in body["verdicts"] for item in verdict.get("overdue_records", [])]
+                self.listed_keys.update(item["first_key"] for item in findings + overdue_records)
                 if all(verdict["status"] == "CAUGHT_UP" for verdict in body["verdicts"]):
                     self._caught_up_times[monitor] = sent
             time.sleep(interval_seconds)

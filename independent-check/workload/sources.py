@@ -55,7 +55,9 @@ class PostgresqlSource:
 class KafkaSource:
     def __init__(self, plan):
         self._plan = plan
-        self._producer, self._consumer = (KafkaClient(plan["addresses"][SOURCE], DOCUMENTS) for _ in range(2))
+        self._producer, self._consumer, self._scanner = (
+            KafkaClient(plan["addresses"][SOURCE], DOCUMENTS) for _ in range(3)
+        )
         retry_call(self._producer.create_topic)
         self.logs = [[] for _ in range(plan["shard_count"])]
 
@@ -80,6 +82,17 @@ class KafkaSource:
     def consume_entries(self, shard, first_position):
         """Fetches from the broker, so that a lagging applier misses what compaction has removed."""
         return self._fetch_entries(shard, first_position, 8192)[1]
+
+    def list_removed_positions(self, shard):
+        """Returns the recorded positions that the broker's log lacks now."""
+        end_position, position, retained_positions = len(self.logs[shard]), 0, set()
+        while position < end_position:
+            _, records = self._scanner.fetch_records(shard, position, 1 << 20)
+            if not records:
+                raise ConnectionError(f"Shard {shard} returned no record from offset {position}")
+            retained_positions.update(offset for offset, _, _ in records)
+            position = records[-1][0] + 1
+        return set(range(end_position)) - retained_positions
 
     def commit_position(self, group, shard, next_position):
         self._consumer.commit_offset(group, shard, next_position)
