@@ -3,14 +3,16 @@ package dev.catchup.testbed.checker;
 import dev.catchup.testbed.checker.truth.Projection;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the checker must know of a run. The auditor is expected to use its default time limits.
  *
  * @param directory receives the recording and the ground truth
  * @param journalDirectory the directory under which the copy hosts write their store journals
- * @param isLogCompacted whether overwritten entries may leave the source log during the run
+ * @param logRetention the age from which compaction may remove an overwritten entry; null if never
  * @param monitorUrls the base URL of each monitor, by node index
  * @param copyHostUrls the base URL of each copy host's read API, by node index
  * @param statusQueriesPerSecond the rate of single-verdict queries over all monitors
@@ -21,7 +23,7 @@ public record RunSpec(
     String bootstrapServers,
     String topic,
     int shardCount,
-    boolean isLogCompacted,
+    @Nullable Duration logRetention,
     List<View> views,
     List<URI> monitorUrls,
     List<URI> copyHostUrls,
@@ -31,6 +33,10 @@ public record RunSpec(
 
   /** An audited view; {@code isContiguous} is its declared watermark mode. */
   public record View(String name, boolean isContiguous) {}
+
+  public boolean hasCompaction() {
+    return logRetention != null;
+  }
 
   /** View-shards are numbered {@code viewIndex * shardCount + shard}. */
   public int countViewShards() {

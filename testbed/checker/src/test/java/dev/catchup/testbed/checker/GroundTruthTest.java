@@ -4,6 +4,7 @@ import static dev.catchup.testbed.checker.truth.Limits.NEVER;
 import static dev.catchup.testbed.checker.truth.Limits.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.catchup.testbed.checker.truth.FaultLog;
 import dev.catchup.testbed.checker.truth.Gap;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,7 +55,7 @@ final class GroundTruthTest {
       writeEntries(journal, 41, 30, 20);
     }
 
-    ViewShardTruth truth = deriveTruth(false, COMPLETE_ROWS);
+    ViewShardTruth truth = deriveTruth(null, COMPLETE_ROWS);
 
     assertThat(getVerifiedPosition(truth, 5)).isEqualTo(19);
     assertThat(getVerifiedPosition(truth, 42)).isEqualTo(30);
@@ -81,12 +83,37 @@ final class GroundTruthTest {
       writeEntries(journal, 5, 30, 30);
     }
 
-    assertThat(deriveTruth(true, COMPLETE_ROWS).gaps())
+    assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
         .extracting(Gap::cause)
         .containsExactly(Gap.Cause.COMPACTED_ENTRY);
-    assertThat(deriveTruth(false, COMPLETE_ROWS).gaps())
+    assertThat(deriveTruth(null, COMPLETE_ROWS).gaps())
         .extracting(Gap::cause)
         .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
+  }
+
+  @Test
+  void doesNotExcuseEntryThatIsTooYoungForCompaction() throws IOException {
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 20, 20);
+      writeEntries(journal, 70, 30, 30);
+    }
+
+    assertThat(deriveTruth(Duration.ofSeconds(10), COMPLETE_ROWS).gaps())
+        .extracting(Gap::cause)
+        .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
+  }
+
+  @Test
+  void excusesCompactedEntryOnlyUntilTheWatermarkPassesItsSuccessor() throws IOException {
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 20, 20);
+      writeEntries(journal, 5, 30);
+    }
+
+    assertThat(deriveTruth(Duration.ZERO, Map.of("b", List.of(READER))).gaps())
+        .extracting(Gap::cause, gap -> gap.start().earliest())
+        .containsExactly(
+            tuple(Gap.Cause.COMPACTED_ENTRY, SECOND), tuple(Gap.Cause.UNAPPLIED_ENTRY, 5 * SECOND));
   }
 
   @Test
@@ -103,8 +130,8 @@ final class GroundTruthTest {
       journal.beginWrite(createWrite(30, 20));
     }
 
-    ViewShardTruth applied = deriveTruth(false, COMPLETE_ROWS);
-    ViewShardTruth lost = deriveTruth(false, Map.of("a", List.of(WRITER)));
+    ViewShardTruth applied = deriveTruth(null, COMPLETE_ROWS);
+    ViewShardTruth lost = deriveTruth(null, Map.of("a", List.of(WRITER)));
 
     assertThat(applied.contradictions()).isEmpty();
     assertThat(getVerifiedPosition(applied, 50)).isEqualTo(30);
@@ -123,7 +150,7 @@ final class GroundTruthTest {
       writeEntries(journal, 7, 10);
     }
 
-    ViewShardTruth truth = deriveTruth(false, Map.of("a", List.of(READER)));
+    ViewShardTruth truth = deriveTruth(null, Map.of("a", List.of(READER)));
 
     assertThat(truth.contradictions()).isEmpty();
     assertThat(truth.gaps()).isEmpty();
@@ -141,7 +168,7 @@ final class GroundTruthTest {
       writeEntries(newJournal, 58, 30, 20, 30);
     }
 
-    ViewShardTruth truth = deriveTruth(false, COMPLETE_ROWS);
+    ViewShardTruth truth = deriveTruth(null, COMPLETE_ROWS);
 
     assertThat(truth.contradictions()).isEmpty();
     assertThat(truth.gaps())
@@ -156,7 +183,7 @@ final class GroundTruthTest {
     }
 
     ViewShardTruth truth =
-        deriveTruth(false, Map.of("a", List.of(WRITER), "b", List.of(READER, READER)));
+        deriveTruth(null, Map.of("a", List.of(WRITER), "b", List.of(READER, READER)));
 
     assertThat(truth.contradictions())
         .containsExactly(
@@ -201,14 +228,14 @@ final class GroundTruthTest {
   }
 
   private long[] listFirstGapPositions() throws IOException {
-    return deriveTruth(false, Map.of("b", List.of(READER)))
+    return deriveTruth(null, Map.of("b", List.of(READER)))
         .gaps()
         .getFirst()
         .positions()
         .toLongArray();
   }
 
-  private ViewShardTruth deriveTruth(boolean isLogCompacted, Map<String, List<String>> finalRows) {
+  private ViewShardTruth deriveTruth(Duration logRetention, Map<String, List<String>> finalRows) {
     ShardLogBuilder builder = new ShardLogBuilder();
     builder.addEntries(
         List.of(
@@ -224,7 +251,7 @@ final class GroundTruthTest {
             "unused",
             "unused",
             1,
-            isLogCompacted,
+            logRetention,
             List.of(VIEW),
             unusedUrls,
             unusedUrls,

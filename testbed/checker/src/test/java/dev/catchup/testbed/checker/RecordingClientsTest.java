@@ -66,7 +66,7 @@ final class RecordingClientsTest {
             "unused",
             "unused",
             2,
-            false,
+            null,
             List.of(new RunSpec.View("search", true)),
             urls,
             List.of(),

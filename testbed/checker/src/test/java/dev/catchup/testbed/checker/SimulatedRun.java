@@ -55,7 +55,7 @@ final class SimulatedRun {
             "unused",
             "unused",
             1,
-            false,
+            null,
             List.of(new RunSpec.View(VIEW, isContiguous)),
             unusedUrls,
             unusedUrls,

@@ -297,6 +297,9 @@ final class VerdictRules {
 
   private void checkReason(Sample sample, Bounds bounds) {
     String reason = sample.verdict().outcome().reason();
+    if ("record_overdue".equals(reason)) {
+      reporter.report(Rule.FALSE_REASON, sample, () -> "the copy has a watermark");
+    }
     if (truth.isSourceReplica() || mayBeUnreadable(sample)) {
       return;
     }

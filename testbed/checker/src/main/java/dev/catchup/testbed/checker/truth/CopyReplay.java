@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,12 +17,14 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the truth about one view-shard on one host by replaying its writes against the log. */
 final class CopyReplay implements StoreHistory.Listener {
   private final ShardLog log;
   private final KeyChains chains;
   private final CopyState state;
+  private final CompactionRule compaction;
   private final GapTracker gapTracker;
   private final Timeline timeline;
   private final IntArrayList changedKeys = new IntArrayList();
@@ -38,15 +41,15 @@ final class CopyReplay implements StoreHistory.Listener {
   private record Snapshot(IntArrayList heldVersions, long watermark) {}
 
   /** The declarations that decide which gaps matter. */
-  record Settings(Projection projection, boolean isContiguous, boolean isLogCompacted) {}
+  record Settings(Projection projection, boolean isContiguous, @Nullable Duration logRetention) {}
 
   CopyReplay(
       ShardLog log, Settings settings, StoreHistory history, int shard, BitSet omittedWrites) {
     this.log = log;
     chains = new KeyChains(log);
     state = new CopyState(log, chains, settings.projection());
-    gapTracker =
-        new GapTracker(log, chains, state, settings.isContiguous(), settings.isLogCompacted());
+    compaction = new CompactionRule(log, chains, settings.logRetention());
+    gapTracker = new GapTracker(log, chains, state, settings.isContiguous(), compaction);
     timeline = new Timeline(log, state.findLowestUnreflectedEntry());
     pendingSnapshotTimes = new ArrayDeque<>(history.getSnapshotTimes());
     history.replayShard(shard, omittedWrites, this);
@@ -103,6 +106,7 @@ final class CopyReplay implements StoreHistory.Listener {
       return;
     }
     commitEntriesThrough(entry);
+    compaction.recordApply(entry);
     int keyId = log.keyIds().getInt(entry);
     int previousUnreflectedEntry = state.getUnreflectedEntry(keyId);
     holdVersion(keyId, state.getVersion(entry));
@@ -126,6 +130,7 @@ final class CopyReplay implements StoreHistory.Listener {
       case StoreHistory.Damaged(Damage damage) -> applyDamage(damage);
       case StoreHistory.DiskRestored(long snapshotTime) -> {
         Snapshot snapshot = Objects.requireNonNull(snapshots.get(snapshotTime));
+        compaction.recordDiskLoss();
         IntArrayList versions = snapshot.heldVersions();
         restoreKeys(keyId -> keyId < versions.size() ? versions.getInt(keyId) : ShardLog.ABSENT);
         setWatermark(snapshot.watermark());

@@ -28,7 +28,7 @@ public record Gap(
   public enum Cause {
     /** The watermark passed an entry that is lost or still in flight. */
     UNAPPLIED_ENTRY,
-    /** Likewise, but compaction may have removed the entry, which makes it lag. */
+    /** Likewise, but {@link CompactionRule} may excuse the entry, which makes it lag. */
     COMPACTED_ENTRY,
     /** The rows changed outside the apply path. */
     ENGINE_DAMAGE,

@@ -3,6 +3,8 @@ package dev.catchup.testbed.checker.truth;
 import dev.catchup.testbed.common.events.Damage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ final class GapTracker {
   private final KeyChains chains;
   private final CopyState state;
   private final boolean isContiguous;
-  private final boolean isLogCompacted;
+  private final CompactionRule compaction;
   private final Int2ObjectOpenHashMap<TrackedGap> openGaps = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<List<TrackedGap>> unrepairedGaps =
       new Int2ObjectOpenHashMap<>();
@@ -63,12 +65,12 @@ final class GapTracker {
       KeyChains chains,
       CopyState state,
       boolean isContiguous,
-      boolean isLogCompacted) {
+      CompactionRule compaction) {
     this.log = log;
     this.chains = chains;
     this.state = state;
     this.isContiguous = isContiguous;
-    this.isLogCompacted = isLogCompacted;
+    this.compaction = compaction;
   }
 
   void recordSkip(int entry, int faultId) {
@@ -104,6 +106,7 @@ final class GapTracker {
       // A gap that outlasts the rewind may already be a finding at one of the unclaimed entries.
       openGaps.values().forEach(this::addClaimedEntries);
     }
+    IntList unexcusedKeys = endExcusedGaps(newClaimedEntry, moment);
     claimedEntry = newClaimedEntry;
     for (int keyId : changedKeys) {
       if (state.getUnreflectedEntry(keyId) <= claimedEntry) {
@@ -111,6 +114,7 @@ final class GapTracker {
       }
       updateRepairs(keyId, moment);
     }
+    unexcusedKeys.forEach(keyId -> openGap(keyId, moment));
     if (claimedEntry > previousClaimedEntry) {
       state.forEachKeyUnreflectedIn(
           previousClaimedEntry, claimedEntry, keyId -> openGap(keyId, moment));
@@ -123,6 +127,24 @@ final class GapTracker {
       endGap(keyId, Moment.NEVER);
     }
     return endedGaps.stream().map(this::convertGap).toList();
+  }
+
+  /** Compaction excuses a version only until the claim passes its successor; returns those keys. */
+  private IntList endExcusedGaps(int newClaimedEntry, Moment moment) {
+    IntList keyIds = new IntArrayList(0);
+    for (int entry = claimedEntry + 1;
+        compaction.isEnabled() && entry <= newClaimedEntry;
+        entry++) {
+      int keyId = log.keyIds().getInt(entry);
+      TrackedGap gap = openGaps.get(keyId);
+      if (gap != null
+          && gap.cause == Gap.Cause.COMPACTED_ENTRY
+          && !compaction.mayExcuseEntry(entry, moment)) {
+        endGap(keyId, moment);
+        keyIds.add(keyId);
+      }
+    }
+    return keyIds;
   }
 
   private void openGap(int keyId, Moment moment) {
@@ -141,9 +163,7 @@ final class GapTracker {
         gap.lowestEntry =
             Math.min(gap.lowestEntry, Math.max(previous.lowestEntry, unreflectedEntry));
       }
-      if (isLogCompacted
-          && gap.highestEntry >= 0
-          && chains.getNextEntry(gap.highestEntry) <= state.getHeadEntry()) {
+      if (compaction.mayExcuseEntry(gap.highestEntry, moment)) {
         gap.cause = Gap.Cause.COMPACTED_ENTRY;
       }
       openGaps.put(keyId, gap);

@@ -47,13 +47,13 @@ public final class GroundTruthCollector implements AutoCloseable {
     ackTimes = new AckTimes(spec.shardCount());
     try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       reader.readHeads(listShards()).forEach(ackTimes::recordAck);
-      if (spec.isLogCompacted()) {
+      if (spec.hasCompaction()) {
         listShards().forEach(shard -> followedShards.put(shard, new ShardLogBuilder()));
         reader.assignShards(followedShards);
         reader.readToHeads();
       }
     }
-    if (spec.isLogCompacted()) {
+    if (spec.hasCompaction()) {
       followers.add(startThread(this::followLog));
     }
     if (spec.countViewShards() > spec.countCopyViewShards()) {
@@ -68,7 +68,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   public void recordEntry(
       int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
     ackTimes.recordAck(shard, position);
-    if (spec.isLogCompacted()) {
+    if (spec.hasCompaction()) {
       acknowledged.addEntry(
           shard,
           new ShardLogBuilder.Entry(

@@ -56,7 +56,7 @@ final class SourceReplicaRulesTest {
         new Verdict(outcome, 0, second, time, verifiedPosition, lagSeconds * SECOND, time);
     List<URI> urls = List.of(URI.create("http://127.0.0.1:0"));
     RunSpec spec =
-        new RunSpec(directory, directory, "", "", 1, false, List.of(VIEW), urls, urls, 3, 3, 0);
+        new RunSpec(directory, directory, "", "", 1, null, List.of(VIEW), urls, urls, 3, 3, 0);
     FaultLog faultLog = new FaultLog(spec, createEvents());
     ViewShardTruth truth = new GroundTruth(spec, faultLog).deriveTruth(VIEW, 0, createLog());
     ViolationLog violations = new ViolationLog();

@@ -124,7 +124,7 @@ final class ScenarioRun {
         layout.getBootstrapServers(),
         SourceTopic.NAME,
         topology.shardCount(),
-        topology.logRetention() != null,
+        topology.logRetention(),
         Stream.concat(copyViews, replicaViews).toList(),
         layout.listHttpUrls(Role.MONITOR),
         layout.listHttpUrls(Role.COPY_HOST),
