@@ -157,11 +157,12 @@ final class WriteAligner {
     if (newVersions.getCount() < MIN_SCORE) {
       return Positions.NONE;
     }
+    // A range must explain half of a large batch and all of a small one: some of the few keys of a
+    // small repair are often adjacent by chance.
+    long count = newVersions.getCount();
     double requiredScore =
-        Math.max(
-            Math.max(MIN_SCORE, newVersions.getCount() / 2.0),
-            computeSignificantScore(batch, startEntry));
-    return requiredScore > newVersions.getCount()
+        Math.max(Math.min(count, count / 2.0 + MIN_SCORE), computeSignificantScore(batch, startEntry));
+    return requiredScore > count
         ? Positions.NONE
         : findRangeEnd(batch, startEntry, newVersions.getMax(), requiredScore);
   }
