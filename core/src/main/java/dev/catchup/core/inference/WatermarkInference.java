@@ -4,7 +4,9 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * has the rules that failed.
  */
 public final class WatermarkInference {
+  /** For this many rounds, a slow worker may still write an entry that the applier has passed. */
+  private static final int REORDERING_ROUND_COUNT = 4;
+
   private record Write(KeyId key, long storedPosition, long fingerprint) {}
 
   private final SourceShard source;
@@ -32,6 +37,7 @@ public final class WatermarkInference {
   private final WriteAligner aligner;
   private final WriteOrderTracker orderTracker = new WriteOrderTracker();
   private List<Write> roundWrites = new ArrayList<>();
+  private final Deque<Long> recentApplierPositions = new ArrayDeque<>();
   private long newestWrittenPosition = Positions.NONE;
 
   /**
@@ -75,6 +81,10 @@ public final class WatermarkInference {
     } else if (applierPosition == Positions.NONE) {
       applierPosition = watermark;
     }
+    recentApplierPositions.addLast(applierPosition);
+    if (recentApplierPositions.size() > REORDERING_ROUND_COUNT + 1) {
+      recentApplierPositions.removeFirst();
+    }
     for (Write write : roundWrites) {
       accountForWrite(write.key(), findWrittenVersion(write, watermark));
     }
@@ -86,9 +96,16 @@ public final class WatermarkInference {
   }
 
   private void accountForWrite(KeyId key, @Nullable SourceVersion version) {
-    aligner.addWrite(key, version);
-    if (version != null) {
-      newestWrittenPosition = Math.max(newestWrittenPosition, version.position());
+    if (version == null) {
+      aligner.addWrite(key, null);
+      return;
+    }
+    newestWrittenPosition = Math.max(newestWrittenPosition, version.position());
+    long passedPosition = source.findVersionAsOf(version, projection, applierPosition).position();
+    if (passedPosition <= applierPosition && passedPosition > recentApplierPositions.getFirst()) {
+      aligner.addAmbiguousWrite(key);
+    } else {
+      aligner.addWrite(key, version);
       // Of a key with several pending entries, any one may have caused the write.
       long replacedPosition = source.getHistory().getPreviousPosition(version.entryIndex());
       if (replacedPosition <= Math.max(applierPosition, source.getHistoryFloor())) {

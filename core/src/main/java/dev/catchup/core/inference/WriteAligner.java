@@ -96,17 +96,14 @@ final class WriteAligner {
 
   /** Adds a write of this round; {@code version} is null if it stored nothing new. */
   void addWrite(KeyId key, @Nullable SourceVersion version) {
-    if (!isSampled(key.low())) {
-      return;
-    }
     SourceVersion known = version == null ? source.getLatestVersion(key, projection) : version;
     long position = version == null ? Positions.NONE : version.position();
-    writes.put(key, new Write(position, measureRewriteNanos(known.entryIndex()), roundNumber));
-    hasNewVersion |= version != null;
-    if (writes.size() > MAX_WRITE_COUNT) {
-      sampleMask = sampleMask << 1 | 1;
-      writes.keySet().removeIf(written -> !isSampled(written.low()));
-    }
+    putWrite(key, new Write(position, measureRewriteNanos(known.entryIndex()), roundNumber));
+  }
+
+  /** Adds a write that an entry which was just passed may have caused. It counts as a hot key's. */
+  void addAmbiguousWrite(KeyId key) {
+    putWrite(key, new Write(Positions.NONE, 0, roundNumber));
   }
 
   /** Ends a round, and returns the applier's position, which is at least {@code position}. */
@@ -122,6 +119,17 @@ final class WriteAligner {
     hasNewVersion = false;
     roundNumber++;
     return alignedPosition;
+  }
+
+  private void putWrite(KeyId key, Write write) {
+    if (isSampled(key.low())) {
+      writes.put(key, write);
+      hasNewVersion |= write.position() != Positions.NONE;
+    }
+    if (writes.size() > MAX_WRITE_COUNT) {
+      sampleMask = sampleMask << 1 | 1;
+      writes.keySet().removeIf(written -> !isSampled(written.low()));
+    }
   }
 
   /** Tries the last 1, 2, 4... rounds: reordered or rare writes fill a range only over several. */
