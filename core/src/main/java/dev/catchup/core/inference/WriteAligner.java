@@ -169,7 +169,8 @@ final class WriteAligner {
     // small repair are often adjacent by chance.
     long count = newVersions.getCount();
     double requiredScore =
-        Math.max(Math.min(count, count / 2.0 + MIN_SCORE), computeSignificantScore(batch, startEntry));
+        Math.max(
+            Math.min(count, count / 2.0 + MIN_SCORE), computeSignificantScore(batch, startEntry));
     return requiredScore > count
         ? Positions.NONE
         : findRangeEnd(batch, startEntry, newVersions.getMax(), requiredScore);
