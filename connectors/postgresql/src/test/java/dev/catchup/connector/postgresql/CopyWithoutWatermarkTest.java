@@ -7,9 +7,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Audits one table without a watermark as two views, of which one claims the inferred one. */
@@ -48,16 +47,11 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
     waitUntilBothVerified();
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          UPDATE t SET a = 'deleted' WHERE id = 1 | UPDATE t SET a = 'ab' WHERE id = 1
-          DELETE FROM t WHERE id = 1              | INSERT INTO t VALUES (1, 'ab', 'c')
-          """)
-  void changeThatTheSourceHasUndoneIsLag(String change, String undoingChange) throws Exception {
+  @Test
+  void changeThatTheSourceHasUndoneIsLag() throws Exception {
+    String change = "UPDATE t SET a = 'deleted' WHERE id = 1; DELETE FROM t WHERE id = 2";
+    String undoingChange =
+        "UPDATE t SET a = 'ab' WHERE id = 1; INSERT INTO t VALUES (2, 'ab', 'c')";
     startVerifiedCluster(List.of());
     primary.executeSql(change, undoingChange);
     waitUntilBothVerified(); // The copy has applied neither, and equals the source.
@@ -102,8 +96,8 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
     primary.executeSql("INSERT INTO t VALUES (500)");
     copy.executeSql("DELETE FROM t WHERE id = 9");
 
-    waitDuring(workload, () -> countRecords(CLAIMED, "findings") == 6);
-    waitDuring(workload, () -> countRecords(UNCLAIMED, "overdue_records") == 5);
+    assertDuring(workload, () -> assertRecordCount(CLAIMED, "findings", 6));
+    assertDuring(workload, () -> assertRecordCount(UNCLAIMED, "overdue_records", 5));
     cluster.waitForFindings(UNCLAIMED, "absent:9");
     assertThat(listFirstKeys(CLAIMED, "findings")).contains("9", "500");
     assertThat(listFirstKeys(UNCLAIMED, "overdue_records")).contains("500");
@@ -132,7 +126,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
 
     for (String view : VIEWS) {
       waitForOverdueKey(view, "500");
-      cluster.assertNeverMissing(view);
+      assertNoFindingOnceAvailable();
       assertThat(cluster.fetchJson("explain?key=501&view=" + view).path("status").asString())
           .isEqualTo("CAUGHT_UP");
     }
@@ -149,7 +143,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
 
     for (String view : VIEWS) {
       waitForReason(view, "configuration_mismatch");
-      cluster.assertNeverMissing(view);
+      assertNoFindingOnceAvailable();
     }
   }
 
@@ -222,6 +216,22 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
             });
   }
 
+  private static void assertDuring(Callable<Void> workload, ThrowingRunnable assertion) {
+    TestCluster.awaitMinute()
+        .untilAsserted(
+            () -> {
+              workload.call();
+              assertion.run();
+            });
+  }
+
+  /** The findings of a new cluster are unavailable until every view has been audited. */
+  private void assertNoFindingOnceAvailable() {
+    TestCluster.awaitMinute()
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(() -> assertThat(listFindingIds("all")).isEmpty());
+  }
+
   private void waitForReason(String view, String reason) {
     cluster.waitForVerdict(view, verdict -> verdict.path("reason").asString("").equals(reason));
   }
@@ -229,16 +239,18 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
   private void waitForOverdueKey(String view, String key) throws IOException {
     waitForReason(view, "record_overdue");
     assertThat(listFirstKeys(view, "overdue_records")).containsExactly(key);
-    assertThat(countRecords(view, "overdue_records")).isOne();
+    assertRecordCount(view, "overdue_records", 1);
   }
 
-  private long countRecords(String view, String member) throws IOException {
-    return cluster
-        .fetchVerdict(view)
-        .path(member)
-        .valueStream()
-        .mapToLong(group -> group.path("record_count").asLong())
-        .sum();
+  private void assertRecordCount(String view, String member, long expectedCount)
+      throws IOException {
+    JsonNode verdict = cluster.fetchVerdict(view);
+    assertThat(
+            verdict.path(member).findValues("record_count").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .as("%s", verdict)
+        .isEqualTo(expectedCount);
   }
 
   private List<String> listFirstKeys(String view, String member) throws IOException {
