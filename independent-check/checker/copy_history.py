@@ -6,6 +6,7 @@ The copy's *progress* is the highest source position whose unique row it has app
 
 import bisect
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 # A commit is in the change feed slightly before it is visible.
@@ -27,12 +28,22 @@ class Gap:
     end: float
 
 
+@dataclass
+class Inference:
+    """The conditions under which the watermark of a copy is inferred."""
+
+    is_observed: Callable
+    """Tells whether an audit round sees the writes at a time."""
+    loss_times: list
+    """When every disk that held the inferred watermark was lost."""
+
+
 class CopyHistory:
     """certain_gaps held throughout their intervals; possible_gaps cover every instant at which one may have held."""
 
-    def __init__(self, source_log, project_row, polls, table, faulty_keys, is_observed):
-        """is_observed is None if the copy stores a watermark, and else tells whether its writes at a time are seen."""
-        self.source_log, self._project_row, self._is_observed = source_log, project_row, is_observed
+    def __init__(self, source_log, project_row, polls, table, faulty_keys, inference):
+        """inference is None if the copy stores a watermark."""
+        self.source_log, self._project_row, self._inference = source_log, project_row, inference
         self.first_damage_times, self._watermark, self._watermark_by_poll = {}, -1, []
         self._observed_entry_count = 0
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
@@ -68,11 +79,15 @@ class CopyHistory:
 
     def get_key_limit(self, key, start, end):
         """Returns the highest limit of the rows that the key had in the interval, against the source at its end."""
+        return max(self._compute_limit(key, row, end) for row in self.list_rows(key, start, end))
+
+    def list_rows(self, key, start, end):
+        """Returns the rows that the key may have had in the interval."""
         changes = [(-1, None), *self._row_changes.get(key, [])]
         first, last = (
             bisect.bisect_left(changes, index, key=lambda change: change[0]) for index in self._select_polls(start, end)
         )
-        return max(self._compute_limit(key, row, end) for _, row in changes[first - 1 : last])
+        return [row for _, row in changes[first - 1 : last]]
 
     def list_certain_gaps(self, start, end):
         """Yields the gaps that held throughout the interval."""
@@ -103,9 +118,11 @@ class CopyHistory:
 
     def _advance_watermark(self, poll):
         """Only writes that an audit round sees advance an inferred watermark."""
-        if self._is_observed is None:
+        if self._inference is None:
             self._watermark = self._progress
-        elif not self._is_observed(poll["sent"]):
+        elif any(self._starts[-1] < time <= self._ends[-1] for time in self._inference.loss_times):
+            self._watermark, self._observed_entry_count = -1, 0
+        elif not self._inference.is_observed(poll["sent"]):
             self._observed_entry_count = 0
         elif len(self._progress_by_poll) > 1:
             previous_index, index = map(self.source_log.count_entries_through, self._progress_by_poll[-2:])

@@ -8,6 +8,7 @@ from deployment.topology import COMPACTION_LAG_SECONDS, SOURCE_AGENTS
 
 # A source agent writes a checkpoint every 60 rounds.
 MAX_CHECKPOINT_AGE_SECONDS = 70
+WATERMARK_DELAY_SECONDS = 2
 
 
 @dataclass
@@ -46,6 +47,11 @@ def is_undecidable(truth, history, key, time):
             if truth.plan["source"] == "postgresql" or is_absent or versions[-1].position > watermark:
                 return True
     return False
+
+
+def may_be_undecidable(truth, history, key, start, end):
+    """Like is_undecidable, for evidence that was read in an interval. An external watermark is read a round earlier."""
+    return any(is_undecidable(truth, history, key, time) for time in (start - WATERMARK_DELAY_SECONDS, start, end))
 
 
 def is_version_compacted(history, gap, time):

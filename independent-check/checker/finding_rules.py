@@ -1,8 +1,10 @@
 """P2, P4 and the life of a finding. Each rule yields (rule name, reply, detail) for each violation."""
 
+import itertools
 import math
 from datetime import datetime
 
+from checker.decidability import may_be_undecidable
 from checker.listings import list_named_keys, list_stated_positions
 from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
 from deployment.topology import MONITORS, has_watermark
@@ -112,15 +114,24 @@ def _check_foundation(truth, view, history, listings):
 
 
 def _may_be_finding(truth, view, history, key, reply):
-    has_claim = truth.plan["views"][view]["watermark"] != "none"
-    return has_claim or history.first_damage_times.get(key, math.inf) <= reply["received"]
+    """Without a claim that takes damage, which includes a version that was overwritten before the history starts."""
+    time, versions = reply["received"], history.source_log.get_versions(key)
+    if truth.plan["views"][view]["watermark"] != "none" or history.first_damage_times.get(key, math.inf) <= time:
+        return True
+    held_rows = history.list_rows(key, history.get_last_possible_gap(key, time).start, time)
+    return any(
+        entry.changes[key] and tuple(entry.changes[key]) in held_rows and truth.is_before_hole(successor, time)
+        for entry, successor in itertools.pairwise(versions)
+    )
 
 
 def _check_overdue_records(truth, view, history, listings):
-    """Only a copy without a watermark has overdue records, and lag alone makes none."""
+    """Only a copy without a watermark has overdue records, and lag makes one only before the start of the history."""
     for listing in listings:
         for key in {record["first_key"] for record in listing.overdue_records} - {None}:
-            if has_watermark(truth.plan, view) or not history.get_last_possible_gap(key, listing.reply["received"]):
+            has_gap = history.get_last_possible_gap(key, listing.reply["received"])
+            is_founded = has_gap or may_be_undecidable(truth, history, key, *listing.evidence_window)
+            if has_watermark(truth.plan, view) or not is_founded:
                 yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
 
 

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from checker.verdict_rules import list_verdicts
+from checker.verdict_rules import get_window, list_verdicts
 
 
 @dataclass
@@ -14,6 +14,7 @@ class Listing:
     keys: set
     is_complete: bool
     export_lines: list = field(default_factory=list)
+    evidence_window: tuple = ()
     overdue_records: list = field(default_factory=list)
     overdue_keys: set = field(default_factory=set)
 
@@ -26,6 +27,7 @@ def extract_listings(truth, replies):
             view_shard = verdict["view"], verdict["shard"]
             keys = _list_covered_keys(truth, view_shard, verdict["findings"], reply)
             listing = Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum")
+            listing.evidence_window = get_window(reply, verdict["age_seconds"] or 0)
             listing.overdue_records = verdict.get("overdue_records", [])
             listing.overdue_keys = _list_covered_keys(truth, view_shard, listing.overdue_records, reply)
             listings[view_shard].append(listing)

@@ -1,12 +1,13 @@
 """Everything that was true in a run. It depends on no reply of the product."""
 
 import functools
+import math
 
 from checker.availability import Availability
-from checker.copy_history import CopyHistory
+from checker.copy_history import CopyHistory, Inference
 from checker.decidability import list_holes
 from checker.source_log import SourceLog
-from deployment.topology import get_table_name, has_watermark, list_view_shards, project_row
+from deployment.topology import COPY_AGENT, MONITORS, get_table_name, has_watermark, list_view_shards, project_row
 from record import read_plan, read_records
 from workload.sources import get_shard
 
@@ -36,7 +37,7 @@ class Truth:
                 copy_polls,
                 get_table_name(plan, view, shard),
                 [key for key in keys if get_shard(plan, key) == shard],
-                None if has_watermark(plan, view) else functools.partial(self.availability.is_clock_running, view),
+                None if has_watermark(plan, view) else self._describe_inference(view),
             )
         self._assert_consistency(writes)
 
@@ -47,6 +48,10 @@ class Truth:
     def is_before_hole(self, entry, time):
         """Tells whether the source agents may know the entry only from a snapshot, or not at all."""
         return any(hole.loss_time <= time and hole.start <= entry.latest and entry.earliest <= hole.end for hole in self.holes)
+
+    def _describe_inference(self, view):
+        loss_times = self.availability.list_disk_losses([COPY_AGENT, *MONITORS], 0, math.inf)
+        return Inference(functools.partial(self.availability.is_clock_running, view), loss_times)
 
     def _assert_consistency(self, writes):
         """Raises if the logs miss a write, which would be an error of the harness or of a store."""

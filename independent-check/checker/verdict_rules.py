@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from checker.decidability import is_undecidable
+from checker.decidability import may_be_undecidable
 from deployment.topology import list_view_shards
 
 MAX_VERDICT_AGE_SECONDS = 10
@@ -103,7 +103,7 @@ def _check_undecidable_keys(truth, reply, verdict):
     for key in {group["first_key"] for group in verdict.get("undecidable_keys", [])} - {None}:
         start, end = get_window(reply, verdict["age_seconds"] or 0)
         is_audited = all(truth.availability.is_clock_running(verdict["view"], time) for time in (start, end))
-        if is_audited and not is_undecidable(truth, history, key, start - HEALTHY_WITH_GAP_SECONDS):
+        if is_audited and not may_be_undecidable(truth, history, key, start, end):
             yield "status false_undecidable_key", key
 
 

@@ -40,7 +40,7 @@ class ContinuousHistoryTest extends PipelineTestBase {
       cluster.destroyAgent(name);
       assertLagging();
       cluster.startAgent(name);
-      waitForStreamingAgents();
+      waitForStreamingAgents(SOURCE_AGENTS.size());
     }
     cluster.stopAgent("source-b");
 
@@ -138,7 +138,7 @@ class ContinuousHistoryTest extends PipelineTestBase {
             new TestCluster.View(
                 VIEW, copy, "subscription", "watermark: contiguous, " + viewSettings));
     cluster.waitUntilVerified(VIEW, primary);
-    waitForStreamingAgents();
+    waitForStreamingAgents(SOURCE_AGENTS.size());
   }
 
   private void startStoppedSubscriber(String maxSlotWalSize) throws Exception {
@@ -175,18 +175,6 @@ class ContinuousHistoryTest extends PipelineTestBase {
         .isBetween(positionBeforeWrite + 1, positionAfterWrite);
     copy.executeSql("INSERT INTO t (id, a, b) VALUES (1, 'held', 'c')");
     cluster.waitForStatus(VIEW, "LAGGING");
-  }
-
-  /** A source agent streams only once it has a snapshot or its peer's state. */
-  private static void waitForStreamingAgents() {
-    String query =
-        "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'catchup' AND write_lsn >= '%s'";
-    TestCluster.awaitMinute()
-        .until(
-            () ->
-                primary.queryLong(
-                        query.formatted(primary.queryText("SELECT pg_current_wal_flush_lsn()")))
-                    == SOURCE_AGENTS.size());
   }
 
   private static void rewriteRows() throws SQLException {

@@ -33,6 +33,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
     cluster.destroyAgent("second");
     replicateInserts();
     cluster.startAgent("second");
+    waitForStreamingAgents(SOURCE_AGENTS.size());
     copy.executeSql("DELETE FROM t WHERE id BETWEEN 1000 AND 2999");
     VIEWS.forEach(view -> cluster.waitForRecordCount(view, 2000));
     List<String> findingIds = listFindingIds("open");
@@ -160,6 +161,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
   private void startVerifiedCluster(List<String> sourceAgents) throws Exception {
     copy.executeSql(INSERT_ROWS);
     startCluster(sourceAgents);
+    waitForStreamingAgents(Math.max(1, sourceAgents.size()));
     waitUntilBothVerified();
   }
 
@@ -184,6 +186,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
           workload, () -> cluster.fetchVerdict(view).at("/source/position").asLong(-1) >= head);
     }
     cluster.startAgent(agent);
+    waitForStreamingAgents(SOURCE_AGENTS.size());
   }
 
   /** Runs {@code workload} until the lag is long, and expects no verdict to blame a record. */

@@ -62,6 +62,18 @@ abstract class PipelineTestBase {
     copy.executeSql(command);
   }
 
+  /** A source agent streams only once it has a snapshot or its peer's state. */
+  static void waitForStreamingAgents(int agentCount) {
+    String query =
+        "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'catchup' AND write_lsn >= '%s'";
+    TestCluster.awaitMinute()
+        .until(
+            () ->
+                primary.queryLong(
+                        query.formatted(primary.queryText("SELECT pg_current_wal_flush_lsn()")))
+                    == agentCount);
+  }
+
   static void createSubscription(boolean copiesData) throws SQLException {
     copy.executeSql(
         "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = %s)"

@@ -1,0 +1,77 @@
+# Inferring a watermark
+
+A copy without a watermark shows only writes: a key and its new content. The first release took the newest version that the
+copy held as the applier's position. That made pure lag `MISSING` twice: when a row was changed and restored in the source
+(content matched by coincidence), and when an indexer copied current rows (one hot key stood for the head). It also froze for
+140 s under four hot keys whose writes were dropped.
+
+## The model
+
+`core`'s `InferenceModel` runs 300 rounds of 10 workloads, with an applier that stores either the entry's version or the
+current row, under 7 disturbances (none, duplicates, reordering, a replay, coalescing, a bulk repair, restarts). An oracle
+knows which entries the applier has processed.
+
+- A **lag run** has an intact copy that falls over 60 s behind. It is *ahead* if the watermark ever makes a key late that the
+  applier has not reached, and *false* if that lasts 45 s.
+- A **loss run** drops one insert, in some runs with four hot keys, 20 s of entries or half of all keys. It is *frozen* if the
+  watermark has not passed the insert 100 s later.
+
+The rules that lost are in the commit "Model the watermark inference, with candidate rules" and the two after it.
+
+## Rules tried
+
+1,120 lag runs and 1,600 loss runs each.
+
+| Rule | Ahead | False | Frozen |
+|---|---|---|---|
+| The stored version, and the verified position (like the first release, without its sampling) | 724 | 713 | 0 |
+| A write accounts for its key's first entry above W | 474 | 435 | 0 |
+| A write accounts for its key's oldest unaccounted entry, even below W | 353 | 318 | 0 |
+| The same, but eight keys must agree (the design's proposal) | 268 | 213 | 0 |
+| Alignment, order, and the verified position (below) | 15 | 1 | 6 |
+| without the control sample | 50 | 32 | 4 |
+| without ignoring hot keys | 11 | 1 | 346 |
+| without the order rule | 15 | 1 | 38 |
+| without alignment | 2 | 0 | 623 |
+| with a significance of 16 instead of 12 | 16 | 2 | 43 |
+
+Per-key accounting fails because each repaired or duplicated key votes alone, and any quorum is reached by a large enough
+repair. It also falls behind for good, since a round sees one write of a key that was written ten times: 458 of its loss runs
+took over 14 s.
+
+What an applier cannot help showing is that it works through a **contiguous range** of the log. So the keys written in the last
+rounds are aligned with the log: a written key scores 1, an unwritten one costs 2, and the earliest range with a significant score
+gives the position. This needs no state that a failover could lose. Two rules complete it. The newest written version counts
+up to the verified position, which lets a quiet, intact copy advance. And batches that move through the log in order count even
+if sparse, which follows an applier that drops half of all keys.
+
+## Wrong guesses
+
+- A fixed quorum of four keys. In a table of 50 keys, four adjacent entries match any batch by chance, and the position ran
+  to the head (33 false of 560). The required score now follows from how well the batch matches the entries just before
+  the known position.
+- Ignoring hot *entries* rather than hot *keys*. The true range then scored too little, and the search went on into chance.
+- One definition of hot. Under 4 s a table of 50 keys froze (112 of 800), so 60 s is tried too, where only its rare inserts score.
+- Keeping unused writes across an advance, to recover sooner after a restart. Repaired keys then voted for minutes (57 ahead
+  instead of 15).
+- Advancing to the end of a half-applied transaction. The position now stops before it.
+
+## The last two changes
+
+5,600 lag runs and 8,000 loss runs each.
+
+| Rule | Ahead | False | Over 14 s | Frozen |
+|---|---|---|---|---|
+| As above | 109 | 26 | 786 | 25 |
+| A range must explain all of a small batch, not half | 75 | 14 | 976 | 48 |
+| And a key with an entry passed in the last four rounds does not score (chosen) | 78 | 4 | 1,069 | 63 |
+
+A false finding is worse than a late one, since a frozen watermark still reads as growing lag.
+
+## What remains
+
+The rule is statistical, which is why only `watermark: inferred` turns it into findings. No run without a disturbance was
+ahead. The four false runs had an applier that copies current rows with reordering workers, on a table of 50 keys or on keys
+that are written in a fixed cycle. Bulk repairs were ahead for up to 40 s. Every frozen run dropped half of all keys, in a table of at
+most 250. A table in which every key is hot gives no evidence at all: an applier at the head and one that copies current rows
+through a backlog write the same.
