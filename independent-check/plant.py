@@ -116,7 +116,9 @@ FALSIFICATIONS = {
         lambda finding: (finding["first_key"] or "").startswith("skipped"), {"from_position": 1}
     ),
     "P2 gap_not_reported": remove_findings,
-    "P2 finding_without_claim": change_verdicts(lambda verdict: verdict.get("overdue_records"), promote_overdue_records),
+    "P2 finding_without_claim": change_verdicts(
+        lambda verdict: verdict.get("overdue_records"), promote_overdue_records
+    ),
     "P2 false_overdue_record": change_verdicts(has_status("LAGGING"), lambda _: {"overdue_records": [INTACT_RECORD]}),
     "P3 age_understated": change_verdicts(
         lambda verdict: (verdict["age_seconds"] or 0) > 1, lambda _: {"age_seconds": 0}

@@ -75,7 +75,9 @@ class CopyHistory:
     def has_held_version(self, key, entry, time):
         row = self._project_row(entry.changes[key])
         is_unique = row is not None and row[0] > 0
-        return is_unique and any(row == held and self._ends[poll] < time for poll, held in self._row_changes.get(key, []))
+        return is_unique and any(
+            row == held and self._ends[poll] < time for poll, held in self._row_changes.get(key, [])
+        )
 
     def get_key_limit(self, key, start, end):
         """Returns the highest limit of the rows that the key had in the interval, against the source at its end."""

@@ -45,7 +45,9 @@ def check_closures(truth, replies):
                 identity = finding["id"], finding["closed_at"]
                 if finding["resolution"] == "repaired" and finding["first_key"] and identity not in checked_findings:
                     checked_findings.add(identity)
-                    start, end = (datetime.fromisoformat(finding[name]).timestamp() for name in ("first_seen", "closed_at"))
+                    start, end = (
+                        datetime.fromisoformat(finding[name]).timestamp() for name in ("first_seen", "closed_at")
+                    )
                     history = truth.histories[finding["view"], finding["shard"]]
                     limit = history.get_key_limit(finding["first_key"], start - MAX_VERDICT_AGE_SECONDS, end)
                     if limit < 0 or limit < min(finding["from_position"], _get_last_position(history, finding)):

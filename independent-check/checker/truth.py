@@ -47,7 +47,9 @@ class Truth:
 
     def is_before_hole(self, entry, time):
         """Tells whether the source agents may know the entry only from a snapshot, or not at all."""
-        return any(hole.loss_time <= time and hole.start <= entry.latest and entry.earliest <= hole.end for hole in self.holes)
+        return any(
+            hole.loss_time <= time and hole.start <= entry.latest and entry.earliest <= hole.end for hole in self.holes
+        )
 
     def _describe_inference(self, view):
         loss_times = self.availability.list_disk_losses([COPY_AGENT, *MONITORS], 0, math.inf)
