@@ -1,6 +1,14 @@
 package dev.catchup.config;
 
-import dev.catchup.config.StoreParser.ConfiguredStore;
+import dev.catchup.config.section.CopyParser;
+import dev.catchup.config.section.NodeParser;
+import dev.catchup.config.section.SecurityParser;
+import dev.catchup.config.section.ViewParser;
+import dev.catchup.config.store.StoreParser;
+import dev.catchup.config.store.StoreParser.ConfiguredStore;
+import dev.catchup.config.yaml.YamlFile;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.Source;
 import java.nio.file.Path;
 import java.util.List;

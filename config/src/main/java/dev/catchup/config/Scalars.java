@@ -1,5 +1,6 @@
 package dev.catchup.config;
 
+import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.spi.Positions;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -54,7 +55,7 @@ public final class Scalars {
     return text;
   }
 
-  static long parseLong(String text) {
+  public static long parseLong(String text) {
     try {
       return Long.parseLong(text.strip().replace("_", ""));
     } catch (NumberFormatException e) {
@@ -70,7 +71,7 @@ public final class Scalars {
     return (int) count;
   }
 
-  static boolean parseBoolean(String text) {
+  public static boolean parseBoolean(String text) {
     return switch (normalizeText(text)) {
       case "true", "yes", "on" -> true;
       case "false", "no", "off" -> false;
@@ -102,7 +103,7 @@ public final class Scalars {
     return position;
   }
 
-  static Duration parsePositiveDuration(String text) {
+  public static Duration parsePositiveDuration(String text) {
     Duration duration = parseDuration(text);
     if (duration.toMillis() < 1) {
       throw createMismatch("a duration of at least 1ms", text);
@@ -110,7 +111,7 @@ public final class Scalars {
     return duration;
   }
 
-  static long parseByteCount(String text) {
+  public static long parseByteCount(String text) {
     long byteCount = parseQuantity(text, BYTES_BY_UNIT, "a size with a unit, such as 512MiB");
     if (byteCount < 1) {
       throw createMismatch("a size of at least 1B", text);
@@ -118,7 +119,7 @@ public final class Scalars {
     return byteCount;
   }
 
-  static <E extends Enum<E>> E parseConstant(String text, E[] constants) {
+  public static <E extends Enum<E>> E parseConstant(String text, E[] constants) {
     List<String> names =
         Arrays.stream(constants).map(value -> normalizeText(value.name())).toList();
     int index = names.indexOf(normalizeText(text).replace('-', '_'));
@@ -128,7 +129,7 @@ public final class Scalars {
     return constants[index];
   }
 
-  static URI parseHealthUrl(String text) {
+  public static URI parseHealthUrl(String text) {
     URI url = URI.create(text.strip());
     String scheme = normalizeText(String.valueOf(url.getScheme()));
     boolean isSupported =
@@ -140,11 +141,11 @@ public final class Scalars {
     return url;
   }
 
-  static String normalizeText(String text) {
+  public static String normalizeText(String text) {
     return text.strip().toLowerCase(Locale.ROOT);
   }
 
-  static IllegalArgumentException createMismatch(String expectedValue, String text) {
+  public static IllegalArgumentException createMismatch(String expectedValue, String text) {
     return new IllegalArgumentException("expected " + expectedValue + ", but found '" + text + "'");
   }
 

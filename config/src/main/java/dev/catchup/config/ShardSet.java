@@ -27,7 +27,7 @@ public final class ShardSet extends AbstractSet<Integer> {
     return new ShardSet(bits);
   }
 
-  static ShardSet copyOf(BitSet shards) {
+  public static ShardSet copyOf(BitSet shards) {
     return new ShardSet((BitSet) shards.clone());
   }
 
@@ -36,7 +36,7 @@ public final class ShardSet extends AbstractSet<Integer> {
   }
 
   /** Returns the lowest shard at or above {@code fromShard} that is not in this set. */
-  int findAbsentShard(int fromShard) {
+  public int findAbsentShard(int fromShard) {
     return shards.nextClearBit(fromShard);
   }
 

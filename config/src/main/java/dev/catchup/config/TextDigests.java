@@ -8,11 +8,11 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** Digests that are equal on every node. */
-final class TextDigests {
+public final class TextDigests {
   private TextDigests() {}
 
   /** Returns the hexadecimal SHA-256 of {@code texts}, each of which is prefixed by its length. */
-  static String digestTexts(List<String> texts) {
+  public static String digestTexts(List<String> texts) {
     MessageDigest digest = createSha256();
     texts.forEach(text -> digest.update((text.length() + ":" + text).getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());

@@ -1,7 +1,8 @@
-package dev.catchup.config;
+package dev.catchup.config.yaml;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.config.ConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +22,8 @@ import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /** Parses a file into nodes that know their line, with aliases and merge keys resolved. */
-final class YamlFile {
-  static final int MAX_BYTE_COUNT = 16 << 20;
+public final class YamlFile {
+  public static final int MAX_BYTE_COUNT = 16 << 20;
 
   private static final LoadSettings SETTINGS =
       LoadSettings.builder()
@@ -33,7 +34,7 @@ final class YamlFile {
 
   private YamlFile() {}
 
-  static YamlNode parseFile(Path file) {
+  public static YamlNode parseFile(Path file) {
     byte[] content = readContent(file);
     try {
       Node root =
@@ -68,7 +69,7 @@ final class YamlFile {
     return mark.map(Mark::getLine).orElse(0) + 1;
   }
 
-  static String describeReadFailure(IOException failure) {
+  public static String describeReadFailure(IOException failure) {
     return switch (failure) {
       case NoSuchFileException _ -> "no such file";
       case AccessDeniedException _ -> "permission denied";

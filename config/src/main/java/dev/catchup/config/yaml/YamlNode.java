@@ -1,5 +1,6 @@
-package dev.catchup.config;
+package dev.catchup.config.yaml;
 
+import dev.catchup.config.ConfigException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,12 +22,12 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * @param keyPath the keys that lead to the value, such as {@code agents[2].address}
  * @param lineNumber the line of the value's key, or of the value itself in a list
  */
-record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
-  ConfigException createError(String cause) {
+public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
+  public ConfigException createError(String cause) {
     return new ConfigException(file, lineNumber, formatCause(cause));
   }
 
-  String formatCause(String cause) {
+  public String formatCause(String cause) {
     return keyPath.isEmpty() ? cause : keyPath + ": " + cause;
   }
 
@@ -34,12 +35,12 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
     return node.getTag().equals(Tag.NULL);
   }
 
-  boolean isMapping() {
+  public boolean isMapping() {
     return node instanceof MappingNode;
   }
 
   /** Returns a scalar as it is written, so {@code 1.10} and {@code no} keep their spelling. */
-  String asString() {
+  public String asString() {
     if (node instanceof ScalarNode scalar && !isNull()) {
       return scalar.getValue();
     }
@@ -47,7 +48,7 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   }
 
   /** Converts a scalar with a {@code parser} that throws {@link IllegalArgumentException}. */
-  <T> T parseScalar(Function<String, T> parser) {
+  public <T> T parseScalar(Function<String, T> parser) {
     String text = asString();
     try {
       return parser.apply(text);
@@ -56,19 +57,19 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
     }
   }
 
-  Path asPath() {
+  public Path asPath() {
     return parseScalar(this::resolvePath);
   }
 
   /** Resolves {@code path} against the directory of the file. */
-  Path resolvePath(String path) {
+  public Path resolvePath(String path) {
     if (path.isBlank()) {
       throw new IllegalArgumentException("expected a path, but found an empty string");
     }
     return file.toAbsolutePath().resolveSibling(path).normalize();
   }
 
-  List<YamlNode> asList() {
+  public List<YamlNode> asList() {
     if (!(node instanceof SequenceNode sequence)) {
       throw createTypeError("a list");
     }
@@ -80,12 +81,12 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   }
 
   /** Treats a value that is not a list as a list of one element. */
-  List<YamlNode> asListOrElement() {
+  public List<YamlNode> asListOrElement() {
     return node instanceof SequenceNode ? asList() : List.of(this);
   }
 
   /** Treats null as an empty mapping. */
-  YamlMapping asMapping() {
+  public YamlMapping asMapping() {
     Map<String, YamlNode> entries = new LinkedHashMap<>();
     if (node instanceof MappingNode mapping) {
       mapping.getValue().forEach(tuple -> addEntry(entries, tuple));
@@ -96,7 +97,7 @@ record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   }
 
   /** Returns a mapping that has no keys other than {@code knownKeys}. */
-  YamlMapping asMapping(String... knownKeys) {
+  public YamlMapping asMapping(String... knownKeys) {
     YamlMapping mapping = asMapping();
     mapping.rejectUnknownKeys(List.of(knownKeys));
     return mapping;

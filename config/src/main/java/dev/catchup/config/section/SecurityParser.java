@@ -1,13 +1,18 @@
-package dev.catchup.config;
+package dev.catchup.config.section;
 
+import dev.catchup.config.Scalars;
+import dev.catchup.config.SecurityConfig;
+import dev.catchup.config.TokenConfig;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Parses the {@code security} section. It reads no certificate, as each host has only its own. */
-final class SecurityParser {
+public final class SecurityParser {
   private SecurityParser() {}
 
-  static SecurityConfig parseSecurity(YamlNode node) {
+  public static SecurityConfig parseSecurity(YamlNode node) {
     YamlMapping security = node.asMapping("certificate_directory", "tokens");
     List<TokenConfig> tokens = new ArrayList<>();
     for (YamlNode tokenNode : security.getValue("tokens").asList()) {

@@ -1,11 +1,11 @@
-package dev.catchup.config;
+package dev.catchup.config.yaml;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Finds characters from web pages and word processors that look like YAML syntax, but are text. */
-final class LookalikeCharacters {
+public final class LookalikeCharacters {
   private static final Pattern SPACE = Pattern.compile("[\\p{Zs}\\u200B&&[^ ]]");
   private static final Pattern QUOTE = Pattern.compile("[\\u2018-\\u201F]");
   private static final Pattern LEADING_QUOTE = Pattern.compile("^" + QUOTE.pattern());
@@ -18,7 +18,7 @@ final class LookalikeCharacters {
   }
 
   /** Describes the first such character of an expression that does not compile. */
-  static Optional<String> findInExpression(String text) {
+  public static Optional<String> findInExpression(String text) {
     return findCharacter(SPACE, text).or(() -> findCharacter(QUOTE, text));
   }
 

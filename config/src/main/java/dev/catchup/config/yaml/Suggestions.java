@@ -1,4 +1,4 @@
-package dev.catchup.config;
+package dev.catchup.config.yaml;
 
 import java.util.Collection;
 import java.util.Comparator;
@@ -8,14 +8,15 @@ import java.util.TreeSet;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Suggests the intended name for a misspelled one. */
-final class Suggestions {
+public final class Suggestions {
   private static final int MAX_LISTED_NAME_COUNT = 20;
   private static final LevenshteinDistance EDIT_DISTANCE = new LevenshteinDistance(2);
 
   private Suggestions() {}
 
   /** Describes {@code name}, which is of a {@code kind} such as "key" or "view". */
-  static String describeUnknownName(String kind, String name, Collection<String> knownNames) {
+  public static String describeUnknownName(
+      String kind, String name, Collection<String> knownNames) {
     String description = "unknown " + kind + " '" + name + "'";
     Optional<String> similarName = findSimilarName(name, knownNames);
     if (similarName.isPresent()) {
@@ -26,7 +27,7 @@ final class Suggestions {
         : description + "; expected one of: " + String.join(", ", new TreeSet<>(knownNames));
   }
 
-  static Optional<String> findSimilarName(String name, Collection<String> candidates) {
+  public static Optional<String> findSimilarName(String name, Collection<String> candidates) {
     return candidates.stream()
         .filter(candidate -> computeDistance(name, candidate) >= 0)
         .min(Comparator.comparingInt(candidate -> computeDistance(name, candidate)));

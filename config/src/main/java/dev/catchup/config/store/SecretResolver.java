@@ -1,5 +1,9 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
+import dev.catchup.config.ConfigException;
+import dev.catchup.config.yaml.Suggestions;
+import dev.catchup.config.yaml.YamlFile;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;

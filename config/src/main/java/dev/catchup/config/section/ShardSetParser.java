@@ -1,5 +1,9 @@
-package dev.catchup.config;
+package dev.catchup.config.section;
 
+import dev.catchup.config.Scalars;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

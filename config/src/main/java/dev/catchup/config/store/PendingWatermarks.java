@@ -1,4 +1,4 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

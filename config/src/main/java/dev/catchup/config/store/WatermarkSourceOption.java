@@ -1,5 +1,9 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
+import dev.catchup.config.Scalars;
+import dev.catchup.config.yaml.Suggestions;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;

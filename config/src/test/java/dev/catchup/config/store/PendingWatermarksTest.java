@@ -1,4 +1,4 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

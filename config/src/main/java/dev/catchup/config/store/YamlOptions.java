@@ -1,5 +1,11 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
+import dev.catchup.config.ConfigException;
+import dev.catchup.config.Scalars;
+import dev.catchup.config.TextDigests;
+import dev.catchup.config.yaml.Suggestions;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import java.nio.file.Path;

@@ -1,6 +1,11 @@
-package dev.catchup.config;
+package dev.catchup.config.store;
 
-import dev.catchup.config.SecretResolver.UnavailableSecretException;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.Scalars;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.store.SecretResolver.UnavailableSecretException;
+import dev.catchup.config.yaml.Suggestions;
+import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Options;
@@ -24,8 +29,9 @@ import java.util.function.Function;
  * Turns the {@code connector} and {@code options} keys of a mapping into a configured store. Where
  * {@code requiresSecrets} is false, an unavailable secret yields an {@link UnavailableStore}.
  */
-final class StoreParser {
-  record ConfiguredStore<T>(String connector, T store, String signature, String contentSignature) {}
+public final class StoreParser {
+  public record ConfiguredStore<T>(
+      String connector, T store, String signature, String contentSignature) {}
 
   private final Map<String, SourceConnector> sourceConnectors =
       loadConnectors(SourceConnector.class, SourceConnector::getName);
@@ -34,7 +40,7 @@ final class StoreParser {
   private final Map<String, WatermarkConnector> watermarkConnectors =
       loadConnectors(WatermarkConnector.class, WatermarkConnector::getName);
 
-  ConfiguredStore<Source> parseSource(
+  public ConfiguredStore<Source> parseSource(
       YamlMapping mapping, int shardCount, boolean requiresSecrets) {
     return parseStore(
         mapping,
@@ -45,35 +51,35 @@ final class StoreParser {
         UnavailableStore::new);
   }
 
-  boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
+  public boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
     return Objects.requireNonNull(sourceConnectors.get(source.connector()))
         .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options")));
   }
 
-  boolean distinguishesJsonNull(YamlMapping mapping, SourceConfig source) {
+  public boolean distinguishesJsonNull(YamlMapping mapping, SourceConfig source) {
     return Objects.requireNonNull(sourceConnectors.get(source.connector()))
         .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options")));
   }
 
-  boolean storesValueSets(CopyConfig copy) {
+  public boolean storesValueSets(CopyConfig copy) {
     return Objects.requireNonNull(copyConnectors.get(copy.connector())).storesValueSets();
   }
 
-  boolean distinguishesJsonNull(CopyConfig copy) {
+  public boolean distinguishesJsonNull(CopyConfig copy) {
     return Objects.requireNonNull(copyConnectors.get(copy.connector())).distinguishesJsonNull();
   }
 
-  Optional<ShardRule> findShardRule(YamlMapping mapping, ConfiguredStore<Copy> copy) {
+  public Optional<ShardRule> findShardRule(YamlMapping mapping, ConfiguredStore<Copy> copy) {
     YamlOptions options = new YamlOptions(mapping.getMappingOrEmpty("options"));
     return options.readOptions(
         Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule);
   }
 
-  ShardStorage getShardStorage(ConfiguredStore<Copy> copy) {
+  public ShardStorage getShardStorage(ConfiguredStore<Copy> copy) {
     return Objects.requireNonNull(copyConnectors.get(copy.connector())).getShardStorage();
   }
 
-  ConfiguredStore<Copy> parseCopy(
+  public ConfiguredStore<Copy> parseCopy(
       YamlMapping mapping, ViewDefinition view, boolean requiresSecrets) {
     WatermarkSourceOption option =
         WatermarkSourceOption.parseOption(

@@ -1,6 +1,14 @@
-package dev.catchup.config;
+package dev.catchup.config.section;
 
-import dev.catchup.config.StoreParser.ConfiguredStore;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.Scalars;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.config.store.StoreParser;
+import dev.catchup.config.store.StoreParser.ConfiguredStore;
+import dev.catchup.config.yaml.Suggestions;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.ViewDefinition;
 import java.net.URI;
@@ -10,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Parses the {@code copies} of every agent, and rejects a view-shard that has two owners. */
-final class CopyParser {
+public final class CopyParser {
   private record Ownership(ShardSet shards, String agentName, int lineNumber) {}
 
   private final Map<String, ViewConfig> views;
@@ -18,7 +26,7 @@ final class CopyParser {
   private final StoreParser storeParser;
   private final Map<String, List<Ownership>> ownershipsByView = new HashMap<>();
 
-  CopyParser(Map<String, ViewConfig> views, int sourceShardCount, StoreParser storeParser) {
+  public CopyParser(Map<String, ViewConfig> views, int sourceShardCount, StoreParser storeParser) {
     this.sourceShardCount = sourceShardCount;
     this.views = views;
     this.storeParser = storeParser;

@@ -1,5 +1,12 @@
-package dev.catchup.config;
+package dev.catchup.config.section;
 
+import dev.catchup.config.Scalars;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.ViewConfig;
+import dev.catchup.config.WatermarkMode;
+import dev.catchup.config.yaml.LookalikeCharacters;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
 import dev.catchup.projection.Ttl;
@@ -11,11 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Parses the {@code views} section. */
-final class ViewParser {
+public final class ViewParser {
   private ViewParser() {}
 
   /** Returns the views by name, in the order of the file. */
-  static Map<String, ViewConfig> parseViews(YamlNode section, ShardSet sourceShards) {
+  public static Map<String, ViewConfig> parseViews(YamlNode section, ShardSet sourceShards) {
     Map<String, ViewConfig> views = new LinkedHashMap<>();
     section
         .asMapping()

@@ -1,5 +1,12 @@
-package dev.catchup.config;
+package dev.catchup.config.section;
 
+import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.CopyConfig;
+import dev.catchup.config.MonitorConfig;
+import dev.catchup.config.Scalars;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Parses monitors and agents. Rejects a shared name or address, and an unprotected address. */
-final class NodeParser {
+public final class NodeParser {
   private static final String DEFAULT_MONITOR_NAME = "monitor";
   private static final Address DEFAULT_HTTP_ADDRESS = new Address("127.0.0.1", 7420);
   private static final Address DEFAULT_RAFT_ADDRESS = new Address("127.0.0.1", 7421);
@@ -21,12 +28,12 @@ final class NodeParser {
   private final Map<String, String> usersByName = new HashMap<>();
   private final Map<String, String> usersByAddress = new HashMap<>();
 
-  NodeParser(Path dataDirectory, boolean isSecure) {
+  public NodeParser(Path dataDirectory, boolean isSecure) {
     this.isSecure = isSecure;
     this.dataDirectory = dataDirectory;
   }
 
-  MonitorConfig createDefaultMonitor() {
+  public MonitorConfig createDefaultMonitor() {
     String user = "the default monitor";
     usersByName.put(DEFAULT_MONITOR_NAME, user);
     usersByAddress.put(DEFAULT_HTTP_ADDRESS.toString(), user);
@@ -41,7 +48,7 @@ final class NodeParser {
   }
 
   /** Creates the only agent of a file that has {@code copies} at its top level. */
-  AgentConfig createDefaultAgent(
+  public AgentConfig createDefaultAgent(
       YamlMapping root, CopyParser copyParser, Predicate<String> isLocalAgent) {
     String user =
         usersByName.getOrDefault(
@@ -60,7 +67,7 @@ final class NodeParser {
         copyParser.parseCopies(root, DEFAULT_AGENT_NAME, isLocalAgent.test(DEFAULT_AGENT_NAME)));
   }
 
-  MonitorConfig parseMonitor(YamlNode node) {
+  public MonitorConfig parseMonitor(YamlNode node) {
     YamlMapping monitor =
         node.asMapping(
             "name",
@@ -81,7 +88,8 @@ final class NodeParser {
         resolveDataDirectory(monitor, name));
   }
 
-  AgentConfig parseAgent(YamlNode node, CopyParser copyParser, Predicate<String> isLocalAgent) {
+  public AgentConfig parseAgent(
+      YamlNode node, CopyParser copyParser, Predicate<String> isLocalAgent) {
     YamlMapping agent =
         node.asMapping(
             "name",
