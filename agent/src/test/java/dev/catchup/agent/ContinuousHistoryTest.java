@@ -23,7 +23,7 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
   private static final int LONG_BACKLOG_ENTRY_COUNT = 70_000;
 
   /** Long enough for the retention to expire, and for a trim after that. */
-  private static final Duration TRIM_DELAY = Duration.ofMillis(3000);
+  private static final Duration TRIM_DELAY = Duration.ofSeconds(3);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

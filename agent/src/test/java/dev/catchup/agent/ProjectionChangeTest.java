@@ -23,12 +23,6 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
   private static final String TITLES = "titles";
   private static final Predicate<ViewShardReport> IS_BUILDING =
       hasFailure(Reason.REBUILDING).and(report -> report.failure().detail().contains("projection"));
-  private static final Predicate<ViewShardReport> IS_UNDECIDABLE =
-      report ->
-          report.failure() == null
-              && report.result() != null
-              && report.result().problem() != null
-              && report.result().problem().reason() == Reason.UNDECODABLE_RECORD;
 
   private final InMemoryCopy titles = new InMemoryCopy();
 
@@ -61,7 +55,12 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
     agents.reloadAgent(COPY_AGENT);
 
     // A snapshot does not tell which titles the keys had before it.
-    assertThat(agents.waitForReport(TITLES, 0, IS_UNDECIDABLE).result().gaps().groups())
+    assertThat(
+            agents
+                .waitForReport(TITLES, 0, ProjectionChangeTest::isUndecidable)
+                .result()
+                .gaps()
+                .groups())
         .allMatch(gap -> gap.status() == GapStatus.UNDECIDABLE);
     assertCopyIsDecidable();
     long head = source.getHead();
@@ -126,13 +125,20 @@ class ProjectionChangeTest extends LaggingCopyTestBase {
       target.setWatermark(0, head);
     }
 
-    agents.waitForReport(VIEW, 0, IS_UNDECIDABLE);
+    agents.waitForReport(VIEW, 0, ProjectionChangeTest::isUndecidable);
     agents.waitForReport(TITLES, 0, isIntactAt(head));
 
     titles.setWatermark(0, source.appendEntry("key-1", ExpiringSource.UNREADABLE));
     SOURCE_AGENTS.forEach(this::waitForHead);
-    agents.waitForReport(TITLES, 0, IS_UNDECIDABLE);
+    agents.waitForReport(TITLES, 0, ProjectionChangeTest::isUndecidable);
     assertTitlesAreEvaluated(head - KEY_COUNT + 3);
+  }
+
+  private static boolean isUndecidable(ViewShardReport report) {
+    return report.failure() == null
+        && report.result() != null
+        && report.result().problem() != null
+        && report.result().problem().reason() == Reason.UNDECODABLE_RECORD;
   }
 
   private void addTitlesView() {

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -23,7 +24,7 @@ final class CheckpointWriter implements Closeable {
 
   CheckpointWriter(Path temporaryPath, long bindingHash) throws IOException {
     this.temporaryPath = temporaryPath;
-    Path directory = temporaryPath.toAbsolutePath().getParent();
+    Path directory = getDirectory(temporaryPath);
     if (!Files.isDirectory(directory)) {
       syncDirectoryOf(Files.createDirectories(directory));
     }
@@ -70,8 +71,12 @@ final class CheckpointWriter implements Closeable {
     file.close();
   }
 
+  private static Path getDirectory(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent(), "the root has no directory");
+  }
+
   private static void syncDirectoryOf(Path path) throws IOException {
-    try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
+    try (FileChannel directory = FileChannel.open(getDirectory(path))) {
       directory.force(true);
     }
   }

@@ -19,6 +19,7 @@ import dev.catchup.protocol.v1.SourceRecordProto;
 import dev.catchup.spi.KeyId;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Answers the monitors' questions about single records and about the names of keys. */
@@ -61,7 +62,7 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
       synchronized (shard) {
         shard
             .findState()
-            .map(state -> state.findKeyBytes(id))
+            .flatMap(state -> Optional.ofNullable(state.findKeyBytes(id)))
             .ifPresent(bytes -> response.addKeys(OperatorCodec.encodeKey(id, bytes)));
       }
     }

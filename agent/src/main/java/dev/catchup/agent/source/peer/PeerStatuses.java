@@ -20,11 +20,10 @@ record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statuses
     PeerStatuses result = new PeerStatuses(System.nanoTime(), new HashMap<>());
     Map<NodeAddress, Future<DescribeShardsResponse>> calls = new HashMap<>();
     shardsByPeer.forEach((peer, shards) -> calls.put(peer, client.describeShards(peer, shards)));
-    for (Map.Entry<NodeAddress, Set<Integer>> entry : shardsByPeer.entrySet()) {
-      NodeAddress peer = entry.getKey();
+    for (Map.Entry<NodeAddress, Future<DescribeShardsResponse>> call : calls.entrySet()) {
+      NodeAddress peer = call.getKey();
       try {
-        calls
-            .get(peer)
+        call.getValue()
             .get()
             .getStatusesMap()
             .forEach(
@@ -34,7 +33,9 @@ record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statuses
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
           ShardStatus status = ShardStatus.createStateless(Phase.RESUMING);
-          entry.getValue().forEach(shard -> result.addStatus(shard, peer, status));
+          shardsByPeer
+              .getOrDefault(peer, Set.of())
+              .forEach(shard -> result.addStatus(shard, peer, status));
         }
       }
     }

@@ -109,7 +109,7 @@ final class ShardTransfers implements AutoCloseable {
         advanceRequest(entry.getKey(), request, latest);
       }
     }
-    for (Map.Entry<Integer, NodeAddress> entry : extensions.entrySet()) {
+    for (Map.Entry<Integer, NodeAddress> entry : Map.copyOf(extensions).entrySet()) {
       if (hasPendingRequests()) {
         break;
       }
