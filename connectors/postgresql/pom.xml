@@ -102,7 +102,7 @@
             <catchup.home>${maven.multiModuleProjectDirectory}</catchup.home>
           </systemPropertyVariables>
           <!-- Each class has servers of its own, and mostly waits for them. -->
-          <forkCount>3</forkCount>
+          <forkCount>4</forkCount>
         </configuration>
       </plugin>
     </plugins>

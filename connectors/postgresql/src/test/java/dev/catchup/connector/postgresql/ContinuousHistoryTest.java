@@ -180,8 +180,4 @@ class ContinuousHistoryTest extends PipelineTestBase {
   private static void rewriteRows() throws SQLException {
     primary.executeSql("UPDATE t SET a = clock_timestamp()");
   }
-
-  private static long readHead() throws SQLException {
-    return primary.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
-  }
 }

@@ -84,4 +84,15 @@ abstract class PipelineTestBase {
   void dropSubscription() throws SQLException {
     copy.executeSql("DROP SUBSCRIPTION IF EXISTS s");
   }
+
+  /** Applies enough writes, at keys from {@code firstId}, for an inferred watermark to follow. */
+  static void replicateLaterWrites(int firstId) throws SQLException {
+    for (int id = firstId; id < firstId + 32; id++) {
+      replicateCommand("INSERT INTO t VALUES (" + id + ")");
+    }
+  }
+
+  static long readHead() throws SQLException {
+    return primary.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+  }
 }

@@ -95,20 +95,22 @@ class ServerSafetyTest {
     try (Connection writer = beginWriteTransaction();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Connection orphan = database.openReplicationConnection();
-      executor.submit(
-          () ->
-              orphan
-                  .createStatement()
-                  .execute(
-                      "CREATE_REPLICATION_SLOT catchup_temporary_0_0 TEMPORARY LOGICAL pgoutput"));
+      var _ =
+          executor.submit(
+              () ->
+                  orphan
+                      .createStatement()
+                      .execute(
+                          "CREATE_REPLICATION_SLOT catchup_temporary_0_0 TEMPORARY LOGICAL pgoutput"));
       waitUntilCreationIsBlocked();
       Database.abortConnection(orphan);
 
-      executor.submit(
-          () -> {
-            new RecordingRowListener().readSnapshot(standby);
-            return null;
-          });
+      var _ =
+          executor.submit(
+              () -> {
+                new RecordingRowListener().readSnapshot(standby);
+                return null;
+              });
 
       TestCluster.awaitMinute().until(() -> standby.queryLong(orphanQuery) == 0);
       executor.shutdownNow();

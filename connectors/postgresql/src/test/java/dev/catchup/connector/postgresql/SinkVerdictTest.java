@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.postgresql.server.Database;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,9 +35,27 @@ class SinkVerdictTest extends PipelineTestBase {
 
     primary.executeSql(sourceCommand);
     copy.executeSql(sinkCommand);
-    replicateCommand("INSERT INTO t VALUES (100)");
+    // The rows that a read finds together with a truncation count as a scan, not as writes.
+    Instant time = Instant.now().plusMillis(500);
+    cluster.waitForVerdict(
+        VIEW, verdict -> Instant.parse(verdict.at("/source/time").asString()).isAfter(time));
+    replicateLaterWrites(100);
 
     cluster.waitForFindings(VIEW, expectedFindings.split(" "));
+  }
+
+  @Test
+  void listsSkippedRowAsOverdueUnlessTheViewClaimsTheInferredWatermark() throws Exception {
+    copy.executeSql(INSERT_ROWS);
+    startCluster("inferred", "");
+    cluster.waitUntilVerified(VIEW, primary);
+
+    primary.executeSql("INSERT INTO t VALUES (11)");
+    replicateLaterWrites(100);
+
+    cluster.waitForVerdict(
+        VIEW, verdict -> verdict.path("reason").asString("").equals("record_overdue"));
+    cluster.assertNeverMissing(VIEW);
   }
 
   @Test
@@ -64,7 +83,7 @@ class SinkVerdictTest extends PipelineTestBase {
     cluster.waitForStatus(VIEW, "LAGGING");
     cluster.assertNeverMissing(VIEW);
 
-    replicateCommand("INSERT INTO t VALUES (102)");
+    replicateLaterWrites(102);
 
     cluster.waitForFindings(VIEW, "absent:100");
   }
@@ -73,8 +92,9 @@ class SinkVerdictTest extends PipelineTestBase {
   void comparesDeclaredPrecisionOnly() throws Exception {
     primary.createTable("id int PRIMARY KEY, time timestamptz, ratio float8");
     copy.createTable("id bigint PRIMARY KEY, time timestamp(3), ratio text");
+    replicateCommand("INSERT INTO t VALUES (0)");
     String settings =
-        "projection: {fields: {ratio: double, time: {type: timestamp, precision: %s}}}";
+        "watermark: inferred, projection: {fields: {ratio: double, time: {type: timestamp, precision: %s}}}";
     cluster =
         new TestCluster(
             directory,
@@ -85,6 +105,7 @@ class SinkVerdictTest extends PipelineTestBase {
 
     primary.executeSql("INSERT INTO t VALUES (1, '2027-01-07 10:00:00.123456+01', 0.1)");
     copy.executeSql("INSERT INTO t VALUES (1, '2027-01-07 09:00:00.123', '1.0000000000000001E-1')");
+    replicateLaterWrites(100);
 
     cluster.waitForFindings("micros", "corrupt:1");
     cluster.waitUntilVerified("millis", primary);
@@ -101,7 +122,7 @@ class SinkVerdictTest extends PipelineTestBase {
     primary.executeSql("DELETE FROM t WHERE id <= 1000"); // No agent ever sees these in the source.
     startCluster(
         "inferred",
-        "projection: {fields: {a: string, time: timestamp}, ttl: {field: time, duration: 1h}}");
+        "watermark: inferred, projection: {fields: {a: string, time: timestamp}, ttl: {field: time, duration: 1h}}");
     cluster.waitUntilVerified(VIEW, primary);
     primary.executeSql("DELETE FROM t WHERE id <= 1500");
     copy.executeSql("DELETE FROM t WHERE id BETWEEN 2000 AND 3000");
@@ -111,7 +132,7 @@ class SinkVerdictTest extends PipelineTestBase {
 
     primary.executeSql("DELETE FROM t WHERE id = 5001");
     copy.executeSql("DELETE FROM t WHERE id IN (5000, 5002); UPDATE t SET a = 'x' WHERE id = 1700");
-    replicateCommand("INSERT INTO t VALUES (6001)");
+    replicateLaterWrites(6001);
 
     cluster.waitForFindings(VIEW, "absent:5000", "absent:5002", "unexpected:5001", "corrupt:1700");
   }
@@ -146,7 +167,7 @@ class SinkVerdictTest extends PipelineTestBase {
   private void startVerifiedCluster() throws Exception {
     copy.executeSql(INSERT_ROWS);
     replicateCommand("UPDATE t SET b = repeat('x', 5000) WHERE id = 9");
-    startCluster("inferred", "");
+    startCluster("inferred", "watermark: inferred");
     cluster.waitUntilVerified(VIEW, primary);
   }
 }

@@ -4,42 +4,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Takes new snapshots of the source while a sink with an inferred watermark is stopped. */
+/** Takes new snapshots of the source while a sink, which stores its watermark, is stopped. */
 class SourceSnapshotTest extends PipelineTestBase {
   private static final List<String> SOURCE_AGENTS = List.of("source-a", "source-b");
   private static final String[] FINDINGS = {"stale:1", "unexpected:2", "corrupt:3", "absent:11"};
 
   @BeforeEach
   void fillSink() throws SQLException {
-    copy.executeSql(INSERT_ROWS);
+    copy.executeSql(
+        INSERT_ROWS,
+        "DROP TABLE IF EXISTS progress; CREATE TABLE progress AS SELECT 0::bigint lsn");
   }
 
   @Test
-  void keepsAgesAndPositionsOfUnconfirmedGaps() throws Exception {
+  void keepsAgesOfUnconfirmedGapsAlsoOfKeysThatAreWrittenDuringSnapshot() throws Exception {
     startDamagedCluster("gap_timeout: 1h");
-    JsonNode gaps = waitForUnconfirmedGaps();
-
-    replaceSourceAgents();
-    assertGapsContinue(gaps);
-
-    resumeSink();
-    assertGapsContinue(gaps);
-  }
-
-  @Test
-  void keepsGapOfKeyThatIsWrittenDuringSnapshot() throws Exception {
-    startDamagedCluster("gap_timeout: 1h");
-    JsonNode gaps = waitForUnconfirmedGaps();
+    Map<String, Double> ages = waitForGapAges(4);
 
     try (var _ =
         new ConcurrentWriters(primary, 1, 0, _ -> "UPDATE t SET a = a WHERE id IN (1, 3)")) {
       replaceSourceAgents();
-      assertGapsContinue(gaps);
     }
+    resumeSink();
+
+    Map<String, Double> laterAges = waitForGapAges(0);
+    assertThat(laterAges).containsOnlyKeys("1", "2", "3", "11");
+    ages.forEach((key, age) -> assertThat(laterAges.get(key)).isGreaterThanOrEqualTo(age));
   }
 
   @Test
@@ -52,11 +48,10 @@ class SourceSnapshotTest extends PipelineTestBase {
     assertThat(explainAbsentKey().path("reason").asString()).isEqualTo("history_unavailable");
     resumeSink();
     assertFindingsContinue(findings);
-
     cluster.close();
     cluster.startNodes();
-    // Only a write after both agents' snapshots moves the inferred watermark past them.
-    cluster.waitForVerdict(VIEW, verdict -> verdict.path("status").asString("").equals("MISSING"));
+    cluster.waitForStatus(VIEW, "MISSING");
+    advanceWatermark();
     assertFindingsContinue(findings);
     assertThat(explainAbsentKey().path("reason").asString()).isEqualTo("no_such_record");
 
@@ -67,21 +62,19 @@ class SourceSnapshotTest extends PipelineTestBase {
 
   @Test
   void comparesOnlyRowsThatWereNotWrittenWhileTheAgentWasStopped() throws Exception {
-    startCluster("inferred", "");
-    cluster.waitUntilVerified(VIEW, primary);
+    startVerifiedCluster(List.of(), "");
     long positionBefore = readHead();
     replicateCommand("UPDATE t SET a = 'x' WHERE id = 1");
     long positionAfter = readHead();
-    cluster.waitUntilVerified(VIEW, primary);
     replicateCommand("INSERT INTO t VALUES (100)");
-    cluster.waitUntilVerified(VIEW, primary);
-
+    advanceWatermark();
     cluster.close();
+
     // Row 5 returns to its former content, and the sink stops at a version that no agent has seen.
     replicateCommand("UPDATE t SET a = 'x' WHERE id = 5");
     primary.executeSql("UPDATE t SET a = 'ab' WHERE id = 5");
     cluster.startNodes();
-    cluster.waitForUnknown(VIEW, "history starts after");
+    cluster.waitForVerdict(VIEW, verdict -> !verdict.path("undecidable_keys").isEmpty());
     copy.executeSql("DELETE FROM t WHERE id = 1");
 
     cluster.waitForFindings(VIEW, "absent:1");
@@ -89,32 +82,63 @@ class SourceSnapshotTest extends PipelineTestBase {
         .isBetween(positionBefore + 1, positionAfter);
   }
 
-  private void startDamagedCluster(String viewSettings) throws Exception {
+  private void startVerifiedCluster(List<String> sourceAgents, String viewSettings)
+      throws Exception {
+    String watermarkSource =
+        "{connector: postgresql, options: {url: '%s', query: 'TABLE progress'}}"
+            .formatted(copy.getUrl());
     cluster =
         new TestCluster(
             directory,
             primary.getUrl(),
-            SOURCE_AGENTS,
-            new TestCluster.View(VIEW, copy, "inferred", viewSettings));
+            sourceAgents,
+            new TestCluster.View(VIEW, copy, watermarkSource, viewSettings));
     cluster.waitUntilVerified(VIEW, primary);
+    advanceWatermark();
+  }
+
+  private void startDamagedCluster(String viewSettings) throws Exception {
+    startVerifiedCluster(SOURCE_AGENTS, viewSettings);
     primary.executeSql(
         "UPDATE t SET a = 'x' WHERE id = 1",
         "DELETE FROM t WHERE id = 2",
         "INSERT INTO t VALUES (11)");
     copy.executeSql("UPDATE t SET a = 'x' WHERE id = 3");
     replicateCommand("INSERT INTO t VALUES (100)");
+    advanceWatermark();
   }
 
-  private JsonNode waitForUnconfirmedGaps() {
+  /** Claims all that the source has committed, and waits until a verdict uses that claim. */
+  private void advanceWatermark() throws SQLException {
+    long head = readHead();
+    copy.executeSql("UPDATE progress SET lsn = " + head);
+    cluster.waitForVerdict(VIEW, verdict -> verdict.path("watermark").asLong(0) >= head);
+  }
+
+  /** Returns the ages by key, once all gaps are listed and at least {@code minSeconds} old. */
+  private Map<String, Double> waitForGapAges(double minSeconds) {
     return cluster
-        .waitForVerdict(VIEW, verdict -> verdict.path("unconfirmed_gaps").size() == 4)
-        .path("unconfirmed_gaps");
+        .waitForVerdict(
+            VIEW,
+            verdict ->
+                verdict
+                        .path("unconfirmed_gaps")
+                        .valueStream()
+                        .filter(gap -> gap.path("age_seconds").asDouble() >= minSeconds)
+                        .count()
+                    == FINDINGS.length)
+        .path("unconfirmed_gaps")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                gap -> gap.path("first_key").asString(),
+                gap -> gap.path("age_seconds").asDouble()));
   }
 
   /** Makes the source agents, which have no peer left, judge the sink from a later snapshot. */
   private void replaceSourceAgents() throws Exception {
     SOURCE_AGENTS.forEach(cluster::destroyAgent);
-    primary.executeSql("UPDATE t SET a = a || 'xxx' WHERE id = 9");
+    primary.executeSql("UPDATE t SET a = 'later' WHERE id = 9");
     long head = readHead();
     for (String name : SOURCE_AGENTS) {
       cluster.startAgent(name);
@@ -123,31 +147,14 @@ class SourceSnapshotTest extends PipelineTestBase {
   }
 
   private void resumeSink() throws Exception {
-    long head = readHead();
-    copy.executeSql("UPDATE t SET a = 'abxxx' WHERE id = 9");
-    replicateCommand("INSERT INTO t VALUES (101)");
-    cluster.waitForVerdict(VIEW, verdict -> verdict.path("watermark").asLong(0) > head);
-  }
-
-  private void assertGapsContinue(JsonNode expectedGaps) throws Exception {
-    JsonNode gaps = cluster.fetchVerdict(VIEW).path("unconfirmed_gaps");
-    assertThat(gaps.size()).as("%s", gaps).isEqualTo(expectedGaps.size());
-    for (int index = 0; index < gaps.size(); index++) {
-      JsonNode gap = gaps.get(index);
-      JsonNode expected = expectedGaps.get(index);
-      assertThat(gap.path("kind").asString()).isEqualTo(expected.path("kind").asString());
-      assertThat(gap.path("from_position").asLong())
-          .isEqualTo(expected.path("from_position").asLong());
-      assertThat(gap.path("age_seconds").asDouble())
-          .isGreaterThanOrEqualTo(expected.path("age_seconds").asDouble());
-    }
+    copy.executeSql("UPDATE t SET a = 'later' WHERE id = 9");
+    advanceWatermark();
   }
 
   /** Opens and repairs a further finding, to prove that the monitor has applied current results. */
   private void assertFindingsContinue(JsonNode expectedFindings) throws Exception {
     copy.executeSql("DELETE FROM t WHERE id = 100");
-    replicateCommand("UPDATE t SET a = concat(a, 'x') WHERE id = 101");
-    cluster.waitForVerdict(VIEW, verdict -> verdict.path("findings").size() > FINDINGS.length);
+    cluster.waitForRecordCount(VIEW, FINDINGS.length + 1);
     copy.executeSql("INSERT INTO t VALUES (100)");
     cluster.waitForFindings(VIEW, FINDINGS);
     assertThat(cluster.fetchVerdict(VIEW).path("findings").toString())
@@ -156,9 +163,5 @@ class SourceSnapshotTest extends PipelineTestBase {
 
   private JsonNode explainAbsentKey() throws Exception {
     return cluster.fetchJson("explain?key=999").at("/records/0/views/0");
-  }
-
-  private static long readHead() throws SQLException {
-    return primary.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
   }
 }

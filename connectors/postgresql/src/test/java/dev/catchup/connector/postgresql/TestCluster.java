@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,14 +154,14 @@ final class TestCluster implements AutoCloseable {
         view, verdict -> verdict.path("reason_detail").asString("").contains(expectedDetail));
   }
 
-  /** Waits for exactly these findings, each as {@code kind:firstKey}. */
+  /** Waits until the open findings have exactly these keys, each as {@code kind:key}. */
   void waitForFindings(String view, String... expectedFindings) {
     awaitMinute()
         .ignoreExceptionsInstanceOf(IOException.class)
         .untilAsserted(
             () -> {
               JsonNode verdict = fetchVerdict(view);
-              assertThat(verdict.path("findings").values().stream().map(TestCluster::formatFinding))
+              assertThat(fetchFindingKeys(verdict))
                   .as("%s", verdict)
                   .containsExactlyInAnyOrder(expectedFindings);
               assertThat(verdict.path("status").asString()).as("%s", verdict).isEqualTo("MISSING");
@@ -190,8 +191,19 @@ final class TestCluster implements AutoCloseable {
     agentsByName.values().forEach(Agent::close);
   }
 
-  private static String formatFinding(JsonNode finding) {
-    return finding.path("kind").asString() + ":" + finding.path("first_key").asString("");
+  private List<String> fetchFindingKeys(JsonNode verdict) throws IOException {
+    List<String> keys = new ArrayList<>();
+    for (JsonNode finding : verdict.path("findings")) {
+      String kind = finding.path("kind").asString();
+      if (finding.path("record_count").asLong() == 1) {
+        keys.add(kind + ":" + finding.path("first_key").asString(""));
+      } else {
+        for (JsonNode key : fetchJson("findings/" + finding.path("id").asString()).path("keys")) {
+          keys.add(kind + ":" + key.path("key").asString(""));
+        }
+      }
+    }
+    return keys;
   }
 
   JsonNode fetchVerdict(String view) throws IOException {

@@ -40,13 +40,6 @@ final class BlockScanner implements AutoCloseable {
       FROM unnest(?::oid[]) WITH ORDINALITY leaf(oid, rank) ORDER BY rank
       """;
 
-  private static final String BEGIN_STEP =
-      """
-      SET LOCAL enable_seqscan = %b; SET LOCAL synchronize_seqscans = on;
-      SET LOCAL effective_io_concurrency = 0; LOCK TABLE ONLY %s IN ACCESS SHARE MODE;
-      SELECT pg_relation_filenode(?::regclass)
-      """;
-
   private final Database database;
   private final LazyConnection connection;
   private final Deque<UnreadTuples> relations = new ArrayDeque<>();
@@ -222,8 +215,14 @@ final class BlockScanner implements AutoCloseable {
       Database.checkInterrupt();
       connection.setAutoCommit(false);
       Relations.Leaf leaf = unread.getLeaf();
-      try (PreparedStatement statement =
-          connection.prepareStatement(BEGIN_STEP.formatted(isSequential, leaf.name()))) {
+      String commands =
+          """
+          SET LOCAL enable_seqscan = %b; SET LOCAL synchronize_seqscans = on;
+          SET LOCAL effective_io_concurrency = 0; LOCK TABLE ONLY %s IN ACCESS SHARE MODE;
+          SELECT pg_relation_filenode(?::regclass)
+          """
+              .formatted(isSequential, leaf.name());
+      try (PreparedStatement statement = connection.prepareStatement(commands)) {
         statement.setString(1, leaf.name());
         boolean hasResultSet = statement.execute();
         while (!hasResultSet) {

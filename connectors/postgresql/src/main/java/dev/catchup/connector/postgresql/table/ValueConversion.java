@@ -30,7 +30,7 @@ public sealed interface ValueConversion {
   }
 
   private static boolean isString(String type) {
-    return type.equals("text") || type.startsWith("character") && !type.endsWith("]");
+    return type.equals("text") || (type.startsWith("character") && !type.endsWith("]"));
   }
 
   /** Returns 0 unless {@code type} is {@code character(n)}. */
