@@ -110,7 +110,7 @@ public final class ScrubSchedule {
             .formatted(Math.ceil(period.toMillis() / 1000.0 * neededRate / actualRate));
     return storeRate >= neededRate
         ? "%s; scrub_max_rate is %s for the whole agent. Raise it, or raise %s"
-            .formatted(need, formatRate(maxBytesPerSecond), periodAdvice)
+            .formatted(need, formatRate((double) maxBytesPerSecond), periodAdvice)
         : "%s, but the store delivers %s. Raise %s"
             .formatted(need, formatRate(storeRate), periodAdvice);
   }
