@@ -101,7 +101,7 @@ record GapRule(
         state.position(),
         state.validUntil(),
         state.held().fingerprint(),
-        state.hasTrait(OLDER_VERSION),
+        isKnownVersion(state),
         isUntracked ? findInitialAgeNanos(state, facts) : -readNanos,
         GapGroup.NO_ID);
   }
@@ -129,7 +129,7 @@ record GapRule(
             // Another source agent may know less about the same record.
             isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
             state.held().fingerprint(),
-            state.hasTrait(OLDER_VERSION) || (isSameRecord && gap.isOlderVersion()),
+            isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),
             gap.ageNanos() + stepNanos,
             gap.groupId());
     boolean isSecondRead = !isProvisional && gap.stage() != Stage.RESTORED;
@@ -139,6 +139,11 @@ record GapRule(
             && isClaimed(aged, facts)
             && (hasTimedOut(aged) || cannotBeInFlight(state, facts));
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
+  }
+
+  /** An old position alone explains no content: after a snapshot, most records have one. */
+  private static boolean isKnownVersion(KeyState state) {
+    return state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE;
   }
 
   boolean hasTimedOut(Gap gap) {

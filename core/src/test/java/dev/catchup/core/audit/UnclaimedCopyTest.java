@@ -66,6 +66,20 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void confirmsWrongContentUnderAPositionFromBeforeTheSnapshot() {
+    for (int key = 0; key < 100; key++) {
+      fixture.putRecord(key, key, key);
+    }
+    fixture.runRounds(3);
+
+    fixture.putRecord(5, 5, -1);
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.CONFIRMED);
+  }
+
+  @Test
   void confirmsDamageInAQuietCopy() {
     fixture.runRounds(2);
     fixture.commitEntry(1_001, 500, 1);
