@@ -63,7 +63,9 @@ final class KeyStateCodec {
           OverflowProto.newBuilder()
               .setFromPosition(overflow.fromPosition())
               .setToPosition(overflow.toPosition())
-              .setRecordCount(overflow.recordCount()));
+              .setRecordCount(overflow.recordCount())
+              .setValidUntil(overflow.validUntil())
+              .setDamagedValidUntil(overflow.damagedValidUntil()));
     }
     return proto.build();
   }
@@ -77,7 +79,11 @@ final class KeyStateCodec {
         proto.getCoveredPosition(),
         proto.hasOverflow()
             ? new Overflow(
-                overflow.getFromPosition(), overflow.getToPosition(), overflow.getRecordCount())
+                overflow.getFromPosition(),
+                overflow.getToPosition(),
+                overflow.getRecordCount(),
+                overflow.getValidUntil(),
+                overflow.getDamagedValidUntil())
             : null,
         proto.getHasNoMatch(),
         proto.getHasMatch());

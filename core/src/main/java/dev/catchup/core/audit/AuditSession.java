@@ -56,6 +56,9 @@ public final class AuditSession {
   /** The heap that one incorrect key occupies, with its deviation and its last state. */
   private static final long BYTES_PER_KEY = 400;
 
+  /** A round evaluates about this many keys beyond the limit, to tell a flood from lag. */
+  private static final long OVERFLOW_SAMPLE_SIZE = 64;
+
   private final SourceShard source;
   private final ViewPolicy policy;
   private final SharedLimit.Share keyShare;
@@ -206,13 +209,14 @@ public final class AuditSession {
     sequence = answer.sequence();
     Narrowing narrowing = current.narrowing();
     narrowing.applyAnswer(answer);
-    if (current.isModelProven() || answer.recordBudget() == 0) {
+    if (current.isModelProven()) {
       return evaluateRound(current, false);
     }
     long capacity = getKeyLimit(current) - differingCount - narrowing.getCorrectionCount();
-    return capacity > 0
-        ? narrowing.createQuery(Math.min(capacity, answer.recordBudget()))
-        : evaluateRound(current, true);
+    long recordBudget = Math.min(capacity + OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
+    return recordBudget > 0
+        ? narrowing.createQuery(recordBudget)
+        : evaluateRound(current, capacity <= 0);
   }
 
   /** Rejects a start that was delayed past a later message, since its snapshot is outdated. */

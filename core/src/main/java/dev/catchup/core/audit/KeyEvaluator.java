@@ -72,7 +72,8 @@ record KeyEvaluator(
         isUnexplainedContent(key) ? findIntendedVersion(key, latest) : due,
         traits
             | Trait.LATER_WRITE.getMaskIf(latest.position() > watermark)
-            | Trait.AT_REST.getMaskIf(isAtRest(latest)));
+            | Trait.AT_REST.getMaskIf(isAtRest(latest))
+            | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
 
   /** Returns whether compaction may have kept the entry of an incorrect key from the applier. */

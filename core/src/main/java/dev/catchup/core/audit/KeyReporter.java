@@ -8,6 +8,7 @@ import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyReport.KeyName;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.KeyState.Trait;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -179,7 +180,7 @@ final class KeyReporter {
       boolean mayBeGap = state.type() == KeyState.Type.INCORRECT;
       boolean hasCapacity = sentStates.size() < (mayBeGap ? keyLimit : keyLimit / 2);
       if (!hasCapacity && mayBeGap) {
-        addOverflow(state.position());
+        addOverflow(state);
         return null;
       }
       if (!hasCapacity || newKeys.size() == TableRequest.MAX_KEY_COUNT) {
@@ -229,8 +230,15 @@ final class KeyReporter {
     }
   }
 
-  private void addOverflow(long position) {
-    Overflow single = new Overflow(position, position, 1);
+  private void addOverflow(KeyState state) {
+    long position = state.position();
+    long validUntil = state.findOverdueAfter(evaluator.watermark());
+    boolean isDamaged =
+        state.isAbsent()
+            ? position <= evaluator.heldPosition() && !state.hasTrait(Trait.OLDER_VERSION)
+            : state.validUntil() == Positions.NONE;
+    Overflow single =
+        new Overflow(position, position, 1, validUntil, isDamaged ? validUntil : Positions.MAX);
     overflow = overflow == null ? single : overflow.addOverflow(single);
   }
 

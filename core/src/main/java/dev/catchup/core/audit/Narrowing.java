@@ -9,6 +9,7 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -51,15 +52,20 @@ final class Narrowing {
     return correctionCount;
   }
 
-  /** Returns the extent of the differences, unless the model has changed since it was measured. */
+  /** Returns the extent of the differences at the root, less the keys that were found since. */
   @Nullable Overflow findRemainingMismatches(long head) {
-    if (rootMismatches.isEmpty() || correctionCount != rootCorrectionCount) {
+    long recordCount =
+        rootMismatches.stream().mapToLong(Mismatch::minDifferenceCount).sum()
+            - (correctionCount - rootCorrectionCount);
+    if (recordCount <= 0) {
       return null;
     }
     return new Overflow(
         Math.min(rootMismatches.getFirst().range().position(), head),
         Math.min(rootMismatches.getLast().range().getLastPosition(), head),
-        rootMismatches.stream().mapToLong(Mismatch::minDifferenceCount).sum());
+        recordCount,
+        Positions.MAX,
+        Positions.MAX);
   }
 
   /** Returns how many of the copy's records were seen to be as the model has them. */

@@ -12,6 +12,7 @@ import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.Positions;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
  * @param elapsedNanos from the start of the previous round's read to the start of this one's
  * @param readNanos how long this round's read took; a new gap may have begun at its very end
- * @param overflow null unless the previous round could not report every incorrect key
+ * @param overflowAges how long a new key may have been waiting beyond the key limit; -1 if not at
+ *     all
  */
 record GapRule(
     GapPolicy policy,
@@ -32,10 +34,7 @@ record GapRule(
     boolean hasHiddenEntries,
     long elapsedNanos,
     long readNanos,
-    @Nullable OverflowAge overflow) {
-  /** How long keys have exceeded the key limit, and the lowest watermark in that time. */
-  record OverflowAge(long ageNanos, long watermark) {}
-
+    ToLongFunction<KeyState> overflowAges) {
   /**
    * Returns the gap that a key has after a read, or null if it has none. The first match wins.
    *
@@ -108,12 +107,8 @@ record GapRule(
 
   /** A key that has waited for capacity keeps that time, or churn could hide a flood. */
   private long findInitialAgeNanos(KeyState state, KeyFacts facts) {
-    boolean mayBeInFlight =
-        (state.validUntil() == Positions.NONE && state.hasTrait(LATER_WRITE))
-            || mayBeReplay(state, facts);
-    return overflow != null && state.position() <= overflow.watermark() && !mayBeInFlight
-        ? overflow.ageNanos()
-        : -readNanos;
+    long ageNanos = mayBeReplay(state, facts) ? -1 : overflowAges.applyAsLong(state);
+    return ageNanos < 0 ? -readNanos : ageNanos;
   }
 
   private Gap ageGap(Gap gap, KeyState state, KeyFacts facts, boolean isProvisional) {

@@ -39,6 +39,7 @@ public final class GapTable {
   private final SharedLimit.Share keyShare;
   private final SharedLimit.Share groupShare;
   private final KeyNameCache names = new KeyNameCache();
+  private final OverflowClock overflowClock = new OverflowClock();
   private TrackedKeyStore rows = new TrackedKeyStore();
   private GroupRegistry groups;
   private Coverage coverage = Coverage.NONE;
@@ -189,6 +190,7 @@ public final class GapTable {
     coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
     boolean isUnmatched = keys.hasNoMatch() && !coverage.hasMatched() && !hasViewMatched;
+    long watermark = progress.getEvaluatedPosition();
     GapRule rule =
         new GapRule(
             policy,
@@ -198,11 +200,12 @@ public final class GapTable {
             evaluation.historyFloor() > previous.watermark(),
             lastRead == null ? 0 : read.startNanos() - lastRead.startNanos(),
             read.endNanos() - read.startNanos(),
-            overflow == null ? null : overflow.age());
+            state -> overflowClock.findAgeNanos(state.findOverdueAfter(watermark)));
+    overflowClock.advanceTime(rule.elapsedNanos(), watermark);
     lastRead = read;
     lastRule = rule;
     advanceGaps(rule);
-    updateOverflow(keys, progress.getEvaluatedPosition(), rule.elapsedNanos());
+    updateOverflow(keys, watermark, rule);
     names.addNames(keys.names());
     TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
     rows.forEachRow(scan::addRow);
@@ -244,6 +247,7 @@ public final class GapTable {
     output.writeBoolean(hasRows);
     (hasRows ? coverage : coverage.forgetPositions()).writeCoverage(output);
     groups.writeGroups(output, hasRows);
+    overflowClock.writeClock(output);
     if (hasRows) {
       rows.writeRows(output);
     }
@@ -263,6 +267,7 @@ public final class GapTable {
     table.roundNumber = savedRoundNumber;
     table.coverage = Coverage.readCoverage(input);
     table.groups = GroupRegistry.readGroups(input, newId);
+    table.overflowClock.readClock(input);
     if (hasRows) {
       table.rows = TrackedKeyStore.readRows(input);
     }
@@ -307,7 +312,7 @@ public final class GapTable {
         });
     if (isNewHistory) {
       groups.endRuns();
-      overflow = null;
+      endOverflow();
     }
   }
 
@@ -355,16 +360,25 @@ public final class GapTable {
     return advanced.equals(row) ? row : advanced;
   }
 
-  private void updateOverflow(KeyReport keys, long watermark, long elapsedNanos) {
+  private void updateOverflow(KeyReport keys, long watermark, GapRule rule) {
     KeyReport.Overflow range = keys.overflow();
     if (keys.coveredPosition() >= watermark) {
-      overflow = null;
-    } else if (overflow != null) {
-      overflow = overflow.addAge(elapsedNanos, watermark);
-      overflow = range == null ? overflow : overflow.extendRange(range);
+      endOverflow();
     } else if (range != null) {
-      overflow = OverflowGroup.createGroup(groups.createGroupId(), range, watermark);
+      long validUntil =
+          rule.claim() == WatermarkClaim.NONE ? range.damagedValidUntil() : range.validUntil();
+      boolean isTimedOut = overflowClock.recordOverflow(validUntil, watermark, rule);
+      overflow =
+          overflow == null
+              ? new OverflowGroup(groups.createGroupId(), range, isTimedOut)
+              : overflow.advance(range, isTimedOut);
+      changeCount++;
     }
+  }
+
+  private void endOverflow() {
+    overflow = null;
+    overflowClock.clear();
   }
 
   private GapSummary summarizeGaps(TableScan scan, Evaluation evaluation, GapRule rule) {
@@ -373,6 +387,7 @@ public final class GapTable {
     List<GapGroup> listed = scan.getListing().listGroups(groups::getAddedCount);
     Optional<GapGroup> overflowGroup =
         Optional.ofNullable(overflow)
+            .filter(OverflowGroup::hasTimedOut)
             .flatMap(
                 range ->
                     listed.stream()
@@ -382,7 +397,7 @@ public final class GapTable {
     overflowGroup.ifPresent(listed::add);
     boolean isComplete =
         evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();
-    boolean hasSeenEveryGap = evaluation.keys().isProven() || overflow != null;
+    boolean hasSeenEveryGap = evaluation.keys().isProven() || overflowGroup.isPresent();
     isSettled |= !rule.mayConfirm() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
     return new GapSummary(
         names.nameGroups(listed, key -> rows.findRow(key) != null),

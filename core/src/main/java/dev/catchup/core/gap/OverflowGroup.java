@@ -8,25 +8,19 @@ import dev.catchup.spi.Positions;
 /**
  * The incorrect keys that exceed the key limit. They form a group without keys, which is never
  * reported empty, so its finding closes by position.
+ *
+ * @param hasTimedOut whether the {@link OverflowClock} has reached {@code gap_timeout}
  */
-record OverflowGroup(long id, Overflow range, GapRule.OverflowAge age) {
-  static OverflowGroup createGroup(long id, Overflow range, long watermark) {
-    return new OverflowGroup(id, range, new GapRule.OverflowAge(0, watermark));
-  }
-
-  OverflowGroup addAge(long elapsedNanos, long watermark) {
+record OverflowGroup(long id, Overflow range, boolean hasTimedOut) {
+  /** Until the timeout, earlier rounds may have seen only entries in flight. */
+  OverflowGroup advance(Overflow found, boolean isTimedOut) {
     return new OverflowGroup(
         id,
-        range,
-        new GapRule.OverflowAge(
-            age.ageNanos() + elapsedNanos, Math.min(age.watermark(), watermark)));
+        hasTimedOut ? range.extendRange(found, found.recordCount()) : found,
+        hasTimedOut || isTimedOut);
   }
 
-  OverflowGroup extendRange(Overflow other) {
-    return new OverflowGroup(id, range.extendRange(other, other.recordCount()), age);
-  }
-
-  /** The range is a finding once some keys are; {@code sample} supplies its kind and first key. */
+  /** A confirmed {@code sample} supplies the kind and the first key. */
   GapGroup describeGroup(GapGroup sample) {
     return new GapGroup(
         id,

@@ -29,8 +29,19 @@ public record KeyReport(
   /** A key as text; {@code name} is null if the source does not have the key. */
   public record KeyName(KeyId key, @Nullable String name) {}
 
-  /** Keys that are known only by their extent; {@code recordCount} is a lower bound. */
-  public record Overflow(long fromPosition, long toPosition, long recordCount) {
+  /**
+   * Keys that are known only by their extent, and by those of them that the round evaluated.
+   *
+   * @param recordCount a lower bound
+   * @param validUntil the lowest {@link KeyState#findOverdueAfter} of the evaluated keys
+   * @param damagedValidUntil the same of those whose gap needs no claim
+   */
+  public record Overflow(
+      long fromPosition,
+      long toPosition,
+      long recordCount,
+      long validUntil,
+      long damagedValidUntil) {
     public Overflow addOverflow(Overflow other) {
       return extendRange(other, recordCount + other.recordCount);
     }
@@ -40,7 +51,9 @@ public record KeyReport(
       return new Overflow(
           Math.min(fromPosition, other.fromPosition),
           Math.max(toPosition, other.toPosition),
-          newRecordCount);
+          newRecordCount,
+          Math.min(validUntil, other.validUntil),
+          Math.min(damagedValidUntil, other.damagedValidUntil));
     }
   }
 }

@@ -50,7 +50,9 @@ public record KeyState(
     /** The key is undecidable because the watermark is below the start of the history. */
     BEFORE_HISTORY(64),
     /** The key is undecidable because the copy may hold a write of an open transaction. */
-    UNCOMMITTED(128);
+    UNCOMMITTED(128),
+    /** The source knows no entry of the key, so {@code position} is only a bound. */
+    UNWRITTEN(256);
 
     private final int mask;
 
@@ -80,6 +82,20 @@ public record KeyState(
   public KeyState addTraits(int addedMask) {
     return new KeyState(
         held, type, validUntil, kind, position, previousPosition, traitMask | addedMask);
+  }
+
+  /**
+   * Returns a position above which any watermark claims an entry that this incorrect key lacks, or
+   * {@link Positions#MAX} if a half-applied write or compaction may explain the key.
+   */
+  public long findOverdueAfter(long watermark) {
+    if (hasTrait(Trait.LOG_UNCHECKED) || hasTrait(Trait.LOG_REMOVED)) {
+      return Positions.MAX;
+    }
+    if (validUntil != Positions.NONE || hasTrait(Trait.UNWRITTEN)) {
+      return validUntil;
+    }
+    return hasTrait(Trait.LATER_WRITE) ? Positions.MAX : Math.min(position, watermark) - 1;
   }
 
   public boolean isAbsent() {

@@ -8,6 +8,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,7 +105,7 @@ class GapFloodTest {
     AuditFixture fixture = createSource(0);
     fixture.putRecord(0, 0, 0);
 
-    AuditResult result = fixture.runRounds(5);
+    AuditResult result = fixture.runRounds(48);
 
     assertCoveredByRange(fixture, result, 1);
     assertRecoversAfterRepair(fixture);
@@ -113,15 +114,14 @@ class GapFloodTest {
   @Test
   void boundsMemoryWhileEveryWriteIsDropped() {
     AuditFixture fixture = new AuditFixture(true, 0);
-    AuditResult result = null;
     for (int key = 0; key < RECORD_COUNT; key++) {
       fixture.skipWrite(key, key);
       if (key % 1000 == 999) {
-        result = fixture.runRound();
+        fixture.runRound();
       }
     }
 
-    assertCoveredByRange(fixture, result, 0);
+    assertCoveredByRange(fixture, fixture.runRounds(45), 0);
     assertRecoversAfterRepair(fixture);
   }
 
@@ -139,6 +139,33 @@ class GapFloodTest {
         .forEach(key -> fixture.putRecord(key, key, key));
 
     assertThat(listConfirmed(fixture.runRounds(15))).isNotEmpty();
+  }
+
+  @Test
+  void confirmsNoEntriesInFlightBeyondKeyLimit() {
+    AuditFixture fixture = new AuditFixture(false, 0);
+    fixture.skipWrite(0, 0);
+
+    for (int round = 0; round < 100; round++) {
+      int firstKey = 1 + 400 * round;
+      IntStream.range(firstKey, firstKey + 400).forEach(key -> fixture.skipWrite(key, key));
+      AuditResult result = fixture.runRound();
+      assertThat(result.gaps().isComplete()).isFalse();
+      assertThat(listConfirmed(result))
+          .allMatch(gap -> gap.toPosition() == 0)
+          .hasSize(round < 45 ? 0 : 1);
+      IntStream.range(firstKey, firstKey + 400).forEach(key -> fixture.putRecord(key, key, key));
+    }
+  }
+
+  @Test
+  void keepsAgeBeyondKeyLimitThroughRestart() throws IOException {
+    AuditFixture fixture = createSource(0);
+    fixture.runRounds(40);
+
+    fixture.restartCopyAgent(fixture.keeper.getBackup());
+
+    assertCoveredByRange(fixture, fixture.runRounds(12), 0);
   }
 
   private static void assertCoveredByRange(
