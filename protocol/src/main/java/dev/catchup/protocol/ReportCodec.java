@@ -134,6 +134,7 @@ public final class ReportCodec {
         .setLagMillis(progress.lag().millis())
         .setLagEntryCount(progress.lag().entryCount())
         .setApplierLagMillis(progress.lag().applierMillis())
+        .setLagUncertaintyMillis(progress.lag().uncertaintyMillis())
         .build();
   }
 
@@ -146,7 +147,10 @@ public final class ReportCodec {
         proto.getHead() - proto.getWatermarkDistance(),
         proto.getHead() - proto.getVerifiedDistance(),
         new Progress.Lag(
-            proto.getLagMillis(), proto.getLagEntryCount(), proto.getApplierLagMillis()));
+            proto.getLagMillis(),
+            proto.getLagEntryCount(),
+            proto.getApplierLagMillis(),
+            proto.getLagUncertaintyMillis()));
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {

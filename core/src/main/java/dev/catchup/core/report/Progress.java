@@ -24,17 +24,23 @@ public record Progress(
    *     there is neither a verified position nor an incorrect key
    * @param entryCount the number of entries above the same position
    * @param applierMillis the age of the oldest entry above the watermark and the verified position
+   * @param uncertaintyMillis by how much the true lag may exceed {@code millis}
    */
-  public record Lag(long millis, long entryCount, long applierMillis) {
+  public record Lag(long millis, long entryCount, long applierMillis, long uncertaintyMillis) {
     public static final Lag NONE = new Lag(0, 0, 0);
     public static final Lag UNKNOWN = new Lag(-1, -1, -1);
+
+    public Lag(long millis, long entryCount, long applierMillis) {
+      this(millis, entryCount, applierMillis, 0);
+    }
 
     /** Removes time that the auditor spent, and that the source could not tell from lag. */
     public Lag subtractDelay(long delayMillis) {
       return new Lag(
           subtractDelay(millis, delayMillis),
           entryCount,
-          subtractDelay(applierMillis, delayMillis));
+          subtractDelay(applierMillis, delayMillis),
+          Math.clamp(millis, 0, delayMillis));
     }
 
     private static long subtractDelay(long lagMillis, long delayMillis) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives verdicts at one instant. Expiry is evaluated here, so no timer can be late. */
 final class VerdictEvaluator {
+  /** Keeps an ordinary round trip from making a copy at {@code max_lag} UNKNOWN. */
+  private static final long LAG_TOLERANCE_MILLIS = 1_000;
 
   private final Settings settings;
   private final EvidenceTable evidenceTable;
@@ -75,8 +77,12 @@ final class VerdictEvaluator {
       } else if (evidenceFailure != null) {
         // A wrong configuration explains its gaps.
         failure = gapFailure == null || isMismatch(auditFailure) ? auditFailure : gapFailure;
+      } else if (isLagging(viewShard, evidence.result())) {
+        status = Status.LAGGING;
       } else {
-        status = isLagging(viewShard, evidence.result()) ? Status.LAGGING : Status.CAUGHT_UP;
+        failure = findLagFailure(viewShard, evidence);
+        evidenceFailure = failure;
+        status = failure == null ? Status.CAUGHT_UP : Status.UNKNOWN;
       }
     }
     if (time.noQuorumSinceNanos().isEmpty()
@@ -199,8 +205,23 @@ final class VerdictEvaluator {
   }
 
   private boolean isLagging(ViewShard viewShard, AuditResult result) {
-    return result.progress().lag().millis()
-        > settings.maxLagByView().getOrDefault(viewShard.view(), Duration.ZERO).toMillis();
+    return result.progress().lag().millis() > getMaxLagMillis(viewShard);
+  }
+
+  /** A delay between the agents looks like lag, so removing it may also have removed true lag. */
+  private @Nullable Failure findLagFailure(ViewShard viewShard, Evidence evidence) {
+    Progress.Lag lag = evidence.result().progress().lag();
+    return lag.millis() + lag.uncertaintyMillis()
+            <= getMaxLagMillis(viewShard) + LAG_TOLERANCE_MILLIS
+        ? null
+        : createFailure(
+            Reason.UNVERIFIED,
+            "the agents took too long to tell whether the lag is within max_lag",
+            evidence.earliestNanos());
+  }
+
+  private long getMaxLagMillis(ViewShard viewShard) {
+    return settings.maxLagByView().getOrDefault(viewShard.view(), Duration.ZERO).toMillis();
   }
 
   private static List<GapGroup> listOtherGroups(AuditResult result, List<Finding> findings) {

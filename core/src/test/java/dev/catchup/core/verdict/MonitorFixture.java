@@ -121,6 +121,7 @@ final class MonitorFixture {
     private String historyId = "history-1";
     private long watermark = HEAD;
     private long lagMillis;
+    private long delayMillis;
     private boolean isComplete = true;
     private Map<Long, Long> emptyGroups = Map.of();
     private long firstPosition;
@@ -144,6 +145,11 @@ final class MonitorFixture {
 
     ResultBuilder withLagMillis(long value) {
       lagMillis = value;
+      return this;
+    }
+
+    ResultBuilder withDelayMillis(long value) {
+      delayMillis = value;
       return this;
     }
 
@@ -176,7 +182,7 @@ final class MonitorFixture {
       long verifiedPosition = findLowestPosition(gaps.stream());
       long accountedPosition =
           findLowestPosition(gaps.stream().filter(gap -> gap.id() == GapGroup.NO_ID));
-      Progress.Lag lag = new Progress.Lag(lagMillis, 0, 0);
+      Progress.Lag lag = new Progress.Lag(lagMillis, 0, 0).subtractDelay(delayMillis);
       return new AuditResult(
           round,
           new Progress(historyId, firstPosition, HEAD, 0, watermark, verifiedPosition, lag),

@@ -33,6 +33,16 @@ class VerdictTest {
   }
 
   @Test
+  void reportsUnknownIfTheAuditorsDelayMayHideLag() {
+    monitor.recordResult(buildResult(1, 1).withLagMillis(4_000).withDelayMillis(6_000));
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    monitor.recordResult(buildResult(1, 2).withLagMillis(10_000).withDelayMillis(6_000));
+    assertUnknown(Reason.UNVERIFIED);
+    monitor.recordResult(buildResult(1, 3).withLagMillis(12_000).withDelayMillis(6_000));
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.LAGGING);
+  }
+
+  @Test
   void datesEvidenceFromTheRequestAndExpiresItOnRead() {
     monitor.advanceMillis(7_000);
     monitor.state.recordReports(
