@@ -92,6 +92,7 @@ public final class ShardOutcome {
     synchronized (keeper) {
       try {
         keeper.restoreBackup(backup, environment.readNanos());
+        discardResultOfOtherTable(keeper.getTable());
       } catch (IOException e) {
         LOGGER.warn(
             "Discarding a backup of the gaps of view {}, shard {}: {}", view, shard, e.toString());
@@ -145,6 +146,13 @@ public final class ShardOutcome {
             : -1,
         schedule.findProblem(readTime),
         hasNewBackup ? latest.backup() : null);
+  }
+
+  /** The replaced table knew less, and may have taken a lost record for a late one. */
+  private synchronized void discardResultOfOtherTable(GapTable table) {
+    if (latest != null && latest.result().round().tableId() != table.getId()) {
+      latest = null;
+    }
   }
 
   private synchronized void nameKeysOfResult(GapTable table) {

@@ -231,11 +231,16 @@ final class VerdictEvaluator {
     Set<Long> committedGroupIds =
         findings.stream().map(finding -> finding.group().id()).collect(Collectors.toSet());
     return result.gaps().groups().stream()
-        .filter(
-            gap ->
-                gap.status() != GapStatus.UNCONFIRMED || gap.ageMillis() > GapSummary.GRACE_MILLIS)
+        .filter(gap -> !mayBeInFlight(gap, result))
         .filter(gap -> !committedGroupIds.contains(gap.id()))
         .toList();
+  }
+
+  /** A gap that a new table finds at first may be of any age. */
+  private static boolean mayBeInFlight(GapGroup gap, AuditResult result) {
+    return gap.status() == GapStatus.UNCONFIRMED
+        && gap.ageMillis() <= GapSummary.GRACE_MILLIS
+        && result.gaps().isSettled();
   }
 
   private @Nullable Measurement findRestoredMeasurement(ViewShard viewShard) {

@@ -76,6 +76,12 @@ class VerdictTest {
   }
 
   @Test
+  void givesNoGraceToTheFirstGapsOfANewTable() {
+    monitor.commitResult(buildResult(2, 1, createGroup(1, 41, 41, false, 0)).withSettled(false));
+    assertUnknown(Reason.GAP_UNCONFIRMED);
+  }
+
+  @Test
   void ranksAFindingBelowAFailureAndAboveAScrubProblem() {
     AuditResult result = buildResult(1, 1, createGap(1, 41)).build();
     Problem scrubProblem = new Problem(Reason.SCRUB_OVERDUE, "");
