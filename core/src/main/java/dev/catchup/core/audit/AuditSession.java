@@ -191,7 +191,7 @@ public final class AuditSession {
       yieldLock();
       current.setHeldRecord(override, true);
     }
-    acceptRequest(snapshot.request(), current);
+    acceptRequest(snapshot.request(), current, isThisHistory);
     Narrowing narrowing = new Narrowing(current, this::yieldLock);
     Round opened = new Round(snapshot, context, watermark, heldPosition, current, narrowing);
     if (opened.isModelProven()) {
@@ -259,8 +259,8 @@ public final class AuditSession {
         expiry);
   }
 
-  private void acceptRequest(TableRequest request, CopyModel current) {
-    Set<KeyId> removedKeys = Set.copyOf(request.removedKeys());
+  private void acceptRequest(TableRequest request, CopyModel current, boolean isThisHistory) {
+    Set<KeyId> removedKeys = isThisHistory ? Set.copyOf(request.removedKeys()) : Set.of();
     for (StoredRecord record : request.records()) {
       yieldLock();
       current.setHeldRecord(record, true);

@@ -307,7 +307,10 @@ public final class GapTable {
                     ? gap.withPosition(progress.getEvaluatedPosition(), Positions.NONE)
                     : null;
           }
-          KeyFacts facts = row.facts().withVerifiedPosition(Positions.NONE, true);
+          KeyFacts facts =
+              row.facts()
+                  .withVerifiedPosition(Positions.NONE, true)
+                  .withWrite(row.facts().wasWritten(), row.facts().wasRemoved() && !isNewHistory);
           return new TrackedKey(row.state(), row.isStateCurrent(), gap, facts);
         });
     if (isNewHistory) {

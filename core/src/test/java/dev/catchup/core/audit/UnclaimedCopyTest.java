@@ -80,6 +80,20 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void takesARecordThatWasLostInAnotherHistoryForLate() {
+    fixture.runRounds(2);
+    fixture.deleteRecord(5);
+    fixture.runRound();
+
+    fixture.replaceSource("next", 0);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(key, key, key);
+    }
+
+    assertThat(fixture.runRounds(50).gaps().groups()).noneMatch(GapGroup::isConfirmed);
+  }
+
+  @Test
   void confirmsDamageInAQuietCopy() {
     fixture.runRounds(2);
     fixture.commitEntry(1_001, 500, 1);
