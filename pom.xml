@@ -35,6 +35,7 @@
     <module>cli</module>
     <module>distribution</module>
     <module>integration-tests</module>
+    <module>simulation</module>
     <module>testbed/ports</module>
     <module>testbed/common</module>
     <module>testbed/copy-host</module>

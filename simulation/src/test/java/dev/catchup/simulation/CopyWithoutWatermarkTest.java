@@ -2,17 +2,20 @@ package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.SourceKind;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
+import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.LogEntry.Operation;
-import org.junit.jupiter.api.Disabled;
+import dev.catchup.simulation.store.Row;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Lag in a copy without a watermark is never MISSING, and damage to it is. */
-@Disabled("The gap trackers violate the invariants")
 class CopyWithoutWatermarkTest {
   @ParameterizedTest
   @EnumSource(names = {"NONE", "INFERRED"})
@@ -51,6 +54,81 @@ class CopyWithoutWatermarkTest {
     scenario.advanceSeconds(10);
 
     assertThat(scenario.recordStatuses(180)).containsOnly(Status.LAGGING);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "INFERRED"})
+  void namesNewDamageAfterRollingRestartWhileWritesOfHotKeysAreDropped(WatermarkKind kind) {
+    Scenario scenario =
+        new Scenario(
+                0,
+                parameters -> {
+                  configureCopy(parameters, kind);
+                  parameters.keyCount = 1_000;
+                })
+            .startNodes();
+    scenario.repeatWrite(
+        50,
+        count ->
+            scenario.source.commitWrite(count % 2 == 0 ? count / 2 % 4 : 10 + count / 2 % 990));
+    scenario.advanceSeconds(10);
+    scenario.applier.addSkipRule(entry -> entry.key() < 4);
+    scenario.advanceSeconds(20);
+
+    scenario.world.nodeFaults.restartAgents(5_000);
+    scenario.advanceSeconds(15);
+    long head = scenario.source.getLog().getHead();
+    long position = scenario.source.commitWrite(5);
+    scenario.advanceSeconds(10);
+    assertThat(scenario.getMeasurement().watermark()).isGreaterThan(head);
+    scenario.deleteRecord(5);
+    scenario.advanceSeconds(55);
+
+    assertThat(scenario.listMissingKeys())
+        .containsEntry(5, position)
+        .hasSize(kind == WatermarkKind.INFERRED ? 5 : 1);
+    assertThat(scenario.getVerdict().listGroups(GapStatus.OVERDUE))
+        .hasSize(kind == WatermarkKind.INFERRED ? 0 : 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "INFERRED"})
+  void namesTheOneAbsentRecordOfQuietShardAsOverdueAtTheFirstStart(WatermarkKind kind) {
+    Scenario scenario =
+        new Scenario(
+            0,
+            parameters -> {
+              configureCopy(parameters, kind);
+              parameters.keyCount = 1_000;
+            });
+    scenario.advanceSeconds(5);
+    scenario.deleteRecord(7);
+
+    scenario.startNodes().advanceSeconds(50);
+
+    assertThat(scenario.getReason()).isEqualTo(Reason.RECORD_OVERDUE);
+    assertThat(scenario.getVerdict().otherGroups())
+        .singleElement()
+        .returns(GapStatus.OVERDUE, GapGroup::status)
+        .returns(1L, GapGroup::recordCount)
+        .returns(Keys.getId(7), group -> group.firstKey().id());
+    scenario.world.repairCopy();
+    assertThat(scenario.world.checker.getFindingCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "INFERRED"})
+  void reportsConfigurationMismatchIfEveryRecordDiffersAtTheFirstStart(WatermarkKind kind) {
+    Scenario scenario = new Scenario(0, parameters -> configureCopy(parameters, kind));
+    scenario.advanceSeconds(5);
+    for (int key = 0; key < scenario.cluster.parameters.keyCount; key++) {
+      scenario.store.damageRow(key, Row.createForeign(key), key);
+    }
+
+    scenario.startNodes().advanceSeconds(60);
+
+    assertThat(scenario.getReason()).isEqualTo(Reason.CONFIGURATION_MISMATCH);
+    assertThat(scenario.world.checker.getFindingCount()).isZero();
   }
 
   private static void configureCopy(Parameters parameters, WatermarkKind kind) {

@@ -11,12 +11,10 @@ import dev.catchup.simulation.node.SourceAgentNode;
 import dev.catchup.simulation.store.Row;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A finding opens, grows and closes only with its keys, whatever happens to the agents. */
-@Disabled("The gap trackers violate the invariants")
 class FindingDurabilityTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})

@@ -8,14 +8,12 @@ import dev.catchup.simulation.engine.Parameters.SourceKind;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.store.Row;
 import java.util.Map;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A copy that is behind is LAGGING, and its damage is named in time, at its true position. */
-@Disabled("The gap trackers violate the invariants")
 class LaggingCopyTest {
   /** What happens to the auditor or to the source while the copy is behind. */
   enum Event {

@@ -1,6 +1,8 @@
 package dev.catchup.simulation;
 
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.simulation.engine.Network;
@@ -37,7 +39,7 @@ final class Scenario {
   Scenario(long seed, Consumer<Parameters> configuration) {
     Parameters parameters = new Parameters();
     configuration.accept(parameters);
-    Scheduler scheduler = new Scheduler(Boolean.getBoolean("trace") ? System.out::println : null);
+    Scheduler scheduler = new Scheduler(null);
     world = new World(scheduler, new SplittableRandom(seed), parameters);
     cluster = world.cluster;
     source = cluster.source;
@@ -103,8 +105,13 @@ final class Scenario {
     return Objects.requireNonNull(world.checker.getLastReply());
   }
 
+  Measurement getMeasurement() {
+    return Objects.requireNonNull(getVerdict().measurement());
+  }
+
   @Nullable Reason getReason() {
-    return getVerdict().problem() == null ? null : getVerdict().problem().reason();
+    Problem problem = getVerdict().problem();
+    return problem == null ? null : problem.reason();
   }
 
   List<CommittedFinding> listFindings() {

@@ -1,17 +1,14 @@
 package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
 
-  @Disabled("The gap trackers violate the invariants")
   @Test
   void keepsEveryInvariant() {
     List<String> failures = new ArrayList<>();
@@ -35,7 +32,7 @@ class SimulationTest {
 
   private static List<String> recordTrace(long seed) {
     List<String> trace = new ArrayList<>();
-    trace.add(String.valueOf(catchThrowable(() -> Simulation.runSeed(seed, trace::add))));
+    Simulation.runSeed(seed, trace::add);
     return trace;
   }
 }

@@ -129,11 +129,11 @@ public final class AuditedShard {
     return session.getIndex().getChangeCount();
   }
 
-  synchronized void writeCheckpoint(CheckpointOutput output) throws IOException {
+  public synchronized void writeCheckpoint(CheckpointOutput output) throws IOException {
     session.writeCheckpoint(output);
   }
 
-  synchronized void readCheckpoint(CheckpointInput input) throws IOException {
+  public synchronized void readCheckpoint(CheckpointInput input) throws IOException {
     session.readCheckpoint(input);
   }
 

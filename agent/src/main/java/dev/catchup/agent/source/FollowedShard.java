@@ -428,7 +428,7 @@ public final class FollowedShard {
   }
 
   /** The caller must hold this object's lock while it uses the sessions. Some may be busy. */
-  Stream<AuditSession> streamSessions() {
+  public Stream<AuditSession> streamSessions() {
     return sessions.streamSessions();
   }
 

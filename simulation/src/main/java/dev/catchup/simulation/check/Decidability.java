@@ -7,6 +7,7 @@ import dev.catchup.simulation.node.SourceAgentNode;
 import dev.catchup.simulation.store.LogEntry;
 import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +17,8 @@ import java.util.Optional;
 final class Decidability {
   private final Cluster cluster;
   private SourceLog log;
+  private List<HistoryBounds> usableBounds = List.of();
+  private boolean isWatermarkKnown;
   private long maxWatermark = Positions.BEFORE_FIRST;
 
   /** The position through which retention or the size limit allowed entries to be dropped. */
@@ -27,13 +30,19 @@ final class Decidability {
   }
 
   void advanceTime() {
+    usableBounds =
+        cluster.listUsableSourceAgents().stream().map(SourceAgentNode::getBounds).toList();
     if (!log.equals(cluster.source.getLog())) {
       log = cluster.source.getLog();
       droppedThrough = Positions.BEFORE_FIRST;
     }
     maxWatermark = Math.max(maxWatermark, cluster.getStore().getWatermark());
     long cutoffMillis = cluster.scheduler.getMillis() - Parameters.HISTORY_RETENTION.toMillis();
-    droppedThrough = Math.max(droppedThrough, Math.min(maxWatermark, log.findHeadAt(cutoffMillis)));
+    droppedThrough =
+        Math.max(
+            droppedThrough,
+            Math.min(
+                isWatermarkKnown ? maxWatermark : Positions.MAX, log.findHeadAt(cutoffMillis)));
     if (cluster.parameters.hasShortHistory) {
       droppedThrough =
           Math.max(
@@ -41,15 +50,27 @@ final class Decidability {
     }
   }
 
-  /** Returns a position above which every source agent knows every version. */
-  long findHighestFloor() {
-    return cluster.sourceAgents.stream()
-        .mapToLong(agent -> agent.getBounds().getFloor())
-        .reduce(droppedThrough, Math::max);
+  /** An agent that has begun anew does not know what the copy needs until a round tells it. */
+  void recordRebuild() {
+    isWatermarkKnown = false;
+  }
+
+  void recordWatermark(long watermark) {
+    maxWatermark = Math.max(maxWatermark, watermark);
+    isWatermarkKnown = true;
+  }
+
+  /** Returns the position above which an agent with {@code bounds} knows every version. */
+  long findFloor(HistoryBounds bounds) {
+    return Math.max(bounds.getFloor(), droppedThrough);
   }
 
   /** Returns whether a reachable agent holds the versions of {@code key} from {@code watermark}. */
   boolean isDecidable(int key, long watermark) {
+    return usableBounds.stream().anyMatch(bounds -> isDecidableBy(bounds, key, watermark));
+  }
+
+  boolean isDecidableBy(HistoryBounds bounds, int key, long watermark) {
     Optional<LogEntry> expected = log.findEntryAsOf(key, watermark);
     long expectedPosition = expected.map(LogEntry::position).orElse(Positions.BEFORE_FIRST);
     for (LogEntry entry : log.listEntries(key).reversed()) {
@@ -63,24 +84,17 @@ final class Decidability {
     // Only a live record leaves its position in the index once its entry is dropped.
     boolean isLive =
         expected.filter(entry -> entry.operation() != LogEntry.Operation.DELETE).isPresent();
-    for (SourceAgentNode agent : cluster.listUsableSourceAgents()) {
-      HistoryBounds bounds = agent.getBounds();
-      long floor = Math.max(bounds.getFloor(), droppedThrough);
-      if (bounds.historyId().equals(log.getHistoryId())
-          && watermark >= bounds.snapshotPosition()
-          && (bounds.trimmedThrough() < 0 || expectedPosition > bounds.trimmedThrough())
-          && (watermark >= floor || (isLive && !log.isWrittenBetween(key, watermark, floor)))) {
-        return true;
-      }
-    }
-    return false;
+    long floor = findFloor(bounds);
+    return bounds.historyId().equals(log.getHistoryId())
+        && watermark >= bounds.snapshotPosition()
+        && (bounds.trimmedThrough() < 0 || expectedPosition > bounds.trimmedThrough())
+        && (watermark >= floor || (isLive && !log.isWrittenBetween(key, watermark, floor)));
   }
 
   /** Returns whether a reachable agent knows the commit time of each entry above a position. */
   boolean hasHistoryAbove(long position) {
     return position >= droppedThrough
-        && cluster.listUsableSourceAgents().stream()
-            .map(SourceAgentNode::getBounds)
+        && usableBounds.stream()
             .anyMatch(bounds -> bounds.trimmedThrough() < 0 && position >= bounds.getFloor());
   }
 }

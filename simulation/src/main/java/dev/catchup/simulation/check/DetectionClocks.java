@@ -10,7 +10,9 @@ import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long the auditor has had to report each gap. A clock restarts only when its gap does. It
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 final class DetectionClocks {
   /** The grace period of 2 s, plus the rounds that it takes to see a gap and its age. */
   private static final long LASTING_GAP_MILLIS = 6_000;
+
+  /** What a copy agent has observed in this time before a crash may be on no disk. */
+  private static final long UNSAVED_MILLIS = 6_000;
 
   private static final class Clock {
     long gapStartMillis = -1;
@@ -29,8 +34,11 @@ final class DetectionClocks {
     /** The time in which the gap needed no claim. */
     long damagedMillis;
 
-    /** What a judged read last showed the key to hold, while that was correct. */
-    Row verifiedRow = Row.ABSENT;
+    /** The watermark of the last read that showed the key correct; a rewind voids it. */
+    long verifiedThrough = Positions.NONE;
+
+    /** Since when reads have shown the copy to hold a correct record; -1 if they have not. */
+    long heldSinceMillis = -1;
   }
 
   private final Cluster cluster;
@@ -38,6 +46,8 @@ final class DetectionClocks {
   private final WatermarkKind watermarkKind;
   private final Clock[] clocks;
   private CopyStore store;
+  private @Nullable JudgedRead lastRead;
+  private boolean hasMatched;
   private long inferredWatermark = Positions.BEFORE_FIRST;
 
   DetectionClocks(Cluster cluster, Decidability decidability) {
@@ -49,14 +59,20 @@ final class DetectionClocks {
   }
 
   void recordRead(JudgedRead read) {
+    if (read.outcome().hasLostTable()) {
+      forgetObservations();
+    }
+    JudgedRead previous = lastRead == null ? read : lastRead;
+    lastRead = read;
     inferredWatermark = read.outcome().watermark();
     for (int key = 0; key < clocks.length; key++) {
-      if (!read.getRead().lostKeys().get(key)
-          && read.findValidUntil(key) >= read.getJudgedThrough()
-          && decidability.isDecidable(key, read.getJudgedThrough())) {
-        clocks[key].verifiedRow = read.getRead().rows().get(key);
-      }
+      recordKey(key, previous, read);
     }
+  }
+
+  /** Returns {@code Positions.BEFORE_FIRST} for a copy that stores its watermark. */
+  long getInferredWatermark() {
+    return watermarkKind.isStored() ? Positions.BEFORE_FIRST : inferredWatermark;
   }
 
   /** Returns the position against which the auditor must judge. */
@@ -70,17 +86,22 @@ final class DetectionClocks {
     if (!store.equals(cluster.getStore())) {
       store = cluster.getStore();
       inferredWatermark = Positions.BEFORE_FIRST;
-      Arrays.setAll(clocks, _ -> new Clock());
+      forgetObservations();
     }
     GapOracle oracle = store.getOracle();
     long watermark = getWatermark();
+    boolean mayBeMisconfigured =
+        !hasMatched
+            && IntStream.range(0, clocks.length).anyMatch(key -> !store.getRow(key).isAbsent());
     for (int key = 0; key < clocks.length; key++) {
       Clock clock = clocks[key];
-      if (clock.gapStartMillis != oracle.getGapStartMillis(key)) {
+      if (clock.gapStartMillis != oracle.getGapStartMillis(key)
+          || isRewrittenBeyondBound(key, watermark)) {
         clock.gapStartMillis = oracle.getGapStartMillis(key);
         clock.lateMillis = 0;
         clock.damagedMillis = 0;
       } else if (millis > 0
+          && !mayBeMisconfigured
           && oracle.isGap(key)
           && decidability.isDecidable(key, watermark)
           && !isExcusedByCompaction(key, watermark)) {
@@ -114,6 +135,60 @@ final class DetectionClocks {
     return false;
   }
 
+  private void forgetObservations() {
+    hasMatched = false;
+    Arrays.setAll(clocks, _ -> new Clock());
+  }
+
+  private void recordKey(int key, JudgedRead previous, JudgedRead read) {
+    Clock clock = clocks[key];
+    long watermark = read.getJudgedThrough();
+    boolean isRestarted = previous.outcome().table().tableId() != read.outcome().table().tableId();
+    if (isRestarted || watermark < previous.getJudgedThrough()) {
+      clock.verifiedThrough = Positions.NONE;
+    }
+    if ((isRestarted && clock.heldSinceMillis > previous.millis() - UNSAVED_MILLIS)
+        || !previous.log().equals(read.log())) {
+      clock.heldSinceMillis = -1;
+    }
+    Row row = read.getRead().rows().get(key);
+    // A source write can make the content of a read correct after the copy has replaced it.
+    boolean isCorrect =
+        read.isCorrectThrough(key, watermark) && !read.getRead().lostKeys().get(key);
+    boolean mayHaveAdvanced =
+        decidability.findFloor(read.outcome().bounds())
+                > Math.min(watermark, previous.getJudgedThrough())
+            && !row.hasContentOf(previous.getRead().rows().get(key));
+    if (isCorrect
+        || mayHaveAdvanced
+        || (isBeyondBound(key, previous) && !isBeyondBound(key, read))) {
+      long roundMillis = read.millis() - read.getRead().millis();
+      clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
+      clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
+    }
+    if (isCorrect && decidability.isDecidable(key, watermark)) {
+      clock.verifiedThrough = watermark;
+      hasMatched |= !row.isAbsent();
+      if (row.isAbsent() || clock.heldSinceMillis < 0) {
+        clock.heldSinceMillis = row.isAbsent() ? -1 : read.millis();
+      }
+    }
+  }
+
+  private static boolean isBeyondBound(int key, JudgedRead read) {
+    return read.outcome().hasOverflow() && !read.outcome().table().listedKeys().contains(key);
+  }
+
+  /** A key for which the table has no room has no age, and is known only by its last entry. */
+  private boolean isRewrittenBeyondBound(int key, long watermark) {
+    return lastRead != null
+        && isBeyondBound(key, lastRead)
+        && cluster
+            .source
+            .getLog()
+            .isWrittenBetween(key, Math.min(watermark, lastRead.getJudgedThrough()), Positions.MAX);
+  }
+
   /** Returns whether the gap of {@code key} is one even if the copy claims nothing. */
   private boolean isDamaged(int key, long watermark) {
     if (watermarkKind.isStored() || !decidability.hasHistoryAbove(watermark)) {
@@ -121,7 +196,7 @@ final class DetectionClocks {
     }
     boolean isLost =
         store.isLost(key)
-            && !clocks[key].verifiedRow.isAbsent()
+            && clocks[key].heldSinceMillis >= 0
             && cluster.source.getLog().listEntries(key).stream()
                 .noneMatch(entry -> entry.row().isAbsent());
     return isLost || store.getOracle().getValidUntil(key) == Positions.NONE;
@@ -132,8 +207,6 @@ final class DetectionClocks {
     Optional<LogEntry> removed = log.findEntryAsOf(key, watermark).filter(log::isCompacted);
     Clock clock = clocks[key];
     boolean wasSeen = clock.lateMillis > LASTING_GAP_MILLIS;
-    return removed.isPresent()
-        && !wasSeen
-        && (clock.verifiedRow.isAbsent() || !clock.verifiedRow.hasContentOf(removed.get().row()));
+    return removed.isPresent() && !wasSeen && clock.verifiedThrough < removed.get().position();
   }
 }

@@ -1,7 +1,6 @@
 package dev.catchup.simulation.check;
 
 import dev.catchup.simulation.node.CommittedFinding;
-import dev.catchup.simulation.node.RoundOutcome.ConfirmedGap;
 import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
@@ -53,6 +52,10 @@ final class FindingChecker {
     return Objects.requireNonNull(readsByLabel.get(label));
   }
 
+  JudgedRead getLastRead() {
+    return reads.getLast();
+  }
+
   int getFindingCount() {
     return findingCount;
   }
@@ -83,12 +86,12 @@ final class FindingChecker {
         findingCount++;
         finding = new OpenFinding(version, nowMillis);
         openFindings.put(version.id(), finding);
-        addKeys(finding, Map.of());
+        addKeys(finding, Map.of(), true);
       } else if (!version.equals(finding.version)) {
         Map<Integer, Long> previousKeys = finding.version.positionsByKey();
         finding.version = version;
         released.addAll(removeDroppedKeys(finding, previousKeys.keySet()));
-        addKeys(finding, previousKeys);
+        addKeys(finding, previousKeys, false);
       }
     }
     openFindings.keySet().removeAll(closed.keySet());
@@ -116,11 +119,11 @@ final class FindingChecker {
     return dropped;
   }
 
-  private void addKeys(OpenFinding finding, Map<Integer, Long> previousKeys) {
+  private void addKeys(OpenFinding finding, Map<Integer, Long> previousKeys, boolean isOpening) {
     CommittedFinding version = finding.version;
     JudgedRead read = getRead(version.label());
     if (version.positionsByKey().isEmpty()) {
-      addUnnamedKeys(finding, read);
+      addUnnamedKeys(finding, read, isOpening);
       return;
     }
     Invariant.P2_FINDING_NAMES_TRUE_POSITION.check(
@@ -135,17 +138,16 @@ final class FindingChecker {
         .forEach(
             (key, position) -> {
               if (!previousKeys.containsKey(key)) {
-                openingChecker.checkKey(version, read, key, position);
+                openingChecker.checkAddedKey(version, read, key, position);
                 finding.obligations.add(new Obligation(key, position, read));
               }
             });
   }
 
   /** A finding without keys stands for the missing keys in its range that no group holds. */
-  private void addUnnamedKeys(OpenFinding finding, JudgedRead read) {
-    BitSet keys = openingChecker.listReportableKeys(read);
-    Invariant.P2_LAG_IS_NOT_MISSING.check(!keys.isEmpty(), finding.version::toString);
-    read.outcome().confirmedGaps().stream().mapToInt(ConfirmedGap::key).forEach(keys::clear);
+  private void addUnnamedKeys(OpenFinding finding, JudgedRead read, boolean isOpening) {
+    BitSet keys = openingChecker.listUnnamedKeys(read);
+    Invariant.P2_LAG_IS_NOT_MISSING.check(!isOpening || !keys.isEmpty(), finding.version::toString);
     keys.stream()
         .filter(key -> read.findValidUntil(key) < finding.version.toPosition())
         .forEach(

@@ -18,18 +18,22 @@ public enum Invariant {
   P4_REPLY_LISTS_OPEN_FINDINGS,
   P4_REPAIRED_MEANS_CORRECT,
   P4_UNREPAIRED_KEY_STAYS_LISTED,
+  P4_REPAIRED_FINDING_CLOSES,
+  TABLE_STATE_MATCHES_HISTORY,
+  TABLE_KEEPS_CONFIRMED_KEY,
+  TABLE_IDENTIFIES_GAP_BY_KEY,
+  TABLE_ISOLATES_UNDECIDABLE_KEY,
+  TABLE_READS_RESTORED_GAP_AGAIN,
+  SLOT_FOLLOWS_SYNCED_CHECKPOINT,
   STATUS_MATCHES_TABLE,
   STATUS_LAG_IS_ACCURATE,
   STATUS_UNKNOWN_HAS_CAUSE,
   LIVENESS_AUDIT_RESUMES,
   LIVENESS_CAUGHT_UP_AFTER_REPAIR;
 
-  /**
-   * Throws an {@link AssertionError} that starts with this invariant's name, unless {@code isMet}.
-   * The system property {@code invariants} selects some by a pattern, since the first ends a run.
-   */
+  /** Throws an {@link AssertionError} that starts with this invariant's name, unless it is met. */
   public void check(boolean isMet, Supplier<String> detail) {
-    if (!isMet && name().matches(System.getProperty("invariants", ".*"))) {
+    if (!isMet) {
       throw new AssertionError(name() + ": " + detail.get());
     }
   }

@@ -10,6 +10,7 @@ import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.ClusterObserver;
 import dev.catchup.simulation.node.CommittedFinding;
 import dev.catchup.simulation.node.RoundOutcome;
+import dev.catchup.simulation.node.TableContent;
 import dev.catchup.simulation.store.GapOracle;
 import dev.catchup.spi.Positions;
 import java.util.List;
@@ -24,12 +25,17 @@ public final class PromiseChecker implements ClusterObserver {
   /** Covers the calls that an outage left waiting for their timeouts, and an election. */
   private static final long RECOVERY_TIMEOUT_MILLIS = 25_000;
 
+  /** A rebuild, a failover or a half-applied record may cost a few rounds. */
+  private static final long TRANSIENT_UNKNOWN_MILLIS = 8_000;
+
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Decidability decidability;
   private final DetectionClocks clocks;
   private final OpeningChecker openingChecker;
   private final FindingChecker findingChecker;
+  private final TableChecker tableChecker;
+  private final ClosingClocks closingClocks;
   private boolean areWallClocksEqual = true;
   private long lastAdvanceMillis;
   private long lastOutageMillis;
@@ -40,6 +46,7 @@ public final class PromiseChecker implements ClusterObserver {
   /** The last time at which UNKNOWN had a cause. */
   private long lastUnknownCauseMillis;
 
+  private long lastKnownMillis;
   private int caughtUpReplyCount;
   private @Nullable Verdict lastReply;
 
@@ -50,6 +57,8 @@ public final class PromiseChecker implements ClusterObserver {
     clocks = new DetectionClocks(cluster, decidability);
     openingChecker = new OpeningChecker(cluster.parameters, decidability);
     findingChecker = new FindingChecker(openingChecker);
+    tableChecker = new TableChecker(decidability, openingChecker);
+    closingClocks = new ClosingClocks(cluster, decidability, findingChecker);
   }
 
   /** Ends the check of lag: an entry that is read long after its commit is dated by wall clocks. */
@@ -93,7 +102,9 @@ public final class PromiseChecker implements ClusterObserver {
         isAuditing() || nowMillis - lastOutageMillis < RECOVERY_TIMEOUT_MILLIS,
         () -> String.valueOf(lastReply));
     decidability.advanceTime();
-    clocks.advanceClocks(isAuditing() ? nowMillis - lastAdvanceMillis : 0);
+    long millis = isAuditing() ? nowMillis - lastAdvanceMillis : 0;
+    clocks.advanceClocks(millis);
+    closingClocks.advanceClocks(millis, clocks.getWatermark());
     lastAdvanceMillis = nowMillis;
     lastUnknownCauseMillis = hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
     GapOracle oracle = cluster.getStore().getOracle();
@@ -112,18 +123,26 @@ public final class PromiseChecker implements ClusterObserver {
   public void observeRound(RoundOutcome outcome) {
     long nowMillis = scheduler.getMillis();
     decidability.advanceTime();
+    decidability.recordWatermark(outcome.watermark());
     JudgedRead read =
         JudgedRead.create(
             outcome,
-            cluster.source.getLog(outcome.historyId()),
+            cluster.source.getLog(outcome.bounds().historyId()),
             nowMillis,
-            clocks.hasLastingGap(nowMillis - outcome.read().millis()));
+            !outcome.hasLostTable() && clocks.hasLastingGap(nowMillis - outcome.read().millis()));
     clocks.recordRead(read);
     findingChecker.recordRead(read);
+    tableChecker.checkRound(read);
+  }
+
+  @Override
+  public void observeTable(TableContent table) {
+    tableChecker.checkTable(table);
   }
 
   @Override
   public void observeSnapshot(long position) {
+    decidability.recordRebuild();
     openingChecker.recordSnapshot(position);
   }
 
@@ -150,8 +169,9 @@ public final class PromiseChecker implements ClusterObserver {
   public void observeReply(Verdict verdict, long requestMillis) {
     lastReply = verdict;
     caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
+    lastKnownMillis = verdict.status() == Status.UNKNOWN ? lastKnownMillis : requestMillis;
     Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
-        verdict.status() != Status.UNKNOWN
+        requestMillis - lastKnownMillis < TRANSIENT_UNKNOWN_MILLIS
             || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS,
         verdict::toString);
     if (verdict.problem() != null && verdict.problem().reason() == Reason.NO_QUORUM) {
@@ -186,7 +206,7 @@ public final class PromiseChecker implements ClusterObserver {
         || IntStream.range(0, cluster.parameters.keyCount)
             .anyMatch(
                 key ->
-                    oracle.getValidUntil(key) == Positions.NONE
+                    oracle.getValidUntil(key) < clocks.getInferredWatermark()
                         || (oracle.isGap(key)
                             && oracle.getGapStartMillis(key) < inFlightSinceMillis)
                         || !decidability.isDecidable(key, watermark));

@@ -50,30 +50,25 @@ final class VerdictChecker {
     Invariant.P3_SOURCE_POSITION_IS_CURRENT.check(
         historyOrder > 0 || (historyOrder == 0 && measurement.head() >= read.head()), detail);
     if (isHealthy(verdict)) {
-      boolean isLagging = measurement.lagMillis() > Parameters.MAX_LAG.toMillis();
+      boolean isLagging = measurement.lag().millis() > Parameters.MAX_LAG.toMillis();
       Invariant.STATUS_MATCHES_TABLE.check(
           verified != Positions.NONE
-              && read.watermark() <= measurement.head()
+              && evidence.outcome().watermark() <= measurement.head()
               && !evidence.hasLastingGap()
               && isLagging == (verdict.status() == Status.LAGGING),
           detail);
     }
   }
 
-  /**
-   * Checks the lag of a healthy verdict. The time that the snapshot spent in transit may add to it.
-   */
+  /** Checks the lag of a healthy verdict. The auditor's own delay must not add to it. */
   static void checkLag(Verdict verdict, Measurement measurement, JudgedRead evidence) {
     long trueMillis = evidence.measureLagMillis(evidence.correctThrough());
-    long maxMillis =
-        evidence.measureLagMillis(measurement.verifiedPosition())
-            + evidence.millis()
-            - evidence.getRead().millis();
+    long maxMillis = evidence.measureLagMillis(measurement.verifiedPosition());
     long maxLagMillis = Parameters.MAX_LAG.toMillis();
     boolean isUnderstated =
         verdict.status() == Status.CAUGHT_UP && trueMillis > maxLagMillis + LAG_TOLERANCE_MILLIS;
     Invariant.STATUS_LAG_IS_ACCURATE.check(
-        !isUnderstated && measurement.lagMillis() <= maxMillis + LAG_TOLERANCE_MILLIS,
+        !isUnderstated && measurement.lag().millis() <= maxMillis + LAG_TOLERANCE_MILLIS,
         () -> "trueLagMillis=" + trueMillis + ", " + verdict);
   }
 }

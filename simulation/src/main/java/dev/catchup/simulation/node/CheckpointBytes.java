@@ -9,27 +9,39 @@ import java.io.UncheckedIOException;
 
 /** A checkpoint in the product's format, held in memory. */
 final class CheckpointBytes {
-  interface Transfer<T> {
-    void transferState(T stream) throws IOException;
+  interface StreamConsumer<S> {
+    void accept(S stream) throws IOException;
+  }
+
+  interface Decoder<T> {
+    T decode(CheckpointInput input) throws IOException;
   }
 
   private final byte[] bytes;
 
-  CheckpointBytes(Transfer<CheckpointOutput> writer) {
+  CheckpointBytes(StreamConsumer<CheckpointOutput> writer) {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     try (CheckpointOutput output = new CheckpointOutput(stream)) {
-      writer.transferState(output);
+      writer.accept(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     bytes = stream.toByteArray();
   }
 
-  void restoreState(Transfer<CheckpointInput> reader) {
+  <T> T decode(Decoder<T> decoder) {
     try {
-      reader.transferState(new CheckpointInput(new ByteArrayInputStream(bytes), bytes.length));
+      return decoder.decode(new CheckpointInput(new ByteArrayInputStream(bytes), bytes.length));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  void restoreState(StreamConsumer<CheckpointInput> reader) {
+    decode(
+        input -> {
+          reader.accept(input);
+          return input;
+        });
   }
 }

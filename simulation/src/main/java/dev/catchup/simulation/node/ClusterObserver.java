@@ -8,6 +8,9 @@ import java.util.Set;
 public interface ClusterObserver {
   void observeRound(RoundOutcome outcome);
 
+  /** Receives the gap table after each event of a copy agent. */
+  void observeTable(TableContent table);
+
   /** Receives the position of a snapshot that no peer and no slot could have saved. */
   void observeSnapshot(long position);
 

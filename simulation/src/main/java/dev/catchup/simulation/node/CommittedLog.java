@@ -1,13 +1,12 @@
 package dev.catchup.simulation.node;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.verdict.Batch;
 import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Resolution;
-import dev.catchup.core.verdict.Round;
 import dev.catchup.simulation.check.Invariant;
-import dev.catchup.simulation.node.RoundOutcome.ConfirmedGap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,11 +48,15 @@ final class CommittedLog {
     RoundOutcome outcome = Objects.requireNonNull(outcomesByRound.get(finding.round()));
     GapGroup group = finding.group();
     Map<Integer, Long> positionsByKey = new TreeMap<>();
-    for (ConfirmedGap gap : outcome.confirmedGaps()) {
-      if (gap.groupId() == group.id()) {
-        positionsByKey.put(gap.key(), gap.position());
-      }
-    }
+    outcome
+        .table()
+        .membersByKey()
+        .forEach(
+            (key, member) -> {
+              if (member.groupId() == group.id()) {
+                positionsByKey.put(key, member.position());
+              }
+            });
     return new CommittedFinding(
         finding.id(),
         outcome.label(),

@@ -1,75 +1,70 @@
 package dev.catchup.simulation.node;
 
 import dev.catchup.agent.copy.AuditedShard;
-import dev.catchup.agent.copy.CopyAccess;
 import dev.catchup.agent.copy.ReadTime;
 import dev.catchup.agent.copy.ScrubSchedule;
 import dev.catchup.agent.copy.ShardOutcome;
 import dev.catchup.core.copy.CopyIndex;
-import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.Problem;
-import dev.catchup.core.report.Reason;
-import dev.catchup.core.round.CopyMessage;
-import dev.catchup.core.round.SourceMessage;
-import dev.catchup.core.verdict.Round;
-import dev.catchup.protocol.AuditCodec;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.gap.SharedLimit;
+import dev.catchup.core.gap.TableKeeper;
+import dev.catchup.core.report.TableBackup;
+import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
-import dev.catchup.protocol.v1.CopyMessageProto;
-import dev.catchup.protocol.v1.KnownGapsProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
+import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.Row;
 import dev.catchup.simulation.store.StoreRead;
-import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Drives an {@link AuditedShard} as the copy agent's store, round and report threads do. */
+/** Drives an {@link AuditedShard} as the copy agent's store and report threads do. */
 public final class CopyAgentNode extends Node {
-  /** The index as of {@code changeCount} changes of the store, and the observations. */
-  record Checkpoint(CheckpointBytes index, int changeCount, CopyAccess.Observations observations) {}
+  /** The index as of {@code changeCount} changes of the store, and the gap table. */
+  record Checkpoint(CheckpointBytes index, int changeCount, CheckpointBytes table) {}
 
   private static final class Audit {
     final AuditedShard shard;
     final CopyStore store;
-    final ScrubSchedule scrubSchedule;
 
     /** The changes of the store that the index reflects; -1 before the first scan. */
     int changeCount = -1;
 
-    Audit(AuditedShard shard, CopyStore store, ScrubSchedule scrubSchedule) {
+    Audit(AuditedShard shard, CopyStore store) {
       this.shard = shard;
       this.store = store;
-      this.scrubSchedule = scrubSchedule;
+    }
+
+    TableKeeper getKeeper() {
+      return shard.getOutcome().getKeeper();
     }
   }
 
-  private record OpenRound(
-      AuditedShard shard, SourceAgentNode sourceAgent, StoreRead read, ReadTime readTime) {}
-
-  private static final long CALL_TIMEOUT_MILLIS = 4_000;
-  private static final long NARROWING_CALL_TIMEOUT_MILLIS = 15_000;
   private static final long CHECKPOINT_INTERVAL_MILLIS = 5_000;
-  private static final int GUARANTEED_STEP_COUNT = 8;
-  private static final int RECORD_BUDGET = 256;
+  private static final long MAX_REPORT_DELAY_MILLIS = 1_000;
 
   private final Cluster cluster;
   private final Disk<Checkpoint> disk = new Disk<>();
+  private final RoundDriver roundDriver;
   private @Nullable Audit audit;
-  private long resultCount;
-  private long limitedThroughResult;
+  private long lastRoundMillis;
+  private boolean hasLostTable;
 
   CopyAgentNode(int index, Cluster cluster, RandomGenerator random) {
     super("copy-" + index, cluster.scheduler, random);
     this.cluster = cluster;
+    roundDriver = new RoundDriver(this, cluster);
   }
 
   public Disk<?> getDisk() {
@@ -78,7 +73,7 @@ public final class CopyAgentNode extends Node {
 
   /** Lets no narrowing take place in the next rounds, as when floods have used up its budget. */
   public void limitNextRounds(int roundCount) {
-    limitedThroughResult = resultCount + roundCount;
+    roundDriver.limitNextRounds(roundCount);
   }
 
   /** Ends the process after a final checkpoint. */
@@ -93,39 +88,47 @@ public final class CopyAgentNode extends Node {
     if (!cluster.getOwner().equals(this)) {
       audit = null;
     } else if (audit == null) {
-      AuditedShard shard =
-          new AuditedShard(0, new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, this), false, this);
-      shard.setSourceAgents(
-          cluster.sourceAgents.stream().map(SourceAgentNode::createConfig).toList());
-      audit =
-          new Audit(
-              shard,
-              cluster.getApplier().getStore(),
-              new ScrubSchedule(Duration.ofSeconds(40), 1, readNanos()));
+      Audit created = new Audit(createShard(), cluster.getStore());
       Checkpoint checkpoint = disk.getContent();
       if (checkpoint != null) {
-        CopyAccess.restoreObservations(shard, checkpoint.observations());
-        checkpoint.index().restoreState(input -> CopyAccess.readCheckpoint(shard, input));
-        audit.changeCount = checkpoint.changeCount();
+        checkpoint.table().restoreState(input -> created.getKeeper().readTable(input, readNanos()));
+        checkpoint.index().restoreState(created.shard::readCheckpoint);
+        created.changeCount = checkpoint.changeCount();
       }
+      audit = created;
     }
   }
 
-  List<ViewShardReportProto> collectReports(@Nullable KnownGapsProto knownGaps) {
+  /** Serves a monitor whose process last got a result at {@code lastReportMillis}. */
+  List<ViewShardReportProto> collectReports(@Nullable TableBackup backup, long lastReportMillis) {
     if (audit == null) {
       return List.of();
     }
-    ShardOutcome outcome = audit.shard.getOutcome();
-    if (knownGaps != null) {
-      outcome.acceptKnownGaps(ReportCodec.decodeKnownGaps(knownGaps));
+    hasLostTable &= lastReportMillis < lastRoundMillis - MAX_REPORT_DELAY_MILLIS;
+    if (backup != null) {
+      audit.shard.getOutcome().restoreBackup(backup);
     }
-    return List.of(
-        ReportCodec.encodeViewShardReport(outcome.createReport(null, audit.scrubSchedule)));
+    return List.of(ReportCodec.encodeViewShardReport(createReport(audit.shard)));
+  }
+
+  /** Ends a round, and returns whether all that held the table before it was lost or cut off. */
+  boolean recordRound() {
+    boolean wasLost = hasLostTable;
+    hasLostTable = false;
+    lastRoundMillis = scheduler.getMillis();
+    return wasLost;
+  }
+
+  /** The store has no files, so each read counts as a scrub. */
+  ViewShardReport createReport(AuditedShard shard) {
+    ScrubSchedule schedule = new ScrubSchedule(Duration.ofSeconds(40), 1, readNanos());
+    return shard.getOutcome().createReport(null, schedule, OptionalLong.empty());
   }
 
   @Override
   protected void initializeProcess() {
     audit = null;
+    hasLostTable |= disk.drainReplacement();
     loadConfiguration();
     scheduleRepeatedly(
         Parameters.ROUND_INTERVAL_MILLIS,
@@ -133,14 +136,41 @@ public final class CopyAgentNode extends Node {
     scheduleRepeatedly(CHECKPOINT_INTERVAL_MILLIS, this::writeCheckpoint);
   }
 
+  @Override
+  protected void finishEvent() {
+    if (audit != null) {
+      cluster.getObserver().observeTable(TableContent.readTable(audit.getKeeper().getTable()));
+    }
+  }
+
+  private AuditedShard createShard() {
+    WatermarkKind kind = cluster.parameters.watermarkKind;
+    GapPolicy policy =
+        new GapPolicy(
+            kind == WatermarkKind.CONTIGUOUS,
+            kind == WatermarkKind.INFERRED,
+            Parameters.GAP_TIMEOUT,
+            Duration.ofMillis(Parameters.ROUND_INTERVAL_MILLIS));
+    GapLimits limits =
+        cluster.parameters.hasLowGapLimit
+            ? new GapLimits(new SharedLimit(4, 2), new SharedLimit(1, 1))
+            : GapLimits.createForMemory(1 << 24);
+    TableKeeper keeper =
+        new TableKeeper(cluster.copyAgents.indexOf(this), limits, this::generateId);
+    ShardOutcome outcome = new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, keeper, () -> {}, this);
+    AuditedShard shard = new AuditedShard(0, outcome, false, policy, new AtomicBoolean(), this);
+    shard.setSourceAgents(
+        cluster.sourceAgents.stream().map(SourceAgentNode::createConfig).toList());
+    return shard;
+  }
+
   private void writeCheckpoint() {
     if (audit != null && audit.changeCount >= 0) {
-      AuditedShard shard = audit.shard;
       disk.setContent(
           new Checkpoint(
-              new CheckpointBytes(output -> CopyAccess.writeCheckpoint(shard, output)),
+              new CheckpointBytes(audit.shard::writeCheckpoint),
               audit.changeCount,
-              CopyAccess.saveObservations(shard)));
+              new CheckpointBytes(audit.getKeeper()::writeTable)));
     }
   }
 
@@ -150,11 +180,11 @@ public final class CopyAgentNode extends Node {
     List<CopyStore.Change> changes = current.store.listChanges();
     if (current.changeCount < 0) {
       for (int key = 0; key < read.rows().size(); key++) {
-        indexRow(shard.getIndex(), Keys.getId(key), read.rows().get(key));
+        indexRow(shard.getIndex(), key, read.rows().get(key));
       }
     } else {
       for (CopyStore.Change change : changes.subList(current.changeCount, changes.size())) {
-        indexRow(shard.getIndex(), Keys.getId(change.key()), change.row());
+        indexRow(shard.getIndex(), change.key(), change.row());
       }
     }
     current.changeCount = changes.size();
@@ -162,73 +192,12 @@ public final class CopyAgentNode extends Node {
       shard.setWatermark(read.watermark());
     }
     ReadTime readTime = new ReadTime(readNanos(), OptionalLong.of(readNanos()));
-    shard
-        .openRound()
-        .ifPresent(
-            round -> {
-              SourceAgentNode sourceAgent =
-                  cluster.sourceAgents.stream()
-                      .filter(agent -> agent.getName().equals(round.sourceAgent().name()))
-                      .findFirst()
-                      .orElseThrow();
-              sendMessage(new OpenRound(shard, sourceAgent, read, readTime), round.snapshot(), 0);
-            });
+    shard.openRound(readTime).ifPresent(round -> roundDriver.startRound(round, read, readTime));
   }
 
-  private void indexRow(CopyIndex index, KeyId key, Row row) {
+  private void indexRow(CopyIndex index, int key, Row row) {
     long position = cluster.parameters.hasPositions ? row.position() : Positions.NONE;
-    index.deleteRecord(key);
-    row.values().forEach(value -> index.addRow(key, position, value));
-  }
-
-  private void sendMessage(OpenRound round, CopyMessage message, int stepCount) {
-    scheduler.trace(() -> getName() + " " + message);
-    CopyMessageProto request = AuditCodec.encodeCopyMessage(0, message);
-    long ageMillis = scheduler.getMillis() - round.read().millis();
-    cluster.network.<SourceAgentNode.Reply>call(
-        this,
-        round.sourceAgent(),
-        stepCount == 0 ? CALL_TIMEOUT_MILLIS : NARROWING_CALL_TIMEOUT_MILLIS,
-        respond -> round.sourceAgent().acceptMessage(getName(), request, ageMillis, respond),
-        response ->
-            response.ifPresentOrElse(
-                reply -> acceptReply(round, reply, stepCount + 1),
-                () ->
-                    round
-                        .shard()
-                        .failRound(new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "no response"))));
-  }
-
-  private void acceptReply(OpenRound round, SourceAgentNode.Reply reply, int stepCount) {
-    AuditedShard shard = round.shard();
-    switch (AuditCodec.decodeSourceMessage(reply.message())) {
-      case SourceMessage.Query query ->
-          shard
-              .answerQuery(
-                  query,
-                  stepCount < GUARANTEED_STEP_COUNT && resultCount >= limitedThroughResult
-                      ? RECORD_BUDGET
-                      : 0)
-              .ifPresent(answer -> sendMessage(round, answer, stepCount));
-      case SourceMessage.Judgement judgement -> {
-        String label = getName() + "#" + ++resultCount;
-        scheduler.trace(() -> "result " + label + " readMillis=" + round.read().millis());
-        AuditResult result = judgement.result();
-        RoundOutcome outcome =
-            new RoundOutcome(
-                label,
-                round.read(),
-                result.historyId(),
-                result.head(),
-                result.watermark(),
-                reply.confirmedGaps());
-        cluster.committedLog.recordRound(
-            new Round(result.trackerId(), result.roundNumber()), outcome);
-        cluster.getObserver().observeRound(outcome);
-        shard.finishRound(judgement, round.readTime(), label);
-      }
-      case SourceMessage.Restart _ -> shard.abandonRound();
-      case SourceMessage.Refusal refusal -> shard.failRound(refusal.problem());
-    }
+    index.deleteRecord(Keys.getId(key));
+    row.values().forEach(value -> index.addRow(Keys.getId(key), position, value));
   }
 }

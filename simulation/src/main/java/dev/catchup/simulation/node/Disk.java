@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class Disk<T> {
   private @Nullable T content;
   private @Nullable T backup;
+  private boolean isReplaced;
 
   public void backUp() {
     backup = content;
@@ -14,6 +15,14 @@ public final class Disk<T> {
   /** Replaces the disk of a stopped agent with an empty one, or with the last backup. */
   public void replace(boolean isEmpty) {
     content = isEmpty ? null : backup;
+    isReplaced = true;
+  }
+
+  /** Returns whether the disk has been replaced since the last call. */
+  boolean drainReplacement() {
+    boolean wasReplaced = isReplaced;
+    isReplaced = false;
+    return wasReplaced;
   }
 
   @Nullable T getContent() {

@@ -2,14 +2,13 @@ package dev.catchup.simulation.node;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.ReadQuorum;
-import dev.catchup.core.report.KnownGaps;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.ReportCodec;
-import dev.catchup.protocol.v1.KnownGapsProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
@@ -35,7 +34,8 @@ public final class MonitorNode extends Node {
   private final RaftModel raft;
   private final List<Request> requests = new ArrayList<>();
   private final Set<String> pendingAgentNames = new HashSet<>();
-  private RaftDisk backup = RaftDisk.EMPTY;
+  private long lastReportMillis;
+  private RaftDisk diskBackup = RaftDisk.EMPTY;
   private MonitorState state = new MonitorState(createSettings(Assignment.NO_OWNER), 0);
 
   MonitorNode(int index, Cluster cluster, RandomGenerator random) {
@@ -45,12 +45,12 @@ public final class MonitorNode extends Node {
   }
 
   public void backUpDisk() {
-    backup = raft.getDisk();
+    diskBackup = raft.getDisk();
   }
 
   /** Replaces the disk of a stopped monitor with an empty one, or with the last backup. */
   public void replaceDisk(boolean isEmpty) {
-    raft.setDisk(isEmpty ? RaftDisk.EMPTY : backup);
+    raft.setDisk(isEmpty ? RaftDisk.EMPTY : diskBackup);
   }
 
   /** Serves a client's request for the verdict. */
@@ -98,6 +98,7 @@ public final class MonitorNode extends Node {
     state = new MonitorState(createSettings(cluster.getOwner().getName()), readNanos());
     Optional.ofNullable(raft.getDisk().snapshot())
         .ifPresent(snapshot -> state.restoreSnapshot(snapshot, readNanos()));
+    lastReportMillis = Long.MIN_VALUE;
     requests.clear();
     pendingAgentNames.clear();
     raft.start();
@@ -142,15 +143,21 @@ public final class MonitorNode extends Node {
       return;
     }
     long requestNanos = readNanos();
-    KnownGaps gaps = state.listKnownGaps(name, requestNanos).get(Cluster.VIEW_SHARD);
-    KnownGapsProto request = gaps == null ? null : ReportCodec.encodeKnownGaps(gaps);
+    long requestMillis = scheduler.getMillis();
+    TableBackup backup = state.listBackups(name).get(Cluster.VIEW_SHARD);
     cluster.network.<List<ViewShardReportProto>>call(
         this,
         agent,
         CALL_TIMEOUT_MILLIS,
-        respond -> respond.accept(agent.collectReports(request)),
+        respond -> respond.accept(agent.collectReports(backup, lastReportMillis)),
         response -> {
           pendingAgentNames.remove(name);
+          if (agent.equals(cluster.getOwner())
+              && response.stream()
+                  .flatMap(List::stream)
+                  .anyMatch(ViewShardReportProto::hasResult)) {
+            lastReportMillis = requestMillis;
+          }
           response.ifPresentOrElse(
               reports ->
                   state.recordReports(

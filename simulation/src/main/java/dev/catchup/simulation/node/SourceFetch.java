@@ -28,6 +28,10 @@ record SourceFetch(
     static final int NO_SLOT = -1;
     static final Cursor NONE = new Cursor("", Positions.BEFORE_FIRST, 0, NO_SLOT);
 
+    Cursor withPosition(long newPosition) {
+      return new Cursor(historyId, newPosition, rewriteCount, slotId);
+    }
+
     Cursor withSlotId(int newSlotId) {
       return new Cursor(historyId, position, rewriteCount, newSlotId);
     }

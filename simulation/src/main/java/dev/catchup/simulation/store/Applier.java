@@ -6,7 +6,9 @@ import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ public final class Applier {
   private final CopyStore store;
   private final List<Worker> workers;
   private final List<Predicate<LogEntry>> skipRules = new ArrayList<>();
+  private final Set<LogEntry> receivedEntries = new HashSet<>();
   private long cursor = Positions.BEFORE_FIRST;
   private long maxAppliedPosition = Positions.BEFORE_FIRST;
   private SourceLog watermarkLog;
@@ -124,8 +127,11 @@ public final class Applier {
       if (source.getLog().isDiscarded(entry)) {
         store.getOracle().markDamaged(entry.key(), entry.position());
       } else if (source.getLog().isCompacted(entry)) {
-        store.getOracle().markCompacted(entry);
+        if (!receivedEntries.contains(entry)) {
+          store.getOracle().markCompacted(entry);
+        }
       } else {
+        receivedEntries.add(entry);
         Worker worker = workers.get(entry.key() % workers.size());
         worker.queue.add(entry);
         scheduleWorker(worker);

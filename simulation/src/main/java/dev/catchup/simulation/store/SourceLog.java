@@ -102,6 +102,12 @@ public final class SourceLog {
     tombstonesRemovedThrough = compactedThrough;
   }
 
+  public boolean lacksEntryAt(long position) {
+    return listEntriesAbove(position - 1).stream()
+        .limit(1)
+        .allMatch(entry -> entry.position() > position || isCompacted(entry) || isDiscarded(entry));
+  }
+
   /** Returns whether compaction has removed {@code entry} in favor of a later one. */
   public boolean isCompacted(LogEntry entry) {
     return isWrittenBetween(entry.key(), entry.position(), compactedThrough);

@@ -1,0 +1,35 @@
+package dev.catchup.simulation.node;
+
+import dev.catchup.core.gap.GapTable;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.simulation.store.Keys;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The keys of a gap table.
+ *
+ * @param tableId changes with each process, and with each restoration
+ * @param membersByKey the keys that have a group
+ */
+public record TableContent(
+    long tableId, Map<Integer, Member> membersByKey, Set<Integer> listedKeys) {
+  /** One key of a group; it is not confirmed from its restoration until it is read again. */
+  public record Member(long groupId, long position, boolean isConfirmed) {}
+
+  static TableContent readTable(GapTable table) {
+    Map<Integer, Member> members = new TreeMap<>();
+    Set<Integer> listedKeys = new TreeSet<>();
+    table.forEachGap(
+        gap -> {
+          int key = Keys.findKey(gap.firstKey().id());
+          listedKeys.add(key);
+          if (gap.id() != GapGroup.NO_ID) {
+            members.put(key, new Member(gap.id(), gap.fromPosition(), gap.isConfirmed()));
+          }
+        });
+    return new TableContent(table.getId(), members, listedKeys);
+  }
+}
