@@ -436,8 +436,8 @@ public final class FollowedShard {
    * Returns live keys that a session's last round did not find correct; none while it is in a call.
    */
   synchronized List<KeyId> listGapKeys(SessionKey key, int maxCount) {
-    return sessions
-        .streamGapKeys(key)
+    return sessions.findIdleSession(key).stream()
+        .flatMap(AuditSession::streamGapKeys)
         .limit(maxCount)
         .filter(gap -> getState().findKeyBytes(gap) != null && !getState().isKeyDeleted(gap))
         .toList();

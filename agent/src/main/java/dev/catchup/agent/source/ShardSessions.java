@@ -9,7 +9,6 @@ import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
-import dev.catchup.spi.KeyId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -154,11 +153,5 @@ final class ShardSessions {
                 discardSession(key);
               }
             });
-  }
-
-  /** Returns nothing while the session is in a call. */
-  Stream<KeyId> streamGapKeys(SessionKey key) {
-    Session session = sessions.get(key);
-    return session == null || session.isBusy ? Stream.empty() : session.audit.streamGapKeys();
   }
 }
