@@ -7,6 +7,7 @@ import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.postgresql.TestServer;
 import dev.catchup.connector.postgresql.TypeTable;
 import dev.catchup.connector.postgresql.TypeTable.TypedColumn;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -203,7 +204,7 @@ class DebeziumPipelineTest {
         slot.name=%2$s
         topic.prefix=%2$s
         """
-                .formatted(postgres.getAddress().split(":")[1], name)
+                .formatted(URI.create("//" + postgres.getAddress()).getPort(), name)
             + sourceProperties);
     worker.createConnector(
         name,

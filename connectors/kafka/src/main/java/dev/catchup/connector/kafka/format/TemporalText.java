@@ -199,10 +199,11 @@ final class TemporalText {
         formatPart(sign, magnitude.toHours(), "H")
             + formatPart(sign, magnitude.toMinutesPart(), "M")
             + (seconds.equals("0") ? "" : sign + seconds + "S");
+    Period normalized = period.normalized();
     String dateText =
-        formatPart("", period.toTotalMonths() / 12, "Y")
-            + formatPart("", period.toTotalMonths() % 12, "M")
-            + formatPart("", period.getDays(), "D");
+        formatPart("", normalized.getYears(), "Y")
+            + formatPart("", normalized.getMonths(), "M")
+            + formatPart("", normalized.getDays(), "D");
     if (timeText.isEmpty()) {
       return dateText.isEmpty() ? "PT0S" : "P" + dateText;
     }

@@ -99,24 +99,21 @@ final class ValueDecoder {
   private static JsonNode decodeBaseType(Message value) {
     JsonNode schema = value.schema();
     JsonNode payload = value.payload();
-    switch (schema.path("type").asString("")) {
-      case "bytes" -> {
-        return NODES.stringNode(formatBytes(payload.binaryValue()));
-      }
+    return switch (schema.path("type").asString("")) {
+      case "bytes" -> NODES.stringNode(formatBytes(payload.binaryValue()));
       case "boolean" -> {
         boolean isBit =
             value.getParameter("__debezium.source.column.type").asString("").equals("BIT");
-        return isBit ? NODES.stringNode(payload.booleanValue() ? "1" : "0") : payload;
+        yield isBit ? NODES.stringNode(payload.booleanValue() ? "1" : "0") : payload;
       }
-      case "float", "double" -> {
-        return NumberText.decodeFloat(payload, schema.get("type").asString().equals("float"));
-      }
+      case "float", "double" ->
+          NumberText.decodeFloat(payload, schema.get("type").asString().equals("float"));
       case "array" -> {
         ArrayNode array = NODES.arrayNode();
         payload
             .asArray()
             .forEach(element -> array.add(decodeValue(new Message(schema.path("items"), element))));
-        return array;
+        yield array;
       }
       case "map" -> {
         ObjectNode map = NODES.objectNode();
@@ -124,19 +121,17 @@ final class ValueDecoder {
             .forEach(
                 (key, element) ->
                     map.set(key, decodeValue(new Message(schema.path("values"), element))));
-        return map;
+        yield map;
       }
       case "struct" -> {
         ObjectNode struct = NODES.objectNode();
         new Message(schema, payload.asObject())
             .listFields()
             .forEach((name, field) -> struct.set(name, decodeValue(field)));
-        return struct;
+        yield struct;
       }
-      default -> {
-        return payload;
-      }
-    }
+      default -> payload;
+    };
   }
 
   /** A map whose keys are not strings is an array of pairs in JSON, and of records in Avro. */
@@ -198,7 +193,7 @@ final class ValueDecoder {
 
   private static String formatSparseVector(JsonNode vector) {
     return listMapEntries(vector.required("vector"), MissingNode.getInstance()).entrySet().stream()
-        .sorted(Comparator.comparing(entry -> Integer.parseInt(entry.getKey())))
+        .sorted(Comparator.comparingInt(entry -> Integer.parseInt(entry.getKey())))
         .map(
             entry ->
                 entry.getKey() + ":" + NumberText.formatFloat(entry.getValue().doubleValue(), true))

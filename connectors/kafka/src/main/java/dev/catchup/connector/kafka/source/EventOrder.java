@@ -21,8 +21,7 @@ record EventOrder(long sourceLsn, long timeMillis) {
 
   boolean precedes(EventOrder other) {
     boolean hasLsns = sourceLsn != Change.NO_LSN && other.sourceLsn != Change.NO_LSN;
-    return hasLsns && Math.abs(timeMillis - other.timeMillis) <= MAX_LSN_DISTANCE_MILLIS
-        ? sourceLsn < other.sourceLsn
-        : timeMillis < other.timeMillis;
+    boolean isNear = Math.abs(timeMillis - other.timeMillis) <= MAX_LSN_DISTANCE_MILLIS;
+    return (hasLsns && isNear) ? sourceLsn < other.sourceLsn : timeMillis < other.timeMillis;
   }
 }
