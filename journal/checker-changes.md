@@ -78,14 +78,18 @@ Both checkers were changed with the gap table. The author of the change wrote th
 |---|---|---|
 | Independent | The limits `missed_entries`, `unconfirmed_range`, `late_closing` and `failover` are gone, with exit code 2 | Stricter |
 | Independent | A key is undecidable only behind a hole that both source agents have: the first start, the loss of both disks, or an outage of both on a compacted log. PostgreSQL bounds its slots, so they are durable. Before, any outage of either agent counted | Stricter. Positions and ranges are lenient only behind such a hole too |
-| Independent | Compaction excuses a version only from when a scan of the broker's log, every 2 s, may have lost it; never a delete, or a version that the copy held. Before, the topic's policy sufficed | Stricter |
+| Independent | Compaction excuses a version only from when a scan of the broker's log, every 2 s, may have lost it; never a key's last entry, or a version that the copy held. Before, the topic's policy sufficed | Stricter |
 | Independent | After the loss of the disks of all monitors and the copy agent, a finding may be absent for 60 s and a gap's age restarts. That replaces `loss_of_most_disks` and `two_failures` | Wider than the first, which also needed an undecidable key, and narrower than the second, which needed only the agent's disk. Exit code 0 instead of 2, since it is exception 7 |
 | Independent | An inferred watermark may trail the applier by 100 entries, counts only writes made while P2's clock runs, and is lost with those disks | **Weaker** for the view `sink`. The contract changed: one write no longer moves the watermark |
 | Independent | A third view claims nothing. Its late keys must be overdue within 60 s, and only damage may be a finding. New rules: `finding_without_claim`, `false_overdue_record`, `false_undecidable_key`, `closed_unrepaired` | New, each with a falsification in `plant.py` |
-| Testbed | An overwritten entry of a compacted log is exempt from P2 only if it is no delete, the copy never held it, and it was old enough to be removed when the watermark passed it; and only until the watermark passes its successor. Before, the whole gap was exempt | Stricter. It still takes the entry's age, not its absence, as the condition: a consumer cannot read each replica |
+| Testbed | An overwritten entry of a compacted log is exempt from P2 only if the copy never held it and it was old enough to be removed when the watermark passed it; and only until the watermark passes its successor. Before, the whole gap was exempt | Stricter. It still takes the entry's age, not its absence, as the condition: a consumer cannot read each replica |
 | Testbed | `record_overdue` is a false reason | New |
 
 The first two runs of the new rules (`kafka-compacted` seed 1 and `postgresql` seed 2, mixed outages) had three kinds of violation,
 all errors of the new rules, which were then corrected. A row reverted to a version from before the first snapshot is content that no
 known version explains, and so may be a finding without a claim. Behind a hole, a copy without a watermark lists undecidable
 keys as overdue. And the inferred watermark does not survive the loss of every disk, so a stalled applier leaves it unknown.
+
+Both checkers first refused to excuse a delete. `compaction.yaml` then gave 75 violations, and none without that condition:
+compaction removes a tombstone that a later insert supersedes like any other version, so a lagging applier never receives it.
+That is lag. A tombstone that is its key's last entry is still never excused.

@@ -65,7 +65,6 @@ def is_version_compacted(history, gap, time):
         entry.removal_time <= time
         and entry.position <= highest_watermark
         and successor.position > lowest_watermark
-        and entry.changes[gap.key] is not None
         and not history.has_held_version(gap.key, entry, time)
         for entry, successor in zip(versions, versions[1:])
     )

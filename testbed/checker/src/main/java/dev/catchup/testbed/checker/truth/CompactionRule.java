@@ -1,9 +1,7 @@
 package dev.catchup.testbed.checker.truth;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of the entries that one copy lacks compaction may excuse. */
@@ -39,10 +37,10 @@ final class CompactionRule {
 
   /**
    * Returns whether the log can have lacked {@code entry} before an auditor saw the gap that began
-   * at {@code claimMoment}. A delete and a version that the copy has held are never excused.
+   * at {@code claimMoment}. A key's last entry, and one that the copy has held, are never excused.
    */
   boolean mayExcuseEntry(int entry, Moment claimMoment) {
-    if (logRetention == null || entry < 0 || heldEntries.get(entry) || isDelete(entry)) {
+    if (logRetention == null || entry < 0 || heldEntries.get(entry)) {
       return false;
     }
     int successor = chains.getNextEntry(entry);
@@ -50,10 +48,5 @@ final class CompactionRule {
     return successor != KeyChains.END
         && log.earliestCommitTimes().getLong(successor) <= seenTime
         && log.earliestCommitTimes().getLong(entry) + logRetention.toNanos() <= seenTime;
-  }
-
-  private boolean isDelete(int entry) {
-    IntList versions = Objects.requireNonNull(log.versions().get(Projection.WHOLE_DOCUMENT));
-    return versions.getInt(entry) == ShardLog.ABSENT;
   }
 }
