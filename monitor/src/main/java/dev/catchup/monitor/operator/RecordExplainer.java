@@ -1,7 +1,6 @@
 package dev.catchup.monitor.operator;
 
 import com.google.protobuf.ByteString;
-import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
@@ -125,7 +124,7 @@ public final class RecordExplainer {
     }
     ByteString key =
         Optional.ofNullable(record.key())
-            .map(RecordKey::getBytes)
+            .flatMap(recordKey -> Optional.ofNullable(recordKey.getBytes()))
             .map(ByteString::copyFrom)
             .orElse(null);
     String sourceAgent = search.findSearchingAgent(record.shard()).orElse(null);
