@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatermarkInference {
   /** For this many rounds, a slow worker may still write an entry that the applier has passed. */
-  private static final int REORDERING_ROUND_COUNT = 4;
+  static final int REORDERING_ROUND_COUNT = 4;
 
   private record Write(KeyId key, long storedPosition, long fingerprint) {}
 
@@ -78,6 +78,7 @@ public final class WatermarkInference {
     if (watermark < floor && verifiedPosition >= floor) {
       watermark = floor;
       applierPosition = floor;
+      recentApplierPositions.clear();
     } else if (applierPosition == Positions.NONE) {
       applierPosition = watermark;
     }
@@ -102,7 +103,9 @@ public final class WatermarkInference {
     }
     newestWrittenPosition = Math.max(newestWrittenPosition, version.position());
     long passedPosition = source.findVersionAsOf(version, projection, applierPosition).position();
-    if (passedPosition <= applierPosition && passedPosition > recentApplierPositions.getFirst()) {
+    boolean wasJustPassed =
+        passedPosition <= applierPosition && passedPosition > recentApplierPositions.getFirst();
+    if (wasJustPassed && !aligner.wasWrittenRecently(key)) {
       aligner.addAmbiguousWrite(key);
     } else {
       aligner.addWrite(key, version);

@@ -6,6 +6,8 @@ import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +80,10 @@ final class WriteAligner {
   private final SourceShard source;
   private final ChangeHistory history;
   private final int projection;
-  private final Map<KeyId, Write> writes = new HashMap<>();
+  private Map<KeyId, Write> writes = new HashMap<>();
+
+  /** The keys of the writes that made each of the last advances. */
+  private final Deque<Set<KeyId>> usedKeySets = new ArrayDeque<>();
 
   /** A key is in the sample if these bits of its ID are zero. */
   private long sampleMask;
@@ -106,6 +111,11 @@ final class WriteAligner {
     putWrite(key, new Write(Positions.NONE, 0, roundNumber));
   }
 
+  /** Returns whether one of the last advances has used a write of {@code key}. */
+  boolean wasWrittenRecently(KeyId key) {
+    return usedKeySets.stream().anyMatch(keys -> keys.contains(key));
+  }
+
   /** Ends a round, and returns the applier's position, which is at least {@code position}. */
   long advancePosition(long position) {
     if (!hasNewVersion) {
@@ -113,7 +123,11 @@ final class WriteAligner {
     }
     long alignedPosition = Math.max(position, alignRecentWrites(position));
     if (alignedPosition > position) {
-      writes.clear();
+      usedKeySets.addLast(writes.keySet());
+      if (usedKeySets.size() > WatermarkInference.REORDERING_ROUND_COUNT) {
+        usedKeySets.removeFirst();
+      }
+      writes = new HashMap<>();
       sampleMask = 0;
     }
     hasNewVersion = false;
@@ -167,7 +181,7 @@ final class WriteAligner {
     }
     // A range must explain half of a large batch and all of a small one: some of the few keys of a
     // small repair are often adjacent by chance.
-    long count = newVersions.getCount();
+    int count = Math.toIntExact(newVersions.getCount());
     double requiredScore =
         Math.max(
             Math.min(count, count / 2.0 + MIN_SCORE), computeSignificantScore(batch, startEntry));

@@ -61,6 +61,18 @@ class WatermarkInferenceTest {
   }
 
   @Test
+  void updatesOfKeysThatWereJustLoadedPassASkippedEntry() {
+    List<Entry> inserts = commitInserts(1000);
+    inserts.forEach(this::observeWrite);
+    long watermark = inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST);
+
+    log.commitUpdate(log.allocateKey());
+    inserts.stream().limit(10).forEach(insert -> observeWrite(log.commitUpdate(insert.key())));
+
+    assertThat(inference.inferWatermark(watermark, watermark)).isEqualTo(log.getHead());
+  }
+
+  @Test
   void copyThatMatchesEntirelyIsPastTheStartOfTheHistory() {
     long floor = takeSnapshot();
     commitInserts(3);
