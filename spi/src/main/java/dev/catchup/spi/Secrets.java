@@ -42,6 +42,10 @@ public final class Secrets {
 
   public static String redactSecrets(String text) {
     String withoutKnownSecrets = knownSecrets.matcher(text).replaceAll(REPLACEMENT);
-    return EMBEDDED_PASSWORD.matcher(withoutKnownSecrets).replaceAll(REPLACEMENT);
+    // Every report of an outage passes here, and the lookbehinds are slow.
+    boolean mayEmbedPassword = text.indexOf('=') >= 0 || text.indexOf('@') >= 0;
+    return mayEmbedPassword
+        ? EMBEDDED_PASSWORD.matcher(withoutKnownSecrets).replaceAll(REPLACEMENT)
+        : withoutKnownSecrets;
   }
 }
