@@ -110,7 +110,7 @@ record KeyEvaluator(
             && key.validUntil != Positions.NONE
             && !key.isWrittenVersion
             && !key.isAssumed()
-            && source.getHistoryFloor() <= watermark;
+            && source.getHistoryFloor() <= Math.max(watermark, heldPosition);
     long heldThrough = wasRemoved ? Math.max(heldPosition, key.validUntil + 1) : heldPosition;
     return isNotInserted ? Math.clamp(heldThrough, watermark, context.head()) : watermark;
   }

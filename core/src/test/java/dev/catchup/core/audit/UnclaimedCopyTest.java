@@ -94,6 +94,24 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void keepsTheGapOfALostRecordWhileTheWatermarkIsBelowTheHistory() {
+    fixture.replaceSource("log", 0);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(key, key, key);
+    }
+    fixture.runRounds(2);
+    fixture.deleteRecord(50);
+    fixture.runRounds(5);
+
+    fixture.source.trimHistory(fixture.nowNanos + 1, 10);
+    fixture.replaceSession();
+
+    assertThat(fixture.runRound().gaps().groups())
+        .extracting(GapGroup::fromPosition, GapGroup::ageMillis)
+        .containsExactly(tuple(50L, 5_000L));
+  }
+
+  @Test
   void confirmsDamageInAQuietCopy() {
     fixture.runRounds(2);
     fixture.commitEntry(1_001, 500, 1);
