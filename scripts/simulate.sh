@@ -12,5 +12,6 @@ select_jdk
 scripts/build.sh simulation
 read -r -a java_options <<<"${CATCHUP_JAVA_OPTIONS:-}"
 exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-  -XX:+UseParallelGC -Xmx2g -Xmn512m "${java_options[@]}" -cp 'simulation/target/lib/*' \
+  -XX:+UseParallelGC -Xmx2g -Xmn512m "${java_options[@]}" \
+  -cp "${CATCHUP_CLASS_PATH_PREFIX:-}simulation/target/lib/*" \
   dev.catchup.simulation.Main "$@"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Removes each safeguard in a temporary copy of the tree, and expects SimulationTest to fail with
-# the invariant that the first line of its patch names. See docs/simulation.md.
+# Compiles each patch of simulation/mutations over the product, and expects a seed to violate the
+# invariant that its first line names. See docs/simulation.md. CATCHUP_JAVA_OPTIONS adds JVM options.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -8,38 +8,49 @@ cd "$(dirname "$0")/.."
 source scripts/jdk.sh
 select_jdk
 
-copy_directory=$(mktemp -d)
-trap 'rm -rf "$copy_directory"' EXIT
-tar --create --exclude=./.git --exclude=./.cache --exclude=target --exclude=node_modules . |
-  tar --extract --directory "$copy_directory"
-cd "$copy_directory"
-# A patch without context cannot be reversed reliably, so the index keeps the originals.
-git init --quiet
-git add --all
+# SimulationTest runs the same seeds.
+readonly SEED_COUNT=1500
 
-run_test() {
-  ./mvnw --batch-mode --no-transfer-progress --projects simulation --also-make \
-    '-Dtest=SimulationTest#keepsEveryInvariant' test >test.log 2>&1
-}
-
-if ! run_test; then
-  tail -n 30 test.log
-  echo "FAILED: the test fails without any patch"
+if ! scripts/simulate.sh "$SEED_COUNT"; then
+  echo "FAILED: the simulation fails without any patch"
   exit 1
 fi
+
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+compile_patch() {
+  local patch_file=$PWD/$1 directory=$2 source_file
+  source_file=$(sed -n 's#^--- a/##p' "$patch_file")
+  mkdir -p "$directory/$(dirname "$source_file")"
+  cp "$source_file" "$directory/$source_file"
+  git -C "$directory" apply --unidiff-zero "$patch_file" &&
+    "$JAVA_HOME/bin/javac" -proc:none -cp 'simulation/target/lib/*' -d "$directory/classes" \
+      "$directory/$source_file"
+}
+
+# Prints the first violation of an invariant, and then ends the run.
+find_violation() {
+  local invariant=$1 directory=$2 status=0
+  mkfifo "$directory/output"
+  CATCHUP_CLASS_PATH_PREFIX=$directory/classes: scripts/simulate.sh "$SEED_COUNT" \
+    >"$directory/output" 2>/dev/null &
+  grep -m 1 -o -E "^seed=[0-9]+ millis=[0-9]+ $invariant" <"$directory/output" || status=$?
+  kill "$!" 2>/dev/null || true
+  wait "$!" || true
+  return "$status"
+}
 
 exit_code=0
 for patch_file in simulation/mutations/*.patch; do
   name=$(basename "$patch_file" .patch)
   invariant=$(sed -n '1s/^Violates: //p' "$patch_file")
-  git apply --unidiff-zero "$patch_file"
-  if ! run_test && violation=$(grep -m 1 -o -E "seed=[0-9]+ millis=[0-9]+ $invariant" test.log); then
+  if compile_patch "$patch_file" "$work_directory/$name" &&
+    violation=$(find_violation "$invariant" "$work_directory/$name"); then
     echo "detected $name: $violation"
   else
-    grep -E "Tests run:|ERROR" test.log | cut -c 1-200 | head -n 10 || true
     echo "FAILED $name: expected a violation of $invariant"
     exit_code=1
   fi
-  git checkout --quiet -- .
 done
 exit "$exit_code"
