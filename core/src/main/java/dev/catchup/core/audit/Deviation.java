@@ -153,6 +153,7 @@ final class Deviation {
       }
     }
     validUntil = versionEnd;
+    undecodableUntil = hasPassedUndecodable ? undecodableUntil : Positions.NONE;
     isWrittenVersion = version.isWritten();
     // The end of the latest version, or of the last one before skipped versions, is not final.
     boolean isFinal = versionEnd != Positions.MAX && !hasSkipped;

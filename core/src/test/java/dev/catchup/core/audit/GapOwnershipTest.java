@@ -256,6 +256,22 @@ class GapOwnershipTest {
   }
 
   @Test
+  void decidesAKeyAgainOnceItsUndecodableVersionIsSuperseded() {
+    AuditFixture lagging = new AuditFixture(true);
+    lagging.replicateWrite(0, 7);
+    lagging.commitFingerprint(1, 0, Fingerprints.UNDECODABLE);
+    lagging.runRound();
+    lagging.commitEntry(2, 0, 7);
+    lagging.runRound();
+
+    lagging.skipWrite(0, 8);
+
+    assertThat(lagging.runRounds(2).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 3L));
+  }
+
+  @Test
   void namesAnUndecidableKeyAndKeepsTheAnswersOfTheOthers() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.commitFingerprint(100, 5, Fingerprints.UNDECODABLE);
