@@ -6,6 +6,7 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
@@ -115,8 +116,11 @@ public final class GapTable {
   public void markWritten(long keyHigh, long keyLow, boolean isRemoval) {
     TrackedKey row = rows.getSize() == 0 ? null : rows.findRow(new KeyId(keyHigh, keyLow));
     if (row != null) {
-      // To remove content that no version explains is no loss.
-      boolean wasHeld = !row.state().isAbsent() && row.state().validUntil() != Positions.NONE;
+      // To remove content that no version explains is a loss only if the record was due.
+      KeyState state = row.state();
+      boolean wasDue =
+          state.kind() != GapKind.UNEXPECTED && state.position() <= coverage.watermark();
+      boolean wasHeld = !state.isAbsent() && (state.validUntil() != Positions.NONE || wasDue);
       boolean wasRemoved = row.facts().wasRemoved() || (isRemoval && wasHeld);
       rows.putRow(row.invalidateState(row.facts().withWrite(true, wasRemoved)));
     } else if (isRemoval && rows.getSize() < getKeyLimit() / 2) {

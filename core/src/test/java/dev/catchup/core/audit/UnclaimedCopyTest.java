@@ -112,6 +112,24 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void confirmsTheLossOfARecordThatWasNeverReadCorrect() {
+    fixture.runRounds(3);
+    replicateWrites(200, 400);
+    fixture.putRecord(200, Positions.NONE, 1);
+    for (int key = 400; key < 1_000; key += 100) {
+      fixture.runRound();
+      replicateWrites(key, key + 100);
+    }
+    assertThat(fixture.runRound().progress().watermark()).isGreaterThan(1_001);
+
+    fixture.deleteRecord(200);
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 1_001L));
+  }
+
+  @Test
   void confirmsDamageInAQuietCopy() {
     fixture.runRounds(2);
     fixture.commitEntry(1_001, 500, 1);
