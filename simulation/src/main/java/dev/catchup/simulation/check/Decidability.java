@@ -18,7 +18,8 @@ final class Decidability {
   private final Cluster cluster;
   private SourceLog log;
   private List<HistoryBounds> usableBounds = List.of();
-  private boolean isWatermarkKnown;
+  private long uninformedSinceMillis;
+  private boolean areWallClocksEqual = true;
   private long maxWatermark = Positions.BEFORE_FIRST;
 
   /** The position through which retention or the size limit allowed entries to be dropped. */
@@ -38,11 +39,9 @@ final class Decidability {
     }
     maxWatermark = Math.max(maxWatermark, cluster.getStore().getWatermark());
     long cutoffMillis = cluster.scheduler.getMillis() - Parameters.HISTORY_RETENTION.toMillis();
-    droppedThrough =
-        Math.max(
-            droppedThrough,
-            Math.min(
-                isWatermarkKnown ? maxWatermark : Positions.MAX, log.findHeadAt(cutoffMillis)));
+    long expiredThrough = areWallClocksEqual ? log.findHeadAt(cutoffMillis) : log.getHead();
+    long requiredPosition = uninformedSinceMillis <= cutoffMillis ? Positions.MAX : maxWatermark;
+    droppedThrough = Math.max(droppedThrough, Math.min(requiredPosition, expiredThrough));
     if (cluster.parameters.hasShortHistory) {
       droppedThrough =
           Math.max(
@@ -50,14 +49,21 @@ final class Decidability {
     }
   }
 
-  /** An agent that has begun anew does not know what the copy needs until a round tells it. */
-  void recordRebuild() {
-    isWatermarkKnown = false;
+  /** An agent that starts may not know what the copy needs, until a round or its peer tells it. */
+  void recordAgentStart() {
+    uninformedSinceMillis = Math.min(uninformedSinceMillis, cluster.scheduler.getMillis());
   }
 
   void recordWatermark(long watermark) {
     maxWatermark = Math.max(maxWatermark, watermark);
-    isWatermarkKnown = true;
+    if (cluster.network.isConnected(cluster.sourceAgents.get(0), cluster.sourceAgents.get(1))) {
+      uninformedSinceMillis = Long.MAX_VALUE;
+    }
+  }
+
+  /** An entry that is read long after its commit is dated by wall clocks. */
+  void recordClockSkew() {
+    areWallClocksEqual = false;
   }
 
   /** Returns the position above which an agent with {@code bounds} knows every version. */

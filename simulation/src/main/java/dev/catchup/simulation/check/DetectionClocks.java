@@ -1,5 +1,6 @@
 package dev.catchup.simulation.check;
 
+import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.store.CopyStore;
@@ -96,15 +97,15 @@ final class DetectionClocks {
     for (int key = 0; key < clocks.length; key++) {
       Clock clock = clocks[key];
       if (clock.gapStartMillis != oracle.getGapStartMillis(key)
-          || isRewrittenBeyondBound(key, watermark)) {
+          || isRewrittenBeyondBound(key, watermark)
+          || (oracle.isGap(key) && isExcusedByCompaction(key, watermark))) {
         clock.gapStartMillis = oracle.getGapStartMillis(key);
         clock.lateMillis = 0;
         clock.damagedMillis = 0;
       } else if (millis > 0
           && !mayBeMisconfigured
           && oracle.isGap(key)
-          && decidability.isDecidable(key, watermark)
-          && !isExcusedByCompaction(key, watermark)) {
+          && decidability.isDecidable(key, watermark)) {
         clock.lateMillis += oracle.getValidUntil(key) < watermark ? millis : 0;
         clock.damagedMillis = isDamaged(key, watermark) ? clock.damagedMillis + millis : 0;
       }
@@ -148,7 +149,22 @@ final class DetectionClocks {
       clock.verifiedThrough = Positions.NONE;
     }
     if ((isRestarted && clock.heldSinceMillis > previous.millis() - UNSAVED_MILLIS)
-        || !previous.log().equals(read.log())) {
+        || !previous.log().equals(read.log())
+        || read.outcome().bounds().getFloor()
+            > Math.max(watermark, previous.outcome().bounds().getFloor())) {
+      clock.heldSinceMillis = -1;
+    }
+    // Half of the table is kept for gaps, so a removal may find no room there.
+    if (cluster.parameters.hasLowGapLimit
+        && read.getRead().lostKeys().get(key)
+        && !previous.getRead().lostKeys().get(key)
+        && read.outcome().table().rowCount() > Parameters.LOW_GAP_LIMIT / 2) {
+      clock.heldSinceMillis = -1;
+    }
+    // Wrong content above the watermark may precede the key's insert, so its removal is no loss.
+    if (read.getRead().lostKeys().get(key)
+        && previous.findValidUntil(key) == Positions.NONE
+        && read.findValidUntil(key) >= previous.getJudgedThrough()) {
       clock.heldSinceMillis = -1;
     }
     Row row = read.getRead().rows().get(key);

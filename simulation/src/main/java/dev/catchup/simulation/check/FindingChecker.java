@@ -150,6 +150,7 @@ final class FindingChecker {
     Invariant.P2_LAG_IS_NOT_MISSING.check(!isOpening || !keys.isEmpty(), finding.version::toString);
     keys.stream()
         .filter(key -> read.findValidUntil(key) < finding.version.toPosition())
+        .filter(key -> !openingChecker.isHidden(read, key))
         .forEach(
             key ->
                 finding.obligations.add(new Obligation(key, read.findValidUntil(key) + 1, read)));

@@ -62,13 +62,17 @@ final class OpeningChecker {
       boolean isClaimedInAdvance =
           read.head() <= validUntil
               && validUntil < Math.min(read.watermark(), judged.outcome().head());
+      long passedPosition =
+          parameters.watermarkKind.isStored() || read.rows().get(key).isAbsent()
+              ? matchedPosition
+              : Math.max(matchedPosition, read.watermark());
       boolean hasClaim = parameters.watermarkKind != WatermarkKind.NONE;
       evidence
           .missingKeys()
           .set(
               key,
               (read.missingKeys().get(key) && (hasClaim || isDamage))
-                  || validUntil < Math.min(floor, matchedPosition)
+                  || validUntil < Math.min(floor, passedPosition)
                   || isClaimedInAdvance
                   || !read.log().equals(judged.log()));
       evidence
@@ -102,15 +106,19 @@ final class OpeningChecker {
   /** Checks a key that {@code finding} has gained, perhaps many rounds after its confirmation. */
   void checkAddedKey(CommittedFinding finding, JudgedRead read, int key, long position) {
     Invariant.P2_FINDING_NAMES_INCORRECT_KEY.check(
-        read.findValidUntil(key) < position || getEvidence(read).hiddenKeys().get(key),
+        read.findValidUntil(key) < position || isHidden(read, key),
         () -> "key=%d, validUntil=%d, %s".formatted(key, read.findValidUntil(key), finding));
   }
 
-  /** Returns the missing keys that no group holds. */
+  /** Returns the missing keys for which the table has no row. */
   BitSet listUnnamedKeys(JudgedRead read) {
     BitSet keys = (BitSet) getEvidence(read).missingKeys().clone();
-    read.outcome().table().membersByKey().keySet().forEach(keys::clear);
+    read.outcome().table().listedKeys().forEach(keys::clear);
     return keys;
+  }
+
+  boolean isHidden(JudgedRead read, int key) {
+    return getEvidence(read).hiddenKeys().get(key);
   }
 
   private Evidence getEvidence(JudgedRead read) {

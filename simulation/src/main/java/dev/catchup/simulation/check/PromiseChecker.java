@@ -64,6 +64,7 @@ public final class PromiseChecker implements ClusterObserver {
   /** Ends the check of lag: an entry that is read long after its commit is dated by wall clocks. */
   public void recordClockSkew() {
     areWallClocksEqual = false;
+    decidability.recordClockSkew();
   }
 
   /** Returns the number of consecutive replies that were CAUGHT_UP. */
@@ -141,8 +142,12 @@ public final class PromiseChecker implements ClusterObserver {
   }
 
   @Override
+  public void observeSourceAgentStart() {
+    decidability.recordAgentStart();
+  }
+
+  @Override
   public void observeSnapshot(long position) {
-    decidability.recordRebuild();
     openingChecker.recordSnapshot(position);
   }
 

@@ -24,7 +24,7 @@ final class TableChecker {
   void checkTable(TableContent table) {
     JudgedRead last = lastReadsByTableId.get(table.tableId());
     Invariant.TABLE_KEEPS_CONFIRMED_KEY.check(
-        last == null || last.outcome().table().equals(table),
+        last == null || last.outcome().table().membersByKey().equals(table.membersByKey()),
         () -> table + " changed without a round");
   }
 

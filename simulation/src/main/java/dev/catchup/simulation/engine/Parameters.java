@@ -49,6 +49,9 @@ public final class Parameters {
   /** The entries that a history at its size limit still holds. */
   public static final int SHORT_HISTORY_ENTRY_COUNT = 16;
 
+  /** The rows of a gap table with {@link #hasLowGapLimit}. */
+  public static final int LOW_GAP_LIMIT = 6;
+
   public SourceKind sourceKind = SourceKind.LOG;
   public int keyCount = 32;
 

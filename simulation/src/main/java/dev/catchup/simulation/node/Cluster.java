@@ -72,6 +72,7 @@ public final class Cluster {
   /** Returns the source agents through which a round would now succeed. */
   public List<SourceAgentNode> listUsableSourceAgents() {
     return sourceAgents.stream()
+        .filter(agent -> SourceFetch.canContinue(this, agent.getCursor()))
         .filter(
             agent -> network.isConnected(agent, source) && network.isConnected(agent, getOwner()))
         .toList();

@@ -11,6 +11,8 @@ public interface ClusterObserver {
   /** Receives the gap table after each event of a copy agent. */
   void observeTable(TableContent table);
 
+  void observeSourceAgentStart();
+
   /** Receives the position of a snapshot that no peer and no slot could have saved. */
   void observeSnapshot(long position);
 

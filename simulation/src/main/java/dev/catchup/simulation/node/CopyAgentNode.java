@@ -52,13 +52,12 @@ public final class CopyAgentNode extends Node {
   }
 
   private static final long CHECKPOINT_INTERVAL_MILLIS = 5_000;
-  private static final long MAX_REPORT_DELAY_MILLIS = 1_000;
 
   private final Cluster cluster;
   private final Disk<Checkpoint> disk = new Disk<>();
   private final RoundDriver roundDriver;
   private @Nullable Audit audit;
-  private long lastRoundMillis;
+  private List<String> recentLabels = List.of("none");
   private boolean hasLostTable;
 
   CopyAgentNode(int index, Cluster cluster, RandomGenerator random) {
@@ -99,12 +98,12 @@ public final class CopyAgentNode extends Node {
     }
   }
 
-  /** Serves a monitor whose process last got a result at {@code lastReportMillis}. */
-  List<ViewShardReportProto> collectReports(@Nullable TableBackup backup, long lastReportMillis) {
+  /** Serves a monitor whose latest result is the one with {@code evidenceLabel}. */
+  List<ViewShardReportProto> collectReports(@Nullable TableBackup backup, String evidenceLabel) {
     if (audit == null) {
       return List.of();
     }
-    hasLostTable &= lastReportMillis < lastRoundMillis - MAX_REPORT_DELAY_MILLIS;
+    hasLostTable &= !recentLabels.contains(evidenceLabel);
     if (backup != null) {
       audit.shard.getOutcome().restoreBackup(backup);
     }
@@ -112,10 +111,10 @@ public final class CopyAgentNode extends Node {
   }
 
   /** Ends a round, and returns whether all that held the table before it was lost or cut off. */
-  boolean recordRound() {
+  boolean recordRound(String label) {
     boolean wasLost = hasLostTable;
     hasLostTable = false;
-    lastRoundMillis = scheduler.getMillis();
+    recentLabels = List.of(recentLabels.getLast(), label);
     return wasLost;
   }
 
@@ -153,7 +152,7 @@ public final class CopyAgentNode extends Node {
             Duration.ofMillis(Parameters.ROUND_INTERVAL_MILLIS));
     GapLimits limits =
         cluster.parameters.hasLowGapLimit
-            ? new GapLimits(new SharedLimit(4, 2), new SharedLimit(1, 1))
+            ? new GapLimits(new SharedLimit(Parameters.LOW_GAP_LIMIT - 2, 2), new SharedLimit(1, 1))
             : GapLimits.createForMemory(1 << 24);
     TableKeeper keeper =
         new TableKeeper(cluster.copyAgents.indexOf(this), limits, this::generateId);

@@ -4,6 +4,7 @@ import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.verdict.Assignment;
+import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Settings;
@@ -34,7 +35,6 @@ public final class MonitorNode extends Node {
   private final RaftModel raft;
   private final List<Request> requests = new ArrayList<>();
   private final Set<String> pendingAgentNames = new HashSet<>();
-  private long lastReportMillis;
   private RaftDisk diskBackup = RaftDisk.EMPTY;
   private MonitorState state = new MonitorState(createSettings(Assignment.NO_OWNER), 0);
 
@@ -98,7 +98,6 @@ public final class MonitorNode extends Node {
     state = new MonitorState(createSettings(cluster.getOwner().getName()), readNanos());
     Optional.ofNullable(raft.getDisk().snapshot())
         .ifPresent(snapshot -> state.restoreSnapshot(snapshot, readNanos()));
-    lastReportMillis = Long.MIN_VALUE;
     requests.clear();
     pendingAgentNames.clear();
     raft.start();
@@ -143,21 +142,16 @@ public final class MonitorNode extends Node {
       return;
     }
     long requestNanos = readNanos();
-    long requestMillis = scheduler.getMillis();
+    Measurement measurement = getVerdict(OptionalLong.empty()).measurement();
+    String evidenceLabel = measurement == null ? "" : measurement.sourceAgent();
     TableBackup backup = state.listBackups(name).get(Cluster.VIEW_SHARD);
     cluster.network.<List<ViewShardReportProto>>call(
         this,
         agent,
         CALL_TIMEOUT_MILLIS,
-        respond -> respond.accept(agent.collectReports(backup, lastReportMillis)),
+        respond -> respond.accept(agent.collectReports(backup, evidenceLabel)),
         response -> {
           pendingAgentNames.remove(name);
-          if (agent.equals(cluster.getOwner())
-              && response.stream()
-                  .flatMap(List::stream)
-                  .anyMatch(ViewShardReportProto::hasResult)) {
-            lastReportMillis = requestMillis;
-          }
           response.ifPresentOrElse(
               reports ->
                   state.recordReports(

@@ -121,7 +121,7 @@ final class RoundDriver {
             evaluation.keys().isProven() ? evaluation.keys().states() : List.of(),
             TableContent.readTable(table),
             evaluation.keys().overflow() != null,
-            node.recordRound());
+            node.recordRound(label));
     cluster.scheduler.trace(
         () -> "result %s readMillis=%d %s".formatted(label, round.read.millis(), result));
     for (KeyState state : evaluation.keys().states()) {

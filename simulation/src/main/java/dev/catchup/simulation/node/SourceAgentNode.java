@@ -111,6 +111,10 @@ public final class SourceAgentNode extends Node {
     return process.peerLink;
   }
 
+  boolean isReadingSource() {
+    return process.reader.isConnected();
+  }
+
   Cursor getCursor() {
     return process.reader.getCursor();
   }
@@ -190,6 +194,7 @@ public final class SourceAgentNode extends Node {
 
   @Override
   protected void initializeProcess() {
+    cluster.getObserver().observeSourceAgentStart();
     process = new Process();
     Optional.ofNullable(disk.getContent()).ifPresent(this::restoreCheckpoint);
     if (cluster.parameters.sourceKind.allowsCompaction()) {

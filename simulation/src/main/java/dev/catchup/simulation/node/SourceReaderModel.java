@@ -28,6 +28,7 @@ final class SourceReaderModel {
   private Cursor cursor = Cursor.NONE;
   private HistoryBounds bounds = HistoryBounds.createComplete("");
   private boolean isBusy;
+  private boolean isConnected = true;
 
   /** The source's state for which a transfer has been requested since the last head. */
   private Cursor requestedCursor = Cursor.NONE;
@@ -49,6 +50,11 @@ final class SourceReaderModel {
     return bounds;
   }
 
+  /** Returns false from a read that failed until the next one. */
+  boolean isConnected() {
+    return isConnected;
+  }
+
   void setBounds(HistoryBounds newBounds) {
     bounds = newBounds;
   }
@@ -59,6 +65,7 @@ final class SourceReaderModel {
   }
 
   void readSource() {
+    couldPeerTransfer = couldPeerTransfer && canPeerTransfer();
     if (isBusy) {
       return;
     }
@@ -72,6 +79,7 @@ final class SourceReaderModel {
         respond -> respond.accept(SourceFetch.fetchEntries(cluster, from)),
         response -> {
           isBusy = false;
+          isConnected = response.isPresent();
           response.ifPresentOrElse(
               fetch -> acceptFetch(fetch, requestedNanos),
               () -> shard.markUnavailable(new Problem(Reason.SOURCE_UNREACHABLE, "no response")));
@@ -166,6 +174,7 @@ final class SourceReaderModel {
     SourceAgentNode peer = node.getPeer();
     return cluster.network.isConnected(node, peer)
         && cluster.network.isConnected(peer, cluster.source)
+        && peer.isReadingSource()
         && SourceFetch.canContinue(cluster, peer.getCursor());
   }
 

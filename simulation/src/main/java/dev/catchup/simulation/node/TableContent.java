@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * @param membersByKey the keys that have a group
  */
 public record TableContent(
-    long tableId, Map<Integer, Member> membersByKey, Set<Integer> listedKeys) {
+    long tableId, Map<Integer, Member> membersByKey, Set<Integer> listedKeys, long rowCount) {
   /** One key of a group; it is not confirmed from its restoration until it is read again. */
   public record Member(long groupId, long position, boolean isConfirmed) {}
 
@@ -30,6 +30,6 @@ public record TableContent(
             members.put(key, new Member(gap.id(), gap.fromPosition(), gap.isConfirmed()));
           }
         });
-    return new TableContent(table.getId(), members, listedKeys);
+    return new TableContent(table.getId(), members, listedKeys, table.getKeyCount());
   }
 }
