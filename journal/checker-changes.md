@@ -93,3 +93,9 @@ keys as overdue. And the inferred watermark does not survive the loss of every d
 Both checkers first refused to excuse a delete. `compaction.yaml` then gave 75 violations, and none without that condition:
 compaction removes a tombstone that a later insert supersedes like any other version, so a lagging applier never receives it.
 That is lag. A tombstone that is its key's last entry is still never excused.
+
+Two more runs had redundant outages, on a machine with a load of about 100 on 32 cores. `postgresql` seed 4 passed, and `plant.py` caught
+all 21 falsifications that it offered. **`kafka-compacted` seed 3 failed** with 16 `false_overdue_record`, which remain open. One source agent
+had not recovered from an old disk when the other got one, which left a hole. A slowed applier, at 12 writes/s, then passed
+it, and two keys stayed overdue for 3 s longer than the rule allows. The rule lets the inference trail by 100 log entries, which
+were about 30 writes there, and the first inferred value needs more. Either the inference must be quicker or the rule must count writes; neither was changed.

@@ -65,8 +65,10 @@ if sparse, which follows an applier that drops half of all keys.
 | As above | 109 | 26 | 786 | 25 |
 | A range must explain all of a small batch, not half | 75 | 14 | 976 | 48 |
 | And a key with an entry passed in the last four rounds does not score (chosen) | 78 | 4 | 1,069 | 63 |
+| The same, except for keys whose write the last advances used | 75 | 14 | 976 | 49 |
 
-A false finding is worse than a late one, since a frozen watermark still reads as growing lag.
+The last row was meant to let updates right after a bulk load count, and lost the whole gain. Ending the four rounds at an idle
+round serves that purpose with the numbers of the chosen row. A false finding is worse than a late one, since a frozen watermark still reads as growing lag.
 
 ## What remains
 

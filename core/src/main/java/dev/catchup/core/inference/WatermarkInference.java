@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatermarkInference {
   /** For this many rounds, a slow worker may still write an entry that the applier has passed. */
-  static final int REORDERING_ROUND_COUNT = 4;
+  private static final int REORDERING_ROUND_COUNT = 4;
 
   private record Write(KeyId key, long storedPosition, long fingerprint) {}
 
@@ -82,6 +82,9 @@ public final class WatermarkInference {
     } else if (applierPosition == Positions.NONE) {
       applierPosition = watermark;
     }
+    if (roundWrites.isEmpty()) {
+      recentApplierPositions.clear(); // An idle applier has no slow worker left.
+    }
     recentApplierPositions.addLast(applierPosition);
     if (recentApplierPositions.size() > REORDERING_ROUND_COUNT + 1) {
       recentApplierPositions.removeFirst();
@@ -105,7 +108,7 @@ public final class WatermarkInference {
     long passedPosition = source.findVersionAsOf(version, projection, applierPosition).position();
     boolean wasJustPassed =
         passedPosition <= applierPosition && passedPosition > recentApplierPositions.getFirst();
-    if (wasJustPassed && !aligner.wasWrittenRecently(key)) {
+    if (wasJustPassed) {
       aligner.addAmbiguousWrite(key);
     } else {
       aligner.addWrite(key, version);

@@ -6,8 +6,6 @@ import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,10 +78,7 @@ final class WriteAligner {
   private final SourceShard source;
   private final ChangeHistory history;
   private final int projection;
-  private Map<KeyId, Write> writes = new HashMap<>();
-
-  /** The keys of the writes that made each of the last advances. */
-  private final Deque<Set<KeyId>> usedKeySets = new ArrayDeque<>();
+  private final Map<KeyId, Write> writes = new HashMap<>();
 
   /** A key is in the sample if these bits of its ID are zero. */
   private long sampleMask;
@@ -111,11 +106,6 @@ final class WriteAligner {
     putWrite(key, new Write(Positions.NONE, 0, roundNumber));
   }
 
-  /** Returns whether one of the last advances has used a write of {@code key}. */
-  boolean wasWrittenRecently(KeyId key) {
-    return usedKeySets.stream().anyMatch(keys -> keys.contains(key));
-  }
-
   /** Ends a round, and returns the applier's position, which is at least {@code position}. */
   long advancePosition(long position) {
     if (!hasNewVersion) {
@@ -123,11 +113,7 @@ final class WriteAligner {
     }
     long alignedPosition = Math.max(position, alignRecentWrites(position));
     if (alignedPosition > position) {
-      usedKeySets.addLast(writes.keySet());
-      if (usedKeySets.size() > WatermarkInference.REORDERING_ROUND_COUNT) {
-        usedKeySets.removeFirst();
-      }
-      writes = new HashMap<>();
+      writes.clear();
       sampleMask = 0;
     }
     hasNewVersion = false;

@@ -65,6 +65,7 @@ class WatermarkInferenceTest {
     List<Entry> inserts = commitInserts(1000);
     inserts.forEach(this::observeWrite);
     long watermark = inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST);
+    inference.inferWatermark(watermark, watermark); // An idle round.
 
     log.commitUpdate(log.allocateKey());
     inserts.stream().limit(10).forEach(insert -> observeWrite(log.commitUpdate(insert.key())));

@@ -64,13 +64,12 @@ abstract class PipelineTestBase {
 
   /** A source agent streams only once it has a snapshot or its peer's state. */
   static void waitForStreamingAgents(int agentCount) {
-    String query =
-        "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'catchup' AND write_lsn >= '%s'";
     TestCluster.awaitMinute()
         .until(
             () ->
                 primary.queryLong(
-                        query.formatted(primary.queryText("SELECT pg_current_wal_flush_lsn()")))
+                        "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'catchup' AND write_lsn >= '%s'"
+                            .formatted(primary.queryText("SELECT pg_current_wal_flush_lsn()")))
                     == agentCount);
   }
 
