@@ -62,3 +62,22 @@ Agents use no class data archive, which could save part of the JVM's start.
 
 After a failed read the index may hold half of that read, and the reader's state is unknown, so the
 store is scanned again. Reloading the checkpoint instead would cost a load per retry.
+
+## The files as built
+
+| File in `<data_directory>/checkpoints` | Holds | Valid for |
+|---|---|---|
+| `source-<shard>` | Key index, key names, history ID and resume point. Of the change history: the last 2 minutes, the last 65,536 entries, and all that a copy still needs | The same `hash_seed` and source options, except credentials, Kafka's brokers and `properties`, and rates |
+| `copy-<hash>` | The indexes and stored watermarks of one store, and the connector's resume point | The same store options, shards, `health_url`, `hash_seed` and projection |
+| `gaps-<hash>` | The gaps of one store with their ages, and its inferred watermarks. The monitors keep a backup | The same |
+
+Each file has a format version and a CRC-32C, and is synced before it replaces the previous one. Only then may the source
+drop the log that precedes it. A damaged file is discarded with a warning, and the connector checks each resume point against the
+store. An old checkpoint is valid, only slower. Files that the configuration does not use are deleted at the next start or reload.
+
+Checkpoints are written after a rebuild, on a clean shutdown, and periodically: every 60 to 75 rounds, or rarely enough that the
+agent averages 16 MiB/s. An unchanged one is written hourly. A source that retains much log for an agent gets one at once.
+Gaps are written every 5 rounds. Rounds continue meanwhile; a source shard of 2M records is locked for about 0.1 s.
+
+Commit times keep their ages across a restart, plus the downtime by the host's wall clock. If that
+clock steps back meanwhile, the lag of a copy is understated by at most the downtime.

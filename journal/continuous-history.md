@@ -99,3 +99,14 @@ primary can pass its limit and drop the slots of both agents.
   floors in the audit. A key that was inserted and deleted inside the hole leaves no trace, so marking the changed keys alone
   would blame a correct copy.
 - A shard that moves to agents which all lack it is read from the source; its former agents are not asked.
+
+## The events as built
+
+| Event | What happens |
+|---|---|
+| An agent has no checkpoint, or the source no longer has the entries after it | It fetches the shard from its peer, at up to 128 MiB/s. It waits up to 10 s for a peer that is starting |
+| No peer had the shard | It reads the source from the start. Keys that are known to be unchanged keep their positions |
+| One agent lacks history that a copy needs and its peer has | It sends the copy to the peer, and fetches that history after 10 rounds |
+| An agent is stopped while its peer is starting | It first serves that peer, for up to 15 s |
+| A round fails | The copy agent tries the next source agent, and reports the failure once all have failed |
+| A new projection, or DDL that changes a column which a projection reads | A temporary second reader reads the shard for that projection. Its views are `rebuilding` meanwhile; the others continue. Versions that the source no longer has are undecidable in those views only |

@@ -91,7 +91,7 @@ those above it.
 
 Earlier series showed no gain from trimming, because the launcher's option overrode the one that should have disabled it.
 
-At 67M records and 1M applies/s, `9774530` with the same writer alternated with the [runs in the manual](../docs/performance.md#one-copy-host):
+At 67M records and 1M applies/s, `9774530` with the same writer alternated with the [runs in the manual](first-release-figures.md#one-copy-host):
 
 | `9774530` | Uniform keys | Zipf keys |
 |---|---|---|

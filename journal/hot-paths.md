@@ -90,7 +90,7 @@ Fetches under 2 MB would avoid that, but multiply the requests to the brokers; t
 
 ## A second pass over the source agent
 
-Commits `9774530` and `eca04fb` ran alternately, with the [method and the later figures](../docs/performance.md#components)
+Commits `9774530` and `eca04fb` ran alternately, with the [method and the later figures](first-release-figures.md#components)
 of the manual. In thousands of entries per CPU second, uniform / Zipf:
 
 | | `9774530` | Median of `eca04fb` over that |

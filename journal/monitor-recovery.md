@@ -87,3 +87,37 @@ The independent check cut only the leader off from a copy agent. The followers s
 leader commits findings. Relaying reports through a follower would cover any set of broken links, at the price of a second
 path for all reports. Instead, the status that monitors already exchange has one bit per reached agent, and a leader
 yields to a peer that reaches an agent which it does not.
+
+## The rules as built
+
+A disk cannot show that it is old, so every monitor that starts is treated as if it had lost entries. It
+does not vote, acknowledge entries or answer until one of these holds:
+
+| Condition | Typical case |
+|---|---|
+| Every monitor responds | The first start; a restart of one of three; a power loss of all |
+| Monitors that have already recovered intersect every majority | A restart of one of five while another is down |
+| After 3 s: a majority responds, and a majority of the witnesses knows of no entry that it lacks | A restart of one of three while another is down |
+
+It then fetches the entries that it lacks. Until then its verdicts are `UNKNOWN` with the reason `no_quorum`,
+and `reason_detail`, `/readyz` and the log name what it waits for.
+
+The **witnesses** are the first five copy agents by name. The leader tells them the position of each entry
+before it appends it, and they keep the highest in memory.
+
+The monitors rebuild the findings from the agents' reports whenever they cannot prove that their log is complete:
+
+- they start with empty disks, which includes the first start, or from a backup;
+- a majority of them has restarted, and no majority of the witnesses confirms the newest log's last entry.
+
+Each view-shard is then `UNKNOWN` with the reason `no_quorum` until an audit has covered every key that [can be judged](../docs/guarantees.md), and every gap
+that it found is a finding or has closed. That takes one round for an intact copy, and up to `gap_timeout` for a damaged
+one. A copy that is behind the history first gets 10 s to catch up. The rebuild has no timeout, and a restart does not end it. `reason_detail` begins with what delays the audit, such as
+`copy_agent_unreachable`.
+
+The inventory and the members change only once a majority of the monitors has the same file, so one outdated
+file reverts nothing. A leader whose file differs from the majority's hands over its leadership. So does one that has
+failed for 6 s to reach a copy agent which another monitor reaches, because only the leader commits findings.
+
+The leader changes one member at a time. It adds before it removes, adds only monitors that respond, and
+removes none that the remaining majority needs. `GET /api/v1/cluster` shows the present `members`.

@@ -22,7 +22,7 @@ import javax.net.ssl.SSLContext;
 
 /**
  * Runs {@code status} against servers of its own, with and without TLS, so that the JVM can cache
- * the classes that client commands load. See "Startup time" in docs/cli.md.
+ * the classes that client commands load.
  */
 final class ClientTraining {
   private static final String RESPONSE =

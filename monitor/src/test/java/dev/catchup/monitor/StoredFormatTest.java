@@ -21,7 +21,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens what every format version wrote. docs/monitors.md says how to add a version. */
+/**
+ * Opens what every format version wrote. After raising a version, run this test and copy {@code
+ * target/format-fixture} to a new directory in {@code src/test/resources/formats}. Keep the earlier
+ * ones.
+ */
 class StoredFormatTest extends ClusterFixture {
   private static final Path FIXTURES = Path.of("src/test/resources/formats");
   private static final Path CURRENT_FIXTURE = Path.of("target/format-fixture");
