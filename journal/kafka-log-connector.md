@@ -75,3 +75,33 @@ position and a lower bound for its lag. The run at peak load recorded no end off
 On a saturated machine, a later run had 608 `wrong_lag` violations: replicas that held every record were `LAGGING` by
 5.5 s. A read took 3.5 s, and the heads arrived after its 300 ms wait, so each read was limited by the heads of the one
 before. A replica with undelivered bytes and no head of the last 3 s is now `UNKNOWN`.
+
+## Reads and events as built
+
+The copy holds the latest committed record of each key. A record counts as committed if it lies below the high
+watermark in the broker's checkpoint file, or below that of the leader once the replica has entered the leader's
+epoch; `bootstrap_servers` is therefore required. Open transactions hold back the watermark, and aborted ones are skipped.
+
+Each read costs two `stat` calls for an idle partition, and one `ListOffsets` entry for one with new bytes. No file
+stays open. The scrub compares a CRC-32C of each segment with that of the bytes that were decoded, and a partition
+that differs is decoded again. Partitions are decoded on half of the host's cores, at most eight. The agent's
+checkpoint holds each partition's position and those checksums, so a restart decodes only
+what was appended since.
+
+| Event | Result |
+|---|---|
+| One flipped bit in a record | That record is `corrupt`, until its key is written again or the log is replicated again. |
+| One flipped bit in a compressed batch, or under the CRC in a batch header | Every live record of the batch is `corrupt`. |
+| More damage to a batch, or a deleted segment | Its live records are `absent` or `stale`. |
+| Damaged length or base offset | The loss can extend to the end of the segment. |
+| The readable log ends below two successive checkpoints | The records in between are missing. |
+| Truncation, compaction, re-created topic, wiped and refilled directory | The partition is decoded again. |
+| No leader has answered for 3 s about records above the checkpoint | That shard is `UNKNOWN`, because its lag would be overstated. |
+| No directory for the partition, or a TOAST placeholder whose value is gone | That shard is `UNKNOWN`. |
+| A Debezium truncation in a topic with several partitions | Every shard is `UNKNOWN`, because the other partitions' logs do not show it. |
+| The first segment is gone, and the topic is not known to be `cleanup.policy=compact` alone | That shard is `UNKNOWN`, because retention looks the same as loss. |
+
+- A consumer cannot read any record of a damaged batch, but only the record with the flipped bit is named. A flip in
+  an overwritten record is therefore not reported, although no follower can copy that batch while this replica leads.
+- Decoding a partition again delays the other shards of the same copy. It follows each compaction.
+- The scrub reads through the page cache, so it sees a page on disk only once that page has been evicted.

@@ -113,3 +113,31 @@ and `delete.retention.ms` has passed. Elapsed time alone was rejected: with a sh
 A truncation is in one partition and deletes rows of all. Letting every agent scan the partitions of the others would
 multiply the reads. Instead the same agents follow all partitions, and report heads only when all are read. One
 Debezium task writes a table's topic, so it should not outgrow one agent.
+
+## Requests and events as built
+
+Each read sends two `ListOffsets` requests to each leader, and fetches only the partitions that have new data. No fetch
+waits on a broker. Transactions and compacted parts of the log are fetched up to three times, to tell markers and
+compaction from damage.
+
+| Event | Result |
+|---|---|
+| Open transaction | The head stays before it. If it holds back committed records for over `max_lag`, the shard is `UNKNOWN` (`open_transaction`), and the reason names its producer and offset. |
+| A `read_uncommitted` sink holds a write of an open transaction | That key is undecidable (`open_transaction`) until the transaction ends, and a finding only if it aborts. |
+| Compaction | A copy may lack an overwritten version only if some in-sync replica is seen to lack it too. |
+| Unread entries compacted | History is exact only from the next head. The shard is rebuilt if a tombstone may have expired meanwhile. |
+| Unread entries removed by retention | The agent takes its peer's state. Without one the shard is `UNKNOWN`, unless the source has `scope: retained`. |
+| Re-created topic, or an unclean election that drops entries already read | A new history starts. |
+| Unresponsive leader, or a corrupt batch on it | Its shards are unavailable, with the broker and offset, until that is repaired or another replica leads. |
+| A hole at the edge of a segment | An in-sync follower is asked, and any records that it has there are read from it. The shard is unavailable if none responds. |
+| Record without a key | The shard gets an undecodable record with the key `<kafka record without a key>`. |
+| Fewer partitions than `shards` | The shards without a partition are unavailable. |
+| More partitions than `shards`, or a key in another partition than a copy assumes | `configuration_mismatch`, with the remedy. |
+
+### What Kafka does not expose
+
+- In a compacted topic, a corrupt base offset can hide the first batch of a segment from every client. The reader finds
+  it on an in-sync follower, or by a lookup by timestamp, and otherwise gets the same responses as after compaction.
+  Only `kafka-log` sees the files.
+- Holes in a topic that is no longer compacted look like damage, so it is unavailable until retention removes them.
+- Kafka keeps no record of a truncated log. An agent that starts afterwards with neither a checkpoint nor a peer uses the plain topic ID.

@@ -73,3 +73,16 @@ What remains makes the shards of the segment's live documents `UNKNOWN`. That is
 failed read, so the reader keeps its checksums, and it follows from the files, so it survives restarts. A reader
 without a checkpoint first reads all files with direct I/O, or it would forget damage that is only on disk.
 That case has no test, because it needs a disk that differs from its page cache.
+
+## Damaged files as built
+
+| Damage | Result |
+|---|---|
+| Flipped bits that can be located | The documents whose row or stored fields differ, or became unreadable, are `corrupt` |
+| Any other damage that is confined to the stored fields | The documents that are unreadable, or whose stored key or declared fields contradict the index, are `corrupt` |
+| Damage that changes no document (norms, unaudited postings), or that neither row above covers | `UNKNOWN` (`copy_unreadable`) for each shard with a live document in the segment, until the file is restored or those documents are rewritten |
+| A segment that cannot be decoded, a missing or truncated file, a damaged `segments_N` or `.si` | `UNKNOWN` for all shards of the index |
+
+A bit is located if it is the only one in its 64 KiB block, by checksums of the intact file, which
+checkpoints keep. If the agent never saw the file intact, it locates one bit in a file of up to 16 MiB,
+provided that the stored values of the corrected segment agree with its index.

@@ -78,3 +78,16 @@ reports 1 s under `cluster.default.index.refresh_interval`, which gave false fin
 `_segments` marks the segments that searches use, and `docs.count` comes from the internal reader, so the two show a
 hidden write directly. One case remains: an insert that a flush hides, then a delete and another internal refresh,
 all before the next refresh and followed by no write. The counts then agree until that refresh.
+
+## Requests as built
+
+A round makes up to six requests, and at least four for each replica of each index shard. It fetches the changed
+documents, and sums `_seq_no` over all live ones; only a different count or sum starts a search for deletes. These
+searches keep a shard from becoming search-idle. The scrub re-reads every `_source` of every replica once per
+`scrub_period`; if it cannot, the view is `UNKNOWN` (`scrub_overdue`), and the detail names the period to set.
+
+A script measures documents before they are fetched, so that a response holds 4 MiB of them, or a single larger one. A
+cluster that refuses inline scripts is read 16 documents at a time. A request that gets 429, 502, 503 or 504 is repeated
+for 5 s with growing delays. After a failed read the view is `UNKNOWN`, and the next read continues where it stopped.
+The index is read in full after a restart of the agent, a restore or a change of the alias; a replica, after it moves
+or its primary changes.

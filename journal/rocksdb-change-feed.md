@@ -78,3 +78,19 @@ One copy host of that scenario, with 124 flips in RocksDB and Lucene; one run ea
 |---|---|---|
 | Detection: p50 / p99 / max (s) | 18.6 / 88.0 / 90.7 | 22.5 / 46.7 / 50.1 |
 | CPU seconds of the copy agent | 268 | 103 |
+
+## What causes a scan, as built
+
+| Event | Effect |
+|---|---|
+| `DeleteRange`, an ingested file, `DeleteFilesInRanges`, an SST file deleted from disk | The next read scans the shards in that key range. |
+| `Merge`, `PutEntity`, `TimedPut` | The key is read back through a handle that replays the WAL, which is slow under load. |
+| Flush or compaction, if the `OPTIONS` file names a compaction filter | The shards in that key range are scanned in turn, in about a quarter of one thread's time. |
+| A `disableWAL` write | `UNKNOWN` from the next logged write until the next flush, then a scan of all shards. |
+| A WAL file that was missed, a lost WAL tail, a restored or re-created directory | The next read scans all shards. |
+| An SST block that fails its checksum, or a file that another has replaced | The affected shards are scanned once. Exactly the records that a point lookup cannot return are absent. |
+| A WAL record that fails its checksum | All shards are scanned. That batch counts as not applied until the writer flushes it. |
+
+The scrub verifies each live SST file with the engine's checksums, one whole file per step, and the
+unflushed WAL files. A file that is entirely in the page cache is verified there. Any other is read with
+direct I/O, if the file system supports it. A damaged MANIFEST fails the scrub, and so gives `UNKNOWN`.

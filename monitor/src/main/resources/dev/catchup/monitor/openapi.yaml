@@ -3,7 +3,7 @@ info:
   title: catchup
   version: '1'
   description: >-
-    The HTTP API of a monitor. docs/api.md defines the meaning of each field.
+    The HTTP API of a monitor. docs/api.md explains what the answers mean.
     A response may gain properties within a version.
   license: {name: Apache 2.0, identifier: Apache-2.0}
 servers:
@@ -428,7 +428,7 @@ components:
         throttles: {type: array, items: {$ref: '#/components/schemas/Throttle'}}
         verdicts: {type: array, items: {$ref: '#/components/schemas/Verdict'}}
     LagHistory:
-      description: Samples from the oldest to the newest
+      description: Up to 60 samples of this monitor, oldest first; null where the evidence was not current
       type: object
       required: [interval_seconds, lag_seconds, applier_lag_seconds]
       properties:
@@ -444,7 +444,7 @@ components:
         statuses: {type: string, pattern: '^[CLMU]*$', description: The first letter of each status}
         shards: {type: array, items: {type: integer}}
         shards_with_findings: {type: array, items: {type: integer}, description: Whatever their status is}
-        hosts: {type: array, items: {type: integer}, description: Indexes into HeatMap.hosts}
+        hosts: {type: array, items: {type: integer}, description: Indexes into HeatMap.hosts; an empty name is no owner}
     HeatMap:
       type: object
       required: [cluster, monitor, problem_node_count, hosts, views]
@@ -496,14 +496,14 @@ components:
         resolution: {type: [string, 'null'], enum: [repaired, merged, unresolved, null]}
         closed_at: {$ref: '#/components/schemas/Time'}
         grew_at: {$ref: '#/components/schemas/Time'}
-        growing: {type: boolean}
+        growing: {type: boolean, description: Whether record_count rose in the last 60 s}
         acknowledgement: {oneOf: [{$ref: '#/components/schemas/Acknowledgement'}, {type: 'null'}]}
         notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
     FindingList:
       type: object
       required: [total_count, problem, findings]
       properties:
-        total_count: {type: integer}
+        total_count: {type: integer, description: Ignores limit}
         problem: {type: [string, 'null'], description: Why the list may be incomplete; only with partial=true}
         findings: {type: array, items: {$ref: '#/components/schemas/FindingEntry'}}
     FindingKey:
@@ -572,6 +572,7 @@ components:
         note: {type: string, maxLength: 1000}
         author: {type: string, maxLength: 100}
     RecheckRequest:
+      description: A recheck overrides a slowdown, but not a pause
       type: object
       properties:
         timeout_seconds: {type: number, minimum: 0, maximum: 3600, default: 60}
@@ -646,7 +647,11 @@ components:
       properties:
         throttles: {type: array, items: {$ref: '#/components/schemas/Throttle'}}
     ThrottleRequest:
-      description: round_interval_seconds is required with the mode slowed, and invalid with any other
+      description: >-
+        round_interval_seconds is required with the mode slowed, and invalid with any other.
+        Without view, a throttle applies to all views, and the mode off removes every throttle.
+        Of two throttles on a view, the stricter applies. Agents resume after duration_seconds
+        even without a monitor.
       type: object
       required: [mode]
       properties:
