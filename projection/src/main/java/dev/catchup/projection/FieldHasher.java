@@ -76,7 +76,9 @@ final class FieldHasher {
       return hashNodes(List.of(jsonValue.parseValue(json, 0, json.length)));
     }
     resetTermPosition();
-    return hashNextString(text);
+    return textHasher == null
+        ? bindScalar(scalarHasher.hashText(text))
+        : textHasher.hashText(text) << contentShift;
   }
 
   long hashLong(long value) {
@@ -93,8 +95,7 @@ final class FieldHasher {
 
   private long sumValues(Node node) {
     return switch (node.kind) {
-      case STRING ->
-          isString ? bindUnlessRepeated(node.hashString()) : hashNextString(node.getText());
+      case STRING -> hashStringNode(node);
       case LONG -> hashLong(node.longValue);
       case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
       case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
@@ -120,10 +121,13 @@ final class FieldHasher {
     }
   }
 
-  private long hashNextString(CharSequence text) {
+  private long hashStringNode(Node node) {
+    if (isString) {
+      return bindUnlessRepeated(node.hashString());
+    }
     return textHasher == null
-        ? bindScalar(scalarHasher.hashText(text))
-        : textHasher.hashText(text.toString()) << contentShift;
+        ? bindScalar(scalarHasher.hashText(node.getText()))
+        : textHasher.hashNode(node) << contentShift;
   }
 
   private void resetTermPosition() {

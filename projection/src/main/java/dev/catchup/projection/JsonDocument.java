@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.text.Utf16Text;
 import dev.catchup.projection.value.InvalidValueException;
 import dev.catchup.projection.value.Numbers;
 import dev.catchup.projection.value.ValueHasher;
@@ -52,6 +53,10 @@ final class JsonDocument {
 
     String getText() {
       return text.slice(textOffset, textLength).toString();
+    }
+
+    Utf16Text getUtf16Text() {
+      return new Utf16Text(textBytes, textOffset, textLength);
     }
 
     /** Equals {@link ValueHasher#hashString} of the text, which reads one character at a time. */

@@ -1,5 +1,7 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.text.Utf16Text;
+import dev.catchup.projection.text.WordCache;
 import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.TextAnalyzer;
@@ -13,6 +15,7 @@ final class TextHasher implements TextAnalyzer.TermConsumer {
   private final ValueHasher hasher;
   private final long nameHash;
   private final TextAnalyzer analyzer;
+  private final @Nullable WordCache wordCache;
   private int basePosition;
   private int nextPosition;
   private long postingHashSum;
@@ -21,6 +24,11 @@ final class TextHasher implements TextAnalyzer.TermConsumer {
     this.hasher = hasher;
     nameHash = hasher.hashName(field.name());
     analyzer = loadProvider(field.analyzer()).createAnalyzer();
+    wordCache =
+        analyzer.analyzesWordsIndependently()
+            ? new WordCache(
+                hasher, nameHash, String.valueOf(field.analyzer()), analyzer, this::addNextPosting)
+            : null;
   }
 
   static TextAnalyzer.Provider loadProvider(@Nullable String analyzerName) {
@@ -48,11 +56,27 @@ final class TextHasher implements TextAnalyzer.TermConsumer {
     return postingHashSum;
   }
 
+  /** Equals {@link #hashText} of the node's text. */
+  long hashNode(JsonDocument.Node node) {
+    Utf16Text text = node.getUtf16Text();
+    // Lucene's tokenizers drop up to 255 characters before an unpaired final surrogate.
+    if (wordCache == null || text.endsWithHighSurrogate()) {
+      return hashText(node.getText());
+    }
+    postingHashSum = 0;
+    wordCache.hashTerms(text);
+    return postingHashSum;
+  }
+
   @Override
   public void acceptTerm(byte[] utf8Term, int offset, int length, int termPosition) {
     int position = basePosition + termPosition;
     postingHashSum +=
         hasher.hashPosting(hasher.hashTerm(nameHash, utf8Term, offset, length), position);
     nextPosition = position + 1;
+  }
+
+  private void addNextPosting(long termHash) {
+    postingHashSum += hasher.hashPosting(termHash, nextPosition++);
   }
 }

@@ -16,4 +16,17 @@ public interface TextAnalyzer {
   }
 
   void analyzeText(String text, TermConsumer consumer);
+
+  /**
+   * Returns whether the terms of every text are those of its words, each analyzed alone, at
+   * consecutive positions from 0. A word starts after a space or a line feed, with a printable
+   * ASCII character or a letter of the Unicode category Lu, Ll or Lo, and extends to the next word.
+   * The terms of recent words are then cached, which is faster (journal/lucene-cost.md).
+   *
+   * <p>The default is false, because stop words, synonyms, shingles and keyword analyzers would get
+   * wrong hashes.
+   */
+  default boolean analyzesWordsIndependently() {
+    return false;
+  }
 }

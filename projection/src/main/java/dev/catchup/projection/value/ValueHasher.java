@@ -43,6 +43,11 @@ public final class ValueHasher {
     return hasher.hashCharsToLong(name);
   }
 
+  /** Returns a hash without a tag, for use as a cache key. */
+  public long hashBytes(byte[] bytes, int offset, int length) {
+    return hasher.hashBytesToLong(bytes, offset, length);
+  }
+
   /** Mixes two hashes non-linearly, so that a sum of pairs changes if values swap names. */
   public long hashPair(long firstHash, long secondHash) {
     return hasher.hashLongLongToLong(firstHash, secondHash);

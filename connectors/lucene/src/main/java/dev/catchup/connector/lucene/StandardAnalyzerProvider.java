@@ -11,7 +11,7 @@ import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.util.BytesRef;
 
 /** Supplies the analyzer {@code standard}: Lucene's {@link StandardAnalyzer}, no stop words. */
-public final class StandardAnalyzerProvider implements TextAnalyzer.Provider {
+public final class StandardAnalyzerProvider implements TextAnalyzer.Provider, TextAnalyzer {
   /** Thread-safe: it reuses one token stream per thread. */
   private static final Analyzer ANALYZER = new StandardAnalyzer();
 
@@ -22,10 +22,16 @@ public final class StandardAnalyzerProvider implements TextAnalyzer.Provider {
 
   @Override
   public TextAnalyzer createAnalyzer() {
-    return StandardAnalyzerProvider::analyzeText;
+    return this;
   }
 
-  private static void analyzeText(String text, TextAnalyzer.TermConsumer consumer) {
+  @Override
+  public boolean analyzesWordsIndependently() {
+    return true;
+  }
+
+  @Override
+  public void analyzeText(String text, TermConsumer consumer) {
     try (TokenStream tokens = ANALYZER.tokenStream("", text)) {
       TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
