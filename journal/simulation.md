@@ -52,3 +52,67 @@ showed in about one seed of 10,000.
   term. One seed in 100,000 showed it.
 - Eight seconds were assumed to cover recovery from a network fault. A lost narrowing call holds its
   view-shard for the 15 s of its timeout, although the other source agent is idle. That is unchanged.
+
+## The first simulation could not fail
+
+Its 100,000 seeds passed while the product closed findings on absent rows and reported lag as MISSING. It had no
+snapshots, trimmed logs, checkpoints, copies without positions or copies without a watermark. It checked the first key
+of a finding only, and restarted its detection clock when two faults came close together, when the copy was behind a
+history, and whenever the topic allowed compaction: the very cases that failed.
+
+The second one has those, follows every key of every finding, and derives what an agent can know from the faults
+(`HistoryBounds`, `Decidability`) instead of asking the product. Commit `0604f4d` runs it against the gap trackers of
+`6105ff6`. There, `-Dinvariants=PATTERN` selects the invariants, since the first violation ends a run.
+
+| Case | Directed test | Violation at `0604f4d` |
+|---|---|---|
+| G1: the agent with the later snapshot stops | `keepsFindingWhenTheAgentWithTheLaterSnapshotStops` | `P4_REPAIRED_MEANS_CORRECT`, with 2,000 rows absent |
+| G2: the entry is trimmed, and the agents rebuild | `keepsFindingWhoseEntryWasTrimmedBeforeTheAgentsRebuilt` | `P4_REPAIRED_MEANS_CORRECT` |
+| G3: failover, repair, failover back | `opensNoFindingForRepairedRecordAfterFailoverAndBack` | `P2_FINDING_NAMES_INCORRECT_KEY` |
+| G4: half applied before and after an outage | `opensNoFindingForHotKeyThatIsHalfApplied...` | `P2_LAG_IS_NOT_MISSING` |
+| G5: a value returns during lag | `reportsLagWhenSourceRestoresRecord...` | `P2_LAG_IS_NOT_MISSING` |
+| G6: an applier reads current rows | `reportsLagWhenApplierWithBacklog...` | `P2_LAG_IS_NOT_MISSING` |
+| G7: compaction is assumed | `namesHotKeyWhoseWrites...`, `namesRewrittenRecord...` | `P2_GAP_IS_REPORTED_IN_TIME` |
+| G8, G9: a restart discards the history | `keepsTheHistoryThatTheCopyNeeds` | `STATUS_UNKNOWN_HAS_CAUSE` |
+
+Of seeds 0 to 1,999, 220 failed. With one invariant at a time: 77 named a wrong position, 59 were UNKNOWN without a
+cause, 48 broke the status table, 17 closed as repaired too soon, 16 missed the 60 s, 10 reported lag as missing, 6
+named a correct key, 1 dropped an unrepaired key, and 1 never caught up. None broke P1 or P3. The 48 are an upper
+bound: the checker then held an applier that was past the head against a copy without a watermark.
+
+G1 needs a range finding. With 100 rows the trackers opened 100 findings, and kept them.
+
+## Bugs that it found in the gap table
+
+| Promise | Bug | Fix |
+|---|---|---|
+| P2 | Without a claim, wrong content under a position from before the snapshot counted as an older version, and stayed overdue | Only matching content explains a record |
+| P4 | A record whose delete had left the history was named by its own position. An agent with more history would read it correct through that, and close the finding | It is named by the start of the history |
+| P2 | Keys beyond the table's bound became a finding as soon as any key was confirmed, though all were in flight | `OverflowClock`: they time out only while a sampled one stays behind the same watermark |
+| Status | `CAUGHT_UP` with a lag of 10 s: a pause after the reply was taken off the lag | The delay is reported as uncertainty, and gives `UNKNOWN` if it matters |
+| Status | `LAGGING` with an old gap, for two rounds after a lost disk | A new table's first gaps get no grace, and a restoration discards the result |
+| P2 | A record that was lost in one history made its first entry in the next a finding | The removal is forgotten |
+| P2 | A restored inferred watermark below the history ended the gap of a lost record | The verified position also counts as past the start |
+| P2 | A key stayed undecidable after its undecodable version was superseded by the content that the copy held | A match clears the mark |
+| P2 | Without a claim, deleting a corrupt record turned its gap into a late record | It is a loss if the record was due |
+
+## Two truths with the same observations
+
+The checker stops or restarts a clock in these cases too. None is among the seven exceptions.
+
+- **No record has ever matched.** The view is misconfigured, or all of the copy is damaged. The status is
+  `configuration_mismatch`.
+- **A key beyond the table's bound.** Without a row, a key that is wrong in two rounds may have been right between
+  them. One that stays at rest is in the finding without keys within 60 s; one that is rewritten, or that gets a row, may
+  start again. The view-shard has no verified position meanwhile. A removal is not recorded in a table that is half full.
+- **Without a claim, what the auditor no longer knows the copy to have held.** That is a record first seen in the 6 s
+  before a crash of the copy agent, one from before a hole in the history, and one that was corrupt above the inferred
+  watermark. Its loss is `record_overdue`.
+- **Without a watermark, a replay from before the history** looks like damage, even if the copy never matched entirely.
+
+## Wrong guesses of the second checker
+
+- A gap's clock ran on when a source write made an earlier read correct, after the copy had replaced that content.
+- It took a version for known to be held whenever the copy had its content. With three values, that is often chance.
+- It demanded that every `UNKNOWN` reply have a cause. A failover or a half-applied record costs a round or two.
+- It let a copy without a claim report any key that was behind the history, which after 20 s is nearly every gap.
