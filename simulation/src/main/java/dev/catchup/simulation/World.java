@@ -44,6 +44,8 @@ final class World {
   /** Repairs every record, and checks that every monitor then answers CAUGHT_UP. */
   void repairCopy() {
     scheduler.trace(() -> "final repair");
+    // At a high rate, too many rounds would read a record half applied.
+    cluster.source.setWriteInterval(2_000);
     dataFaults.repairCopy();
     advanceTime(CLIENT_INTERVAL_MILLIS * cluster.monitors.size());
     scheduler.runUntil(REPAIR_TIMEOUT_MILLIS, this::isCaughtUp);

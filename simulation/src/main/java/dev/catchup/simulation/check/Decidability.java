@@ -36,6 +36,7 @@ final class Decidability {
     if (!log.equals(cluster.source.getLog())) {
       log = cluster.source.getLog();
       droppedThrough = Positions.BEFORE_FIRST;
+      recordAgentStart();
     }
     maxWatermark = Math.max(maxWatermark, cluster.getStore().getWatermark());
     long cutoffMillis = cluster.scheduler.getMillis() - Parameters.HISTORY_RETENTION.toMillis();
@@ -93,7 +94,8 @@ final class Decidability {
     long floor = findFloor(bounds);
     return bounds.historyId().equals(log.getHistoryId())
         && watermark >= bounds.snapshotPosition()
-        && (bounds.trimmedThrough() < 0 || expectedPosition > bounds.trimmedThrough())
+        && (bounds.trimmedThrough() < 0
+            || expectedPosition > (isLive ? bounds.trimmedThrough() : floor))
         && (watermark >= floor || (isLive && !log.isWrittenBetween(key, watermark, floor)));
   }
 

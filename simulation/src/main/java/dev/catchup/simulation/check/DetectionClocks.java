@@ -1,8 +1,10 @@
 package dev.catchup.simulation.check;
 
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.node.HistoryBounds;
 import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.GapOracle;
 import dev.catchup.simulation.store.LogEntry;
@@ -34,6 +36,9 @@ final class DetectionClocks {
 
     /** The time in which the gap needed no claim. */
     long damagedMillis;
+
+    /** The time until a round first read the gap, which a failover can delay. */
+    long unseenMillis = Long.MAX_VALUE;
 
     /** The watermark of the last read that showed the key correct; a rewind voids it. */
     long verifiedThrough = Positions.NONE;
@@ -100,6 +105,7 @@ final class DetectionClocks {
           || isRewrittenBeyondBound(key, watermark)
           || (oracle.isGap(key) && isExcusedByCompaction(key, watermark))) {
         clock.gapStartMillis = oracle.getGapStartMillis(key);
+        clock.unseenMillis = Long.MAX_VALUE;
         clock.lateMillis = 0;
         clock.damagedMillis = 0;
       } else if (millis > 0
@@ -128,7 +134,10 @@ final class DetectionClocks {
   /** Returns whether a gap was over the grace period {@code millis} ago, and still is one. */
   boolean hasLastingGap(long millis) {
     for (int key = 0; key < clocks.length; key++) {
-      if (getMissingMillis(key) > LASTING_GAP_MILLIS + millis
+      long missingMillis = getMissingMillis(key) - millis;
+      if (missingMillis > LASTING_GAP_MILLIS
+          && missingMillis - clocks[key].unseenMillis
+              > GapSummary.GRACE_MILLIS + Parameters.ROUND_INTERVAL_MILLIS
           && !isExcusedByCompaction(key, getWatermark())) {
         return true;
       }
@@ -175,13 +184,21 @@ final class DetectionClocks {
         decidability.findFloor(read.outcome().bounds())
                 > Math.min(watermark, previous.getJudgedThrough())
             && !row.hasContentOf(previous.getRead().rows().get(key));
+    // Once its delete is dropped, a key looks like one of which a trimmed log says nothing.
+    HistoryBounds bounds = read.outcome().bounds();
+    boolean isOutOfScope =
+        bounds.trimmedThrough() >= 0 && !decidability.isDecidableBy(bounds, key, watermark);
     if (isCorrect
+        || isOutOfScope
         || mayHaveAdvanced
         || (isBeyondBound(key, previous) && !isBeyondBound(key, read))) {
       long roundMillis = read.millis() - read.getRead().millis();
       clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
       clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
     }
+    long missingMillis = getMissingMillis(key);
+    clock.unseenMillis =
+        missingMillis == 0 ? Long.MAX_VALUE : Math.min(clock.unseenMillis, missingMillis);
     if (isCorrect && decidability.isDecidable(key, watermark)) {
       clock.verifiedThrough = watermark;
       hasMatched |= !row.isAbsent();

@@ -94,6 +94,6 @@ public final class CopyStore {
       changes.add(new Change(key, row));
     }
     rows[key] = row;
-    oracle.evaluateKey(key);
+    oracle.evaluateKey(key, true);
   }
 }

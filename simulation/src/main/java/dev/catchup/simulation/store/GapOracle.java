@@ -16,7 +16,9 @@ public final class GapOracle {
     long validUntil;
     long gapStartMillis = NO_GAP;
 
-    /** The start of the first gap since the key last moved forward; a rewind does not reset it. */
+    /**
+     * The start of the first gap since the copy last moved the key forward, also across a rewind.
+     */
     long overdueSinceMillis = NO_GAP;
 
     /** A fault, not lag, is the cause if the key is not correct through this position. */
@@ -41,7 +43,7 @@ public final class GapOracle {
     }
     source.addListener(
         entries -> {
-          entries.forEach(entry -> evaluateKey(entry.key()));
+          entries.forEach(entry -> evaluateKey(entry.key(), false));
           evaluateAllKeys();
         });
   }
@@ -69,7 +71,7 @@ public final class GapOracle {
     for (int key = 0; key < states.length; key++) {
       markDamaged(key, Positions.MAX);
       states[key].gapStartMillis = NO_GAP;
-      evaluateKey(key);
+      evaluateKey(key, true);
     }
   }
 
@@ -94,11 +96,13 @@ public final class GapOracle {
   }
 
   /** Must follow each change of {@code key}, in the copy or in the source. */
-  void evaluateKey(int key) {
+  void evaluateKey(int key, boolean isCopyWrite) {
     KeyState state = states[key];
     long validUntil = source.getLog().findValidUntil(key, store.getRow(key), Positions.MAX);
-    if (validUntil > state.validUntil) {
+    if (isCopyWrite && (validUntil > state.validUntil || validUntil == Positions.MAX)) {
       state.overdueSinceMillis = NO_GAP;
+    }
+    if (validUntil > state.validUntil) {
       state.gapStartMillis = NO_GAP;
     }
     state.validUntil = validUntil;
