@@ -42,7 +42,7 @@ public final class SourceAgentNode extends Node {
   record Reply(SourceMessageProto message, long processingMillis, HistoryBounds bounds) {}
 
   /** What one process holds in memory. */
-  private final class Process {
+  private final class ProcessState {
     final FollowedShard shard =
         new FollowedShard(AuditSession.createKeyLimit(1 << 24), SourceAgentNode.this);
     final SourceReaderModel reader = new SourceReaderModel(SourceAgentNode.this, cluster, shard);
@@ -67,7 +67,7 @@ public final class SourceAgentNode extends Node {
 
   private final Cluster cluster;
   private final Disk<Checkpoint> disk = new Disk<>();
-  private Process process;
+  private ProcessState process;
 
   /** The position through which the durable slot has released its entries. */
   private long slotPosition = Positions.MAX;
@@ -75,7 +75,7 @@ public final class SourceAgentNode extends Node {
   SourceAgentNode(int index, Cluster cluster, RandomGenerator random) {
     super("source-" + index, cluster.scheduler, random);
     this.cluster = cluster;
-    process = new Process();
+    process = new ProcessState();
   }
 
   public HistoryBounds getBounds() {
@@ -195,7 +195,7 @@ public final class SourceAgentNode extends Node {
   @Override
   protected void initializeProcess() {
     cluster.getObserver().observeSourceAgentStart();
-    process = new Process();
+    process = new ProcessState();
     Optional.ofNullable(disk.getContent()).ifPresent(this::restoreCheckpoint);
     if (cluster.parameters.sourceKind.allowsCompaction()) {
       process.shard.setCompactionAge(Parameters.COMPACTION_AGE);
