@@ -8,6 +8,7 @@ import dev.catchup.connector.lucene.file.PinnedFile;
 import dev.catchup.connector.lucene.file.Scrubber;
 import dev.catchup.connector.lucene.options.LuceneOptions;
 import dev.catchup.connector.lucene.row.RowDeriver;
+import dev.catchup.connector.lucene.segment.MergeInputs;
 import dev.catchup.connector.lucene.segment.RowChanges;
 import dev.catchup.connector.lucene.segment.Segment;
 import dev.catchup.connector.lucene.segment.SegmentRows;
@@ -237,13 +238,19 @@ final class LuceneReader implements CopyReader {
 
   private Map<String, SegmentRows> readRows(PinnedCommit commit, RowChanges changes)
       throws IOException {
+    List<SegmentRows> droppedRows =
+        deliveredRows.entrySet().stream()
+            .filter(entry -> !commit.segments.containsKey(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    MergeInputs mergeInputs = new MergeInputs(droppedRows);
     Map<String, SegmentRows> rowsById = new HashMap<>();
     for (Map.Entry<String, Segment> entry : commit.segments.entrySet()) {
       SegmentRows rows = deliveredRows.get(entry.getKey());
       if (rows == null || !entry.getValue().equals(segments.get(entry.getKey()))) {
         SegmentRows previousRows = rows;
         try {
-          rows = entry.getValue().readRows(deriver, previousRows);
+          rows = entry.getValue().readRows(deriver, previousRows, mergeInputs);
         } catch (ConfigurationMismatchException e) {
           requirements.recordRefusal(entry.getKey(), e);
           throw e;
@@ -252,12 +259,8 @@ final class LuceneReader implements CopyReader {
       }
       rowsById.put(entry.getKey(), rows);
     }
-    deliveredRows.forEach(
-        (id, rows) -> {
-          if (!rowsById.containsKey(id)) {
-            changes.compareSegments(rows, null);
-          }
-        });
+    droppedRows.forEach(rows -> changes.compareSegments(rows, null));
+    changes.removeMovedRows(mergeInputs);
     return rowsById;
   }
 

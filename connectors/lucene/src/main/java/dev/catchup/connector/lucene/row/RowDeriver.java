@@ -3,7 +3,6 @@ package dev.catchup.connector.lucene.row;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.catchup.connector.lucene.options.LuceneOptions;
-import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.KeyId;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PostingsEnum;
@@ -34,9 +34,6 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Derives the row of each document of a segment from the structures that a search reads. */
 public final class RowDeriver {
-  /** Larger segments are split into document ranges whose text is hashed in parallel. */
-  private static final int MIN_RANGE_SIZE = 250_000;
-
   /** In a larger segment, the keys are read while the fields are hashed. */
   private static final int MIN_CONCURRENT_SIZE = 20_000;
 
@@ -64,6 +61,31 @@ public final class RowDeriver {
   }
 
   public RowTable.Columns deriveRows(SegmentReader reader) throws IOException {
+    return readColumns(reader, _ -> true);
+  }
+
+  /** Reads everything but the text of a merged segment; {@link #finishCheck} reads the rest. */
+  public MergeCheck startCheck(SegmentReader reader) throws IOException {
+    return new MergeCheck(readColumns(reader, field -> field.type() != FieldType.TEXT));
+  }
+
+  /** Returns whether the columns of {@code check} now equal those of {@link #deriveRows}. */
+  public boolean finishCheck(SegmentReader reader, MergeCheck check) throws IOException {
+    long sum = 0;
+    for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
+      Field field = hasher.getFields().get(fieldIndex);
+      FieldInfo info = reader.getFieldInfos().fieldInfo(field.name());
+      if (info != null && field.type() == FieldType.TEXT) {
+        sum +=
+            new PostingsHasher(hasher, fieldIndex, check.getColumns().rowHashes, check)
+                .hashField(reader, info, new DocumentRange(0, reader.maxDoc()));
+      }
+    }
+    return sum == check.getExpectedSum();
+  }
+
+  private RowTable.Columns readColumns(SegmentReader reader, Predicate<Field> isHashed)
+      throws IOException {
     RowTable.Columns columns = new RowTable.Columns(reader.maxDoc());
     BitSet documentsWithSeveralKeys = new BitSet();
     Callable<Void> keyTask =
@@ -75,7 +97,9 @@ public final class RowDeriver {
     Callable<Void> fieldTask =
         () -> {
           for (int fieldIndex = 0; fieldIndex < hasher.getFields().size(); fieldIndex++) {
-            hashField(reader, fieldIndex, columns.rowHashes);
+            if (isHashed.test(hasher.getFields().get(fieldIndex))) {
+              hashField(reader, fieldIndex, columns.rowHashes);
+            }
           }
           return null;
         };
@@ -131,7 +155,7 @@ public final class RowDeriver {
     Field field = hasher.getFields().get(fieldIndex);
     FieldInfo info = reader.getFieldInfos().fieldInfo(field.name());
     if (info != null && field.type() == FieldType.TEXT) {
-      hashText(reader, info, fieldIndex, range, rowHashes);
+      new PostingsHasher(hasher, fieldIndex, rowHashes, null).hashField(reader, info, range);
     } else if (info != null) {
       new ValueFieldHasher(hasher, fieldIndex, rowHashes).hashField(reader, info, range);
     }
@@ -197,60 +221,5 @@ public final class RowDeriver {
         columns.positions[values.docID()] = position;
       }
     }
-  }
-
-  private void hashText(
-      SegmentReader reader,
-      FieldInfo info,
-      int fieldIndex,
-      DocumentRange documents,
-      long[] rowHashes)
-      throws IOException {
-    Terms terms = reader.terms(info.name);
-    if (terms == null) {
-      return;
-    }
-    if (!terms.hasPositions()) {
-      throw new ConfigurationMismatchException(
-          "text field '%s' must be indexed with positions, but has %s; declare it as string if it is not analyzed"
-              .formatted(info.name, info.getIndexOptions()));
-    }
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    int rangeCount = Math.clamp(documents.size() / MIN_RANGE_SIZE, 1, processorCount);
-    int rangeSize = Math.ceilDiv(documents.size(), rangeCount);
-    List<Callable<Void>> tasks = new ArrayList<>();
-    for (int range = 0; range < rangeCount; range++) {
-      int startDocument = documents.start() + range * rangeSize;
-      tasks.add(
-          () -> {
-            hashPostings(terms.iterator(), fieldIndex, startDocument, rangeSize, rowHashes);
-            return null;
-          });
-    }
-    new TaskExecutor(ForkJoinPool.commonPool()).invokeAll(tasks);
-  }
-
-  private void hashPostings(
-      TermsEnum terms, int fieldIndex, int startDocument, int rangeSize, long[] rowHashes)
-      throws IOException {
-    int endDocument = startDocument + rangeSize;
-    PostingsEnum postings = null;
-    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-      postings = terms.postings(postings, PostingsEnum.POSITIONS);
-      int document = postings.advance(startDocument);
-      long termHash = document < endDocument ? hashTerm(fieldIndex, term) : 0;
-      for (; document < endDocument; document = postings.nextDoc()) {
-        long sum = 0;
-        for (int i = postings.freq(); i > 0; i--) {
-          sum += hasher.hashPosting(termHash, postings.nextPosition());
-        }
-        rowHashes[document] += sum;
-      }
-    }
-  }
-
-  /** Of the hasher's methods, only {@code hashPosting} may be called concurrently. */
-  private synchronized long hashTerm(int fieldIndex, BytesRef term) {
-    return hasher.hashTerm(fieldIndex, term.bytes, term.offset, term.length);
   }
 }

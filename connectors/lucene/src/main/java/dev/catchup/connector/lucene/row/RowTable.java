@@ -48,6 +48,19 @@ public final class RowTable {
       rowHashes[document] += DAMAGE_MARKER;
     }
 
+    /** Returns 64 bits of the document's key ID. */
+    public long getKeyBits(int document) {
+      return keyLows[document];
+    }
+
+    /** Compares everything but the row hash. */
+    public boolean hasEqualVersion(int document, RowTable other, int otherDocument) {
+      return keyLows[document] == other.keyLows[otherDocument]
+          && keyHighs[document] == other.keyHighs[otherDocument]
+          && positions[document] == other.positions.get(otherDocument)
+          && shards[document] == other.getShard(otherDocument);
+    }
+
     public boolean hasEqualRow(int document, Columns other) {
       return shards[document] == other.shards[document]
           && positions[document] == other.positions[document]
@@ -106,6 +119,15 @@ public final class RowTable {
 
   public int getShard(int document) {
     return (int) shards.get(document);
+  }
+
+  /** Returns 64 bits of the document's key ID. */
+  public long getKeyBits(int document) {
+    return keyLows[document];
+  }
+
+  public long getRowHash(int document) {
+    return rowHashes[document];
   }
 
   public int hashRow(int document) {

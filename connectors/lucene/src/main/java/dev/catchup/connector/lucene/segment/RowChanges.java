@@ -1,33 +1,15 @@
 package dev.catchup.connector.lucene.segment;
 
-import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
-
-import dev.catchup.connector.lucene.row.RowTable;
 import dev.catchup.spi.CopySink;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that appear and disappear between two commits. */
 public final class RowChanges {
-  private record DocumentSet(RowTable table, FixedBitSet documents) {
-    void forEachDocument(IntConsumer consumer) {
-      int document = -1;
-      while (++document < documents.length()
-          && (document = documents.nextSetBit(document)) != NO_MORE_DOCS) {
-        consumer.accept(document);
-      }
-    }
-  }
-
-  private static final long EMPTY_SLOT = -1;
-
   private final List<DocumentSet> removals = new ArrayList<>();
   private final List<DocumentSet> additions = new ArrayList<>();
-  private long lastMatch = EMPTY_SLOT;
 
   /** Records the change of one segment; null stands for a segment that the commit lacks. */
   public void compareSegments(@Nullable SegmentRows before, @Nullable SegmentRows after) {
@@ -35,11 +17,17 @@ public final class RowChanges {
     collectDifference(after, before, additions);
   }
 
+  /** Drops the changes that the checks of merged segments have already found to cancel. */
+  public void removeMovedRows(MergeInputs inputs) {
+    removals.forEach(inputs::removeMovedDocuments);
+    additions.forEach(inputs::removeMovedDocuments);
+  }
+
   /** Delivers the net changes: a row that a merge only moved causes no call. */
   public void deliverTo(CopySink sink) {
-    cancelMovedRows();
-    removals.forEach(set -> set.forEachDocument(document -> set.table.removeRow(document, sink)));
-    additions.forEach(set -> set.forEachDocument(document -> set.table.addRow(document, sink)));
+    cancelEqualRows();
+    removals.forEach(set -> set.forEachDocument(document -> set.table().removeRow(document, sink)));
+    additions.forEach(set -> set.forEachDocument(document -> set.table().addRow(document, sink)));
   }
 
   private static void collectDifference(
@@ -54,55 +42,31 @@ public final class RowChanges {
     sets.add(new DocumentSet(minuend.table(), documents));
   }
 
-  /** Joins additions with removals in an open-addressing table of (set index, document) pairs. */
-  private void cancelMovedRows() {
-    int removalCount = removals.stream().mapToInt(set -> set.documents.cardinality()).sum();
-    long[] slots = new long[Math.toIntExact(removalCount * 3L / 2 + 1)];
-    Arrays.fill(slots, EMPTY_SLOT);
+  private void cancelEqualRows() {
+    DocumentIndex index =
+        new DocumentIndex(removals.stream().mapToInt(set -> set.documents().cardinality()).sum());
     for (int i = 0; i < removals.size(); i++) {
       DocumentSet set = removals.get(i);
-      long setBits = (long) i << Integer.SIZE;
+      int setIndex = i;
       set.forEachDocument(
-          document -> {
-            int slot = Math.floorMod(set.table.hashRow(document), slots.length);
-            while (slots[slot] != EMPTY_SLOT) {
-              slot = (slot + 1) % slots.length;
-            }
-            slots[slot] = setBits | document;
-          });
+          document -> index.addDocument(set.table().hashRow(document), setIndex, document));
     }
-    additions.forEach(set -> set.forEachDocument(document -> cancelAddition(set, document, slots)));
-  }
-
-  private void cancelAddition(DocumentSet added, int document, long[] slots) {
-    // A merge keeps the document order, so the successor of the last match avoids a cache miss.
-    if (lastMatch != EMPTY_SLOT && tryCancel(added, document, findSuccessor(lastMatch))) {
-      return;
+    for (DocumentSet set : additions) {
+      set.forEachDocument(
+          document ->
+              index.findReference(
+                  set.table().hashRow(document), removal -> tryCancel(set, document, removal)));
     }
-    int slot = Math.floorMod(added.table.hashRow(document), slots.length);
-    while (slots[slot] != EMPTY_SLOT && !tryCancel(added, document, slots[slot])) {
-      slot = (slot + 1) % slots.length;
-    }
-  }
-
-  /** Returns the next pending removal within 64 documents, else {@code removal}. */
-  private long findSuccessor(long removal) {
-    FixedBitSet documents = removals.get((int) (removal >>> Integer.SIZE)).documents;
-    int document = (int) removal;
-    int successor =
-        documents.nextSetBit(document, Math.min(document + Long.SIZE, documents.length()));
-    return successor == NO_MORE_DOCS ? removal : removal + successor - document;
   }
 
   private boolean tryCancel(DocumentSet added, int document, long removal) {
-    DocumentSet removed = removals.get((int) (removal >>> Integer.SIZE));
-    int removedDocument = (int) removal;
-    if (!added.table.hasEqualRow(document, removed.table, removedDocument)
-        || !removed.documents.getAndClear(removedDocument)) {
+    DocumentSet removed = removals.get(DocumentIndex.getSetIndex(removal));
+    int removedDocument = DocumentIndex.getDocument(removal);
+    if (!added.table().hasEqualRow(document, removed.table(), removedDocument)
+        || !removed.documents().getAndClear(removedDocument)) {
       return false;
     }
-    added.documents.clear(document);
-    lastMatch = removal;
+    added.documents().clear(document);
     return true;
   }
 }

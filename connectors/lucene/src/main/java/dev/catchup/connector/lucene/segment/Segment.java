@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -72,7 +73,7 @@ public final class Segment {
   }
 
   /** Verifies the newly pinned files, then derives the rows unless {@code previous} has them. */
-  public SegmentRows readRows(RowDeriver deriver, @Nullable SegmentRows previous)
+  public SegmentRows readRows(RowDeriver deriver, @Nullable SegmentRows previous, MergeInputs mergeInputs)
       throws IOException {
     Map<String, FileChecksums> baselines =
         collectBaselines(previous == null ? Map.of() : previous.baselines());
@@ -82,12 +83,17 @@ public final class Segment {
         damage.corrections(),
         reader -> {
           String signature = damage.signature() + computeUpdateSignature(deriver, reader);
-          RowTable table =
-              previous != null && previous.contentSignature().equals(signature)
-                  ? previous.table()
-                  : deriveTable(deriver, reader, damage);
-          return new SegmentRows(
-              signature, table, damage, findLiveDocuments(reader, table), baselines);
+          FixedBitSet documents = findUndeletedDocuments(reader);
+          RowTable table;
+          if (previous != null && previous.contentSignature().equals(signature)) {
+            table = previous.table();
+          } else if (previous == null && isIntactMerge(damage) && !mergeInputs.isEmpty()) {
+            table = mergeInputs.deriveTable(deriver, reader, documents);
+          } else {
+            table = deriveTable(deriver, reader, damage);
+          }
+          documents.and(table.copyDocumentsWithRows());
+          return new SegmentRows(signature, table, damage, documents, baselines);
         });
   }
 
@@ -106,6 +112,11 @@ public final class Segment {
   @Override
   public String toString() {
     return "segment " + info.info.name + " of " + directory.getPath();
+  }
+
+  private boolean isIntactMerge(SegmentDamage damage) {
+    return damage.signature().isEmpty()
+        && IndexWriter.SOURCE_MERGE.equals(info.info.getDiagnostics().get(IndexWriter.SOURCE));
   }
 
   private boolean hasCommitId(SegmentCommitInfo other) {
@@ -172,9 +183,9 @@ public final class Segment {
     return signature.toString();
   }
 
-  private static FixedBitSet findLiveDocuments(SegmentReader reader, RowTable table)
-      throws IOException {
-    FixedBitSet documents = table.copyDocumentsWithRows();
+  private static FixedBitSet findUndeletedDocuments(SegmentReader reader) throws IOException {
+    FixedBitSet documents = new FixedBitSet(reader.maxDoc());
+    documents.set(0, reader.maxDoc());
     if (reader.getLiveDocs() != null) {
       reader.getLiveDocs().applyMask(documents, 0);
     }
