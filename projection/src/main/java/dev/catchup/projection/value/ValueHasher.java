@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.SplitMix64;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -21,7 +22,6 @@ public final class ValueHasher {
   private static final long ARRAY_TAG = 8;
   private static final long OBJECT_TAG = 9;
   private static final long TERM_TAG = 10;
-  private static final long POSTING_TAG = 11;
   private static final long MALFORMED_TAG = 12;
 
   private static final int MAX_LONG_DIGIT_COUNT = 19;
@@ -111,8 +111,13 @@ public final class ValueHasher {
         TERM_TAG, nameHash, hasher.hashBytesToLong(term, offset, length));
   }
 
+  /**
+   * Returns the output of the generator SplitMix64 for the seed {@code termHash} at the index
+   * {@code termPosition}. This is the innermost loop of a Lucene copy, and the term is hashed
+   * already.
+   */
   public long hashPosting(long termHash, int termPosition) {
-    return hasher.hashLongLongLongToLong(POSTING_TAG, termHash, termPosition);
+    return SplitMix64.getOutput(termHash, termPosition);
   }
 
   /** Tests a number without trailing zeros, and never expands a large exponent. */

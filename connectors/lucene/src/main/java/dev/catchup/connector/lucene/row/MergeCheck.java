@@ -1,5 +1,6 @@
 package dev.catchup.connector.lucene.row;
 
+import dev.catchup.spi.SplitMix64;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -42,10 +43,6 @@ public final class MergeCheck {
 
   /** The weight is odd, so that a difference in a single document always changes the sum. */
   long getWeight(int document) {
-    // The output function of SplitMix64, which Lucene and the JDK do not export.
-    long bits = seed + document * 0x9E3779B97F4A7C15L;
-    bits = (bits ^ bits >>> 30) * 0xBF58476D1CE4E5B9L;
-    bits = (bits ^ bits >>> 27) * 0x94D049BB133111EBL;
-    return bits ^ bits >>> 31 | 1;
+    return SplitMix64.getOutput(seed, document) | 1;
   }
 }
