@@ -31,8 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** An index of documents with one text field, and the rows that a reader must deliver for them. */
 abstract class IndexTestBase {
   static final int SHARD_COUNT = 3;
-  private static final long HASH_SEED = 7;
-  private static final Projection PROJECTION =
+  static final long HASH_SEED = 7;
+  static final Projection PROJECTION =
       new Projection(null, null, List.of(new FieldDeclaration("body", FieldType.TEXT)));
 
   @TempDir Path directory;

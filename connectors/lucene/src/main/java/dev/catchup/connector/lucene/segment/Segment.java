@@ -73,7 +73,8 @@ public final class Segment {
   }
 
   /** Verifies the newly pinned files, then derives the rows unless {@code previous} has them. */
-  public SegmentRows readRows(RowDeriver deriver, @Nullable SegmentRows previous, MergeInputs mergeInputs)
+  public SegmentRows readRows(
+      RowDeriver deriver, @Nullable SegmentRows previous, MergeInputs mergeInputs)
       throws IOException {
     Map<String, FileChecksums> baselines =
         collectBaselines(previous == null ? Map.of() : previous.baselines());
