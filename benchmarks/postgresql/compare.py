@@ -150,7 +150,7 @@ def write_configuration(primary, subscriber, http_address):
     configuration = {
         "cluster": "benchmark",
         "monitors": [{"name": "m", "http_address": http_address, "raft_address": f"127.0.0.1:{find_free_port()}"}],
-        "source": describe_table(primary),
+        "source": describe_table(primary, bulk_read_mib_per_second=100_000),
         "views": {"subscriber": {"watermark": "contiguous"}},
         "agents": [{"name": "a", "address": f"127.0.0.1:{find_free_port()}", "source": True, "copies": [copy]}],
     }

@@ -84,6 +84,7 @@ def build_cluster_file(plan):
         source = {"connector": "postgresql", "options": build_table_options(SOURCE, DOCUMENTS)}
     else:
         source = {"connector": "kafka", "shards": plan["shard_count"], "options": topic_options}
+    source["options"] = {**source["options"], "bulk_read_mib_per_second": 1000}
     copies = [build_copy(view, shard) for view, shard in list_view_shards(plan)]
     return {
         "cluster": f"check-{plan['seed']}",

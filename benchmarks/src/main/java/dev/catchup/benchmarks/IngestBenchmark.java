@@ -233,7 +233,10 @@ final class IngestBenchmark {
         """
         cluster: benchmark
         data_directory: data
-        source: {connector: kafka, shards: %d, options: {bootstrap_servers: "%s", topic: %s}}
+        source:
+          connector: kafka
+          shards: %d
+          options: {bootstrap_servers: "%s", topic: %s, bulk_read_mib_per_second: 100000}
         views: %s
         agents: [{name: source, address: "127.0.0.1:%d", source: true}]
         """

@@ -30,6 +30,14 @@ public interface Source extends Checkable {
       throws IOException;
 
   /**
+   * Returns this source for one of {@code agentCount} source agents, which share the {@link
+   * ReadBudget} of each server. All readers of the result share that agent's part.
+   */
+  default Source divideReadBudget(int agentCount) {
+    return this;
+  }
+
+  /**
    * Reads one record for an operator, within a few seconds and without changing the store.
    *
    * @param key as {@link SourceSink#appendEntry} received it

@@ -164,6 +164,13 @@ public interface SourceSink {
     markUnavailable(shard, detail);
   }
 
+  /**
+   * States that a shard waits for a bulk read, until its next {@link #markSynchronized}.
+   *
+   * @param detail the progress, as from {@link ReadBudget#describeProgress}
+   */
+  default void markRebuilding(int shard, String detail) {}
+
   /** States that the store may drop an overwritten entry once it is {@code minAge} old. */
   void setCompactionAge(Duration minAge);
 }

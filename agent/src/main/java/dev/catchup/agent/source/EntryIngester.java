@@ -232,6 +232,11 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void markRebuilding(int shard, String detail) {
+    addCall(shard, target -> target.markUnavailable(new Problem(Reason.REBUILDING, detail)));
+  }
+
+  @Override
   public void setCompactionAge(Duration minAge) {
     if (!minAge.equals(compactionAge)) {
       compactionAge = minAge;

@@ -167,7 +167,11 @@ final class ProjectionBuilder implements AutoCloseable {
         donors.stream().filter(donor -> donor.findCheckpointPoint().isEmpty()).toList();
     return unread.isEmpty()
         || (unread.size() < donors.size()
-            && unread.stream().allMatch(donor -> donor.findFailure().isPresent()));
+            && unread.stream().allMatch(ProjectionBuilder::hasFailed));
+  }
+
+  private static boolean hasFailed(FollowedShard donor) {
+    return donor.findFailure().filter(problem -> problem.reason() != Reason.REBUILDING).isPresent();
   }
 
   private static void backfillShard(Build build) throws InterruptedException {

@@ -112,7 +112,7 @@ final class SourceReplica implements AutoCloseable {
             checkpointDirectory,
             definition.binding(),
             audit.roundInterval());
-    Source source = cluster.source().source();
+    Source source = cluster.source().source().divideReadBudget(cluster.listSourceAgents().size());
     String readerName = cluster.formatReaderName(agent.name());
     Duration readInterval = audit.roundInterval().dividedBy(2);
     follower =

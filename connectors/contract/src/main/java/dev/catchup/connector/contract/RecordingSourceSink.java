@@ -53,6 +53,9 @@ public final class RecordingSourceSink implements SourceSink {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** What {@link #markRebuilding} has received, for all shards. */
+  public final List<String> progressDetails = new ArrayList<>();
+
   private final Map<Integer, ShardState> shards = new HashMap<>();
   private @Nullable Duration compactionAge;
   private @Nullable IOException lastFailure;
@@ -143,6 +146,11 @@ public final class RecordingSourceSink implements SourceSink {
   @Override
   public void markUnavailable(int shard, String detail) {
     getShard(shard).unavailableDetail = detail;
+  }
+
+  @Override
+  public void markRebuilding(int shard, String detail) {
+    progressDetails.add(detail);
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.catchup.connector.kafka;
 
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.source.BrokerBudgets;
 import dev.catchup.connector.kafka.source.KafkaSource;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import java.util.Set;
@@ -23,14 +25,21 @@ public final class KafkaSourceConnector implements SourceConnector {
   @Override
   public Source configure(Options options, int shardCount) {
     return new KafkaSource(
-        new KafkaSettings(options), RecordFormat.parseOptions(options), shardCount);
+        new KafkaSettings(options),
+        RecordFormat.parseOptions(options),
+        shardCount,
+        new BrokerBudgets(ReadBudget.parseRate(options), 1));
   }
 
   /** The history ID names the topic, whichever brokers serve it. */
   @Override
   public Set<String> listAccessOptionNames() {
     return Set.of(
-        "bootstrap_servers", "properties", "schema_registry_username", "schema_registry_password");
+        "bootstrap_servers",
+        ReadBudget.OPTION_NAME,
+        "properties",
+        "schema_registry_username",
+        "schema_registry_password");
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
@@ -23,7 +24,8 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
   /** Omits the URL, which also selects the database. */
   @Override
   public Set<String> listAccessOptionNames() {
-    return Set.of("user", "password", "scrub_period", "max_retained_wal_mib");
+    return Set.of(
+        "user", "password", "scrub_period", "max_retained_wal_mib", ReadBudget.OPTION_NAME);
   }
 
   @Override
@@ -38,7 +40,7 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
 
   @Override
   public Source configure(Options options) {
-    return new PostgresSource(options);
+    return PostgresSource.parseOptions(options);
   }
 
   @Override

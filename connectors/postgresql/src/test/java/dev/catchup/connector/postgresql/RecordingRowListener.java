@@ -9,6 +9,7 @@ import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import java.time.Duration;
@@ -40,7 +41,7 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
         TableSession.openSession(
             TableLocation.parseOptions(options, "any"), TableSchema::selectPublishedColumns);
     long slotPosition = session.getSlot().createSlot(null, session.getConnection());
-    follower = TableFollower.takeSnapshot(session, slotPosition, this);
+    follower = TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, this);
     return follower;
   }
 

@@ -43,6 +43,21 @@ final class TestCluster implements AutoCloseable {
   /** The copy agent is also the source agent if {@code sourceAgents} is empty. */
   TestCluster(Path directory, String sourceUrl, List<String> sourceAgents, View... views)
       throws IOException {
+    this(
+        directory,
+        sourceUrl,
+        "scrub_period: 1s, bulk_read_mib_per_second: 1000",
+        sourceAgents,
+        views);
+  }
+
+  TestCluster(
+      Path directory,
+      String sourceUrl,
+      String sourceOptions,
+      List<String> sourceAgents,
+      View... views)
+      throws IOException {
     StringBuilder agentLines = new StringBuilder();
     for (String name : sourceAgents) {
       agentLines.append(
@@ -66,7 +81,7 @@ final class TestCluster implements AutoCloseable {
         cluster: test
         audit: {round_interval: 200ms, history_max_size: 256MiB}
         monitors: [{name: monitor, http_address: '127.0.0.1:%d', raft_address: '127.0.0.1:%d'}]
-        source: {connector: postgresql, options: {url: '%s', table: t, scrub_period: 1s}}
+        source: {connector: postgresql, options: {url: '%s', table: t, %s}}
         views:
         %s
         agents:
@@ -81,6 +96,7 @@ final class TestCluster implements AutoCloseable {
                 httpPort,
                 findFreePort(),
                 sourceUrl,
+                sourceOptions,
                 viewLines,
                 agentLines,
                 findFreePort(),

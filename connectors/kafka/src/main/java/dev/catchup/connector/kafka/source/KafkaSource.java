@@ -21,7 +21,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A topic whose partition N is shard N. */
-public record KafkaSource(KafkaSettings settings, RecordFormat format, int shardCount)
+public record KafkaSource(
+    KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets)
     implements Source {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
 
@@ -29,8 +30,12 @@ public record KafkaSource(KafkaSettings settings, RecordFormat format, int shard
   public SourceReader openReader(
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints)
       throws IOException {
-    return new KafkaSourceReader(
-        settings, format, shardCount, "catchup-" + readerName, shards, resumePoints);
+    return new KafkaSourceReader(this, "catchup-" + readerName, shards, resumePoints);
+  }
+
+  @Override
+  public Source divideReadBudget(int agentCount) {
+    return new KafkaSource(settings, format, shardCount, budgets.divideAmong(agentCount));
   }
 
   @Override

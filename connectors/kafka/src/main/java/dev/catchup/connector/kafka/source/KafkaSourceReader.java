@@ -2,7 +2,6 @@ package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
-import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Source.ResumePoint;
@@ -21,8 +20,7 @@ final class KafkaSourceReader implements SourceReader {
   private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
 
   private final KafkaSettings settings;
-  private final RecordFormat format;
-  private final int shardCount;
+  private final KafkaSource source;
   private final String clientId;
   private final Set<Integer> shards;
   private final Completions completions = new Completions();
@@ -31,16 +29,13 @@ final class KafkaSourceReader implements SourceReader {
   private @Nullable TopicReader topicReader;
 
   KafkaSourceReader(
-      KafkaSettings settings,
-      RecordFormat format,
-      int shardCount,
+      KafkaSource source,
       String clientId,
       Set<Integer> shards,
       Map<Integer, ResumePoint> resumePoints)
       throws IOException {
-    this.settings = settings;
-    this.format = format;
-    this.shardCount = shardCount;
+    this.source = source;
+    settings = source.settings();
     this.clientId = clientId;
     this.shards = Set.copyOf(shards);
     this.resumePoints = Map.copyOf(resumePoints);
@@ -115,11 +110,11 @@ final class KafkaSourceReader implements SourceReader {
   /** Added partitions take over keys of the others, so no shard can be judged without them. */
   private void checkPartitionCount(Snapshot snapshot) throws IOException {
     int partitionCount = snapshot.description().partitions().size();
-    if (partitionCount > shardCount) {
+    if (partitionCount > source.shardCount()) {
       watcher.requestSnapshot();
       throw new ConfigurationMismatchException(
           "topic '%s' has %d partitions, but source.shards is %d; set it to %2$d"
-              .formatted(settings.getTopic(), partitionCount, shardCount));
+              .formatted(settings.getTopic(), partitionCount, source.shardCount()));
     }
   }
 
@@ -128,13 +123,7 @@ final class KafkaSourceReader implements SourceReader {
       closeTopicReader();
       topicReader =
           new TopicReader(
-              settings,
-              format,
-              clientId,
-              snapshot.description().topicId(),
-              shards,
-              watcher,
-              completions);
+              source, clientId, snapshot.description().topicId(), shards, watcher, completions);
       topicReader.resumeFrom(resumePoints);
       resumePoints = Map.of();
     }

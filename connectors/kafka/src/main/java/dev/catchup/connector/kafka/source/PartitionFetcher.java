@@ -35,6 +35,7 @@ final class PartitionFetcher implements AutoCloseable {
   private final HoleInspector holeInspector;
   private final FollowerReader followerReader;
   private final PendingReader pendingReader;
+  private final BrokerBudgets budgets;
   private final String topic;
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
@@ -51,7 +52,9 @@ final class PartitionFetcher implements AutoCloseable {
       Consumer<byte[], byte[]> consumer,
       BatchClient batchClient,
       String topic,
-      Collection<PartitionLog> partitionLogs) {
+      Collection<PartitionLog> partitionLogs,
+      BrokerBudgets budgets) {
+    this.budgets = budgets;
     this.consumer = consumer;
     holeInspector = new HoleInspector(batchClient);
     followerReader = new FollowerReader(batchClient);
@@ -64,12 +67,12 @@ final class PartitionFetcher implements AutoCloseable {
     logs.keySet().forEach(partition -> consumer.seek(partition, 0));
   }
 
-  /** Polls once. Returns false, without any request, if no partition needs records. */
+  /** Polls once. Returns false, without any request, if no partition may be read. */
   boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
     TopicDescription description = snapshot.description();
     checkSuspectPartitions(description, sink);
     boolean hasPendingEntries = pendingReader.readPages(logs.values(), description, sink);
-    updatePausedPartitions();
+    updatePausedPartitions(description, sink);
     if (resumedPartitions.isEmpty()) {
       return hasPendingEntries || !deferredPartitions.isEmpty();
     }
@@ -95,9 +98,11 @@ final class PartitionFetcher implements AutoCloseable {
         reportFailure(partition, inspection.getFailure(), description, sink);
         continue;
       }
+      long startOffset = log.getNextOffset();
       try {
         log.acceptRecords(
             records.records(partition), next.getValue(), inspection, fill, policy, sink);
+        budgets.chargeRead(log, startOffset, records.records(partition), description);
       } catch (IOException e) {
         log.resetPosition();
         reportFailure(partition, String.valueOf(e.getMessage()), description, sink);
@@ -134,13 +139,16 @@ final class PartitionFetcher implements AutoCloseable {
     return holesByLeader;
   }
 
-  private void updatePausedPartitions() {
+  private void updatePausedPartitions(TopicDescription description, SourceSink sink) {
     if (!deferredPartitions.isEmpty()) {
       deferredPartitions.removeFirst();
     }
     logs.forEach(
         (partition, log) -> {
-          boolean needsFetch = log.needsRecords() && !deferredPartitions.contains(partition);
+          boolean needsFetch =
+              log.needsRecords()
+                  && !deferredPartitions.contains(partition)
+                  && !budgets.deferRead(log, description, sink);
           if (needsFetch && resumedPartitions.add(partition)) {
             consumer.resume(List.of(partition));
           } else if (!needsFetch && resumedPartitions.remove(partition)) {

@@ -28,6 +28,7 @@ final class PartitionLog {
   private final EntryWriter writer;
   private PendingLog pending;
   private final FollowerSelection followers = new FollowerSelection();
+  private final Backlog backlog = new Backlog();
   private CompactionTracker compaction = new CompactionTracker();
   private String historyId;
   private boolean hasHistory;
@@ -79,6 +80,10 @@ final class PartitionLog {
     return followers;
   }
 
+  Backlog getBacklog() {
+    return backlog;
+  }
+
   long getNextOffset() {
     return nextOffset;
   }
@@ -123,7 +128,9 @@ final class PartitionLog {
     lastEpoch = token.nextOffset() == nextOffset ? token.leaderEpoch() : NO_EPOCH;
     writer.seekToOffset(nextOffset, token.lastTruncation(), token.lastEvent());
     long ageMillis = Math.max(0, System.currentTimeMillis() - token.timeMillis());
-    compaction.recordHeadReached(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+    long headNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    compaction.recordHeadReached(headNanos);
+    backlog.resumeAt(nextOffset, headNanos);
   }
 
   /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
@@ -153,6 +160,7 @@ final class PartitionLog {
       seekConsumer(head);
     }
     headEpoch = head.leaderEpoch();
+    backlog.acceptHead(head.endOffset(), head.requestedNanos());
     // A shard that is still reading keeps its target, so that a busy one is synchronized too.
     if (target == null || (isAtHead() && !hasUnreadEntries)) {
       target = head;
@@ -321,6 +329,7 @@ final class PartitionLog {
     lastEpoch = NO_EPOCH;
     writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
     compaction.recordRebuildStart(head);
+    backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());
     if (head.startOffset() > 0 && policy.isCompacted()) {
       compaction.recordHole();
     }

@@ -38,13 +38,14 @@ final class TopicReader implements AutoCloseable {
   private final Collection<PartitionLog> logs;
 
   TopicReader(
-      KafkaSettings settings,
-      RecordFormat format,
+      KafkaSource source,
       String clientId,
       Uuid topicId,
       Set<Integer> shards,
       TopicWatcher watcher,
       Completions completions) {
+    KafkaSettings settings = source.settings();
+    RecordFormat format = source.format();
     this.topicId = topicId;
     hasTruncations = format.hasTruncations();
     this.watcher = watcher;
@@ -63,7 +64,8 @@ final class TopicReader implements AutoCloseable {
                         format,
                         new EntryWriter(shard, format, recordFetcher, truncations)))
             .toList();
-    fetcher = new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs);
+    fetcher =
+        new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());
     headRequests = new HeadRequests(new HeadClient(settings, clientId), completions);
   }
 

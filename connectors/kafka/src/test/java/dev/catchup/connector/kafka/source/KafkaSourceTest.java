@@ -106,6 +106,45 @@ class KafkaSourceTest extends SourceConnectorContract {
   }
 
   @Test
+  void pacesRebuildButNotTheHead() throws Exception {
+    Map<String, Object> options =
+        Map.of(
+            "bootstrap_servers",
+            cluster.getBootstrapServers(),
+            "topic",
+            topic,
+            "bulk_read_mib_per_second",
+            1,
+            "properties",
+            Map.of("fetch.max.bytes", 1 << 20));
+    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    commitMebibytes(5);
+    long startNanos = System.nanoTime();
+    try (SourceReader reader = source.openReader("a", Set.of(0), Map.of())) {
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(50);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(2_500));
+      assertThat(sink.progressDetails)
+          .isNotEmpty()
+          .allMatch(detail -> detail.matches(".* \\d+% of the backlog .*per_second=1 .*"));
+
+      sink.progressDetails.clear();
+      commitMebibytes(10);
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(150);
+      assertThat(sink.progressDetails).isEmpty();
+    }
+  }
+
+  private void commitMebibytes(int count) throws Exception {
+    String document = LogDirectory.createDocument("x".repeat(100_000));
+    try (KafkaProducer<String, String> producer = cluster.createProducer(Map.of())) {
+      for (int index = 0; index < 10 * count; index++) {
+        producer.send(new ProducerRecord<>(topic, 0, count + "-" + index, document)).get();
+      }
+    }
+  }
+
+  @Test
   void deliversOnlyCommittedTransactionsAndPassesMarkers() throws Exception {
     useNewTopic(List.of(0), Map.of("cleanup.policy", "compact", "segment.ms", "300000"));
     try (SourceReader reader = openReader(Map.of());

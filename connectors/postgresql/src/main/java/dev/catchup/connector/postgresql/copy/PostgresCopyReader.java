@@ -10,6 +10,7 @@ import dev.catchup.connector.postgresql.feed.TableSnapshot;
 import dev.catchup.connector.postgresql.follow.SlotLostException;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.RowCursor;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -166,7 +167,10 @@ final class PostgresCopyReader implements CopyReader {
     if (current == null) {
       checkServer(session, session.readSchema(""), session.readStatus());
       long slotPosition = session.getSlot().createSlot(null, session.getConnection());
-      current = new Feed(TableFollower.takeSnapshot(session, slotPosition, listener), listener);
+      current =
+          new Feed(
+              TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, listener),
+              listener);
       feed = current;
     }
     TableFollower follower = current.follower();

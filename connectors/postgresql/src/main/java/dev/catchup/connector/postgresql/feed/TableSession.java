@@ -61,6 +61,11 @@ public final class TableSession implements AutoCloseable {
     return settings;
   }
 
+  /** Returns the lower of the two limits on the WAL that the slot retains. */
+  public long getMaxWalMib() {
+    return Math.min(table.maxRetainedWalMib(), settings.maxSlotWalMib());
+  }
+
   public ReplicationSlot getSlot() {
     return slot;
   }

@@ -9,6 +9,7 @@ import dev.catchup.connector.postgresql.feed.RowIndex;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.scan.RowCursor;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.scan.SnapshotScanner;
 import dev.catchup.connector.postgresql.scan.TableScrubber;
 import dev.catchup.connector.postgresql.server.Database;
@@ -85,7 +86,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
    * @param slotPosition above which the session's slot has every commit
    */
   public static TableFollower takeSnapshot(
-      TableSession session, long slotPosition, RowListener listener)
+      TableSession session, long slotPosition, ScanPacer pacer, RowListener listener)
       throws SQLException, IOException {
     VisibilityBarrier.awaitOpenTransactions(session.getConnection());
     TableSchema schema = session.readSchema("");
@@ -93,7 +94,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         new TableFollower(session, schema, new ChangeApplier.Progress(slotPosition, 0), false);
     long scanPosition;
     try {
-      scanPosition = SnapshotScanner.scanTable(session, schema, follower.applier, listener);
+      scanPosition = SnapshotScanner.scanTable(session, schema, follower.applier, pacer, listener);
     } catch (SQLException e) {
       throw follower.delayNextSnapshot(Database.convertException(e));
     } catch (ConfigurationMismatchException e) {
@@ -201,13 +202,29 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     boolean hasRead = true;
     while (scrubber.needsVerification() && hasRead && System.nanoTime() - deadlineNanos < 0) {
       hasRead =
-          scrubTable(VERIFICATION_STEP_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT, listener)
+          runVerificationStep(
+                      VERIFICATION_STEP_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT, listener)
                   .readByteCount()
               > 0;
-      checkDamage();
     }
-    isCheckingKeys &= scrubber.needsVerification();
     return !scrubber.needsVerification();
+  }
+
+  public boolean needsVerification() {
+    return scrubber.needsVerification();
+  }
+
+  /** Like {@link #scrubTable}, but throws at once for damage. */
+  public ScrubStep runVerificationStep(long maxByteCount, int fetchByteCount, RowListener listener)
+      throws IOException {
+    ScrubStep step = scrubTable(maxByteCount, fetchByteCount, listener);
+    checkDamage();
+    isCheckingKeys &= scrubber.needsVerification();
+    return step;
+  }
+
+  public double getScrubFraction() {
+    return scrubber.getReadFraction();
   }
 
   public boolean tryReserveScrub() throws IOException {

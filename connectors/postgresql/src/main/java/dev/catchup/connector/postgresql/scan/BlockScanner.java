@@ -43,6 +43,7 @@ final class BlockScanner implements AutoCloseable {
   private final Database database;
   private final LazyConnection connection;
   private final Deque<UnreadTuples> relations = new ArrayDeque<>();
+  private long totalByteCount;
 
   BlockScanner(Database database) {
     this.database = database;
@@ -57,7 +58,7 @@ final class BlockScanner implements AutoCloseable {
   long listBlocks(TableSchema schema) throws SQLException {
     relations.clear();
     List<Relations.Leaf> leaves = schema.relations().leaves();
-    long totalByteCount = 0;
+    totalByteCount = 0;
     try (PreparedStatement statement = getConnection().prepareStatement(SIZE_QUERY)) {
       Object[] oids = leaves.stream().map(Relations.Leaf::oid).toArray();
       statement.setArray(1, getConnection().createArrayOf("int8", oids));
@@ -74,6 +75,11 @@ final class BlockScanner implements AutoCloseable {
       }
     }
     return totalByteCount;
+  }
+
+  double getReadFraction() {
+    long unreadByteCount = relations.stream().mapToLong(UnreadTuples::countUnreadBytes).sum();
+    return Math.max(0, 1 - (double) unreadByteCount / Math.max(1, totalByteCount));
   }
 
   boolean isFinished() {

@@ -61,6 +61,11 @@ public final class TableScrubber implements AutoCloseable {
     return needsVerification;
   }
 
+  /** Returns the part of the table that the current pass has read. */
+  public synchronized double getReadFraction() {
+    return isInPass ? scanner.getReadFraction() : 0;
+  }
+
   public synchronized void restartPass(TableSchema newSchema, boolean isVerificationRequired) {
     schema = newSchema;
     isInPass = false;

@@ -62,6 +62,13 @@ final class UnreadTuples {
     return ranges.isEmpty();
   }
 
+  long countUnreadBytes() {
+    return blockByteCount
+        * ranges.asRanges().stream()
+            .mapToLong(range -> countBlocks(range.lowerEndpoint(), range.upperEndpoint()))
+            .sum();
+  }
+
   boolean containsTuple(long tupleId) {
     return ranges.contains(tupleId);
   }

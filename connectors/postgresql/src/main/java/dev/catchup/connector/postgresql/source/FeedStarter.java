@@ -8,6 +8,7 @@ import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceSink;
 import dev.catchup.spi.TransferResult;
@@ -30,6 +31,8 @@ final class FeedStarter {
   /** Empty for a reader that must leave no slot. */
   private final String durableReaderName;
 
+  private final ReadBudget budget;
+  private @Nullable SnapshotLock heldLock;
   private TransactionHorizon horizon;
   private @Nullable ResumePoint resumePoint;
   private boolean needsNewSlot;
@@ -40,7 +43,8 @@ final class FeedStarter {
   /** The position of the slot that the session has created while a transfer is pending. */
   private long slotPosition = Positions.NONE;
 
-  FeedStarter(String durableReaderName, @Nullable ResumePoint resumePoint) {
+  FeedStarter(String durableReaderName, ReadBudget budget, @Nullable ResumePoint resumePoint) {
+    this.budget = budget;
     this.durableReaderName = durableReaderName;
     this.resumePoint = resumePoint;
     horizon = new TransactionHorizon(resumePoint);
@@ -51,13 +55,14 @@ final class FeedStarter {
   }
 
   /**
-   * Returns null while a transfer is pending; the caller repeats the call with the same session.
+   * Returns null while a transfer or another agent's snapshot is pending; the caller repeats the
+   * call with the same session.
    */
   @Nullable TableFollower startFollower(TableSession session, SourceSink sink)
       throws SQLException, IOException {
     if (slotPosition == Positions.NONE) {
       TableFollower follower = resumeOrCreateSlot(session, sink);
-      if (follower != null) {
+      if (follower != null || slotPosition == Positions.NONE) {
         return follower;
       }
     }
@@ -80,11 +85,23 @@ final class FeedStarter {
     resumePoint = null;
     needsSnapshot = false;
     return TableFollower.takeSnapshot(
-        session, slotPosition, new SourceListener(sink, session, horizon));
+        session,
+        slotPosition,
+        new SnapshotPacer(session, budget, sink),
+        new SourceListener(sink, session, horizon));
+  }
+
+  /** Lets the next agent start, now that this one has a state to transfer. */
+  void releaseLock() throws SQLException {
+    if (heldLock != null) {
+      heldLock.unlock();
+      heldLock = null;
+    }
   }
 
   /** Remembers where the next session continues. {@code follower} is null if none was started. */
   void recordFailure(@Nullable TableFollower follower, Exception cause) {
+    heldLock = null;
     slotPosition = Positions.NONE;
     needsNewSlot |= cause instanceof SlotLostException || isUnreadableSlot(cause);
     needsSnapshot |= cause instanceof SnapshotRequiredException;
@@ -99,7 +116,7 @@ final class FeedStarter {
     }
   }
 
-  /** Returns null after it has created a slot. */
+  /** Returns null after it has created a slot, or while another agent holds the lock. */
   private @Nullable TableFollower resumeOrCreateSlot(TableSession session, SourceSink sink)
       throws SQLException, IOException {
     Connection connection = session.getConnection();
@@ -119,6 +136,16 @@ final class FeedStarter {
       }
       SlotCatalog.dropSlot(connection, name);
     }
+    SnapshotLock lock = SnapshotLock.createLock(session, !durableReaderName.isEmpty());
+    if (!lock.tryLock()) {
+      session.sendHeartbeat();
+      sink.markRebuilding(
+          SourceListener.SHARD,
+          "it waits while another source agent reads table %s; the source's option %s limits the speed"
+              .formatted(session.getTable().name(), ReadBudget.OPTION_NAME));
+      return null;
+    }
+    heldLock = lock;
     needsNewSlot = false;
     slotPosition = session.getSlot().createSlot(durableName, connection);
     return null;

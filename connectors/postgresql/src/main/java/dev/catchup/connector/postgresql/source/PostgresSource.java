@@ -11,6 +11,7 @@ import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
@@ -29,12 +30,25 @@ public final class PostgresSource implements Source {
   private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
 
   private final TableLocation table;
-  private final Duration scrubPeriod;
+  private final ScrubPolicy scrubPolicy;
 
-  public PostgresSource(Options options) {
+  private PostgresSource(TableLocation table, ScrubPolicy scrubPolicy) {
+    this.table = table;
+    this.scrubPolicy = scrubPolicy;
+  }
+
+  public static PostgresSource parseOptions(Options options) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
-    table = TableLocation.parseOptions(options, "primary");
-    scrubPeriod = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
+    TableLocation table = TableLocation.parseOptions(options, "primary");
+    Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
+    ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
+    return new PostgresSource(table, new ScrubPolicy(period, budget, 1));
+  }
+
+  @Override
+  public Source divideReadBudget(int agentCount) {
+    return new PostgresSource(
+        table, new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
   }
 
   @Override
@@ -115,7 +129,9 @@ public final class PostgresSource implements Source {
 
   private SourceReader createReader(String durableName, Map<Integer, ResumePoint> resumePoints) {
     return new PostgresSourceReader(
-        table, scrubPeriod, new FeedStarter(durableName, resumePoints.get(SourceListener.SHARD)));
+        table,
+        scrubPolicy,
+        new FeedStarter(durableName, scrubPolicy.budget(), resumePoints.get(SourceListener.SHARD)));
   }
 
   private TableSchema readSchema(Connection connection) throws SQLException, IOException {

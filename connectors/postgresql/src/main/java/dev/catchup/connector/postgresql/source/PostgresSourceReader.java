@@ -25,7 +25,7 @@ final class PostgresSourceReader implements SourceReader {
   private record Feed(TableFollower follower, SourceScrubSchedule scrubSchedule) {}
 
   private final TableLocation table;
-  private final Duration scrubPeriod;
+  private final ScrubPolicy scrubPolicy;
   private final FeedStarter starter;
   private @Nullable TableSession session;
   private @Nullable Feed feed;
@@ -33,9 +33,9 @@ final class PostgresSourceReader implements SourceReader {
   /** The position through which the slot may drop its WAL. */
   private long releasedPosition;
 
-  PostgresSourceReader(TableLocation table, Duration scrubPeriod, FeedStarter starter) {
+  PostgresSourceReader(TableLocation table, ScrubPolicy scrubPolicy, FeedStarter starter) {
     this.table = table;
-    this.scrubPeriod = scrubPeriod;
+    this.scrubPolicy = scrubPolicy;
     this.starter = starter;
   }
 
@@ -87,12 +87,13 @@ final class PostgresSourceReader implements SourceReader {
       if (follower == null) {
         return;
       }
-      feed = new Feed(follower, new SourceScrubSchedule(follower, scrubPeriod));
+      feed = new Feed(follower, new SourceScrubSchedule(follower, scrubPolicy));
       releasedPosition = 0;
     }
     TableFollower follower = feed.follower();
     SourceListener listener = new SourceListener(sink, session, starter.getHorizon());
-    if (follower.finishSnapshot(timeout, listener) && readToHead(follower, timeout, listener)) {
+    if (follower.finishSnapshot(timeout, listener) && readToHead(feed, timeout, listener)) {
+      starter.releaseLock();
       feed.scrubSchedule().continueScrub(listener);
     } else if (follower.getFeed().isWaitingForVisibility()) {
       sink.markUnavailable(
@@ -101,14 +102,15 @@ final class PostgresSourceReader implements SourceReader {
   }
 
   /** Returns false unless the shard is synchronized. */
-  private boolean readToHead(TableFollower follower, Duration timeout, SourceListener listener)
+  private boolean readToHead(Feed current, Duration timeout, SourceListener listener)
       throws SQLException, IOException {
+    TableFollower follower = current.follower();
     follower.getEarlierValues().beginRead();
     long requestedNanos = System.nanoTime();
     ServerStatus status = follower.readStatus();
     boolean isAtHead = follower.readChanges(status, timeout, listener);
     follower.getEarlierValues().endRead();
-    if (!isAtHead || !follower.finishVerification(timeout, listener)) {
+    if (!isAtHead || !current.scrubSchedule().finishVerification(timeout, listener)) {
       return false;
     }
     // The feed stops at the head, at the end of the transaction that spans it, or before the
@@ -128,7 +130,7 @@ final class PostgresSourceReader implements SourceReader {
   private void reportRetention(TableSession current, SourceSink sink, long unreleasedByteCount)
       throws SQLException {
     sink.setRetainedByteCount(SHARD, SlotCatalog.readMaxRetainedByteCount(current.getConnection()));
-    long maxMib = Math.min(table.maxRetainedWalMib(), current.getSettings().maxSlotWalMib());
+    long maxMib = current.getMaxWalMib();
     if (current.getSlot().isDurable() && unreleasedByteCount >> 20 >= Math.max(1, maxMib / 4)) {
       sink.requestCheckpoint(SHARD);
     }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 final class SourceScrubSchedule {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceScrubSchedule.class);
 
-  /** At two calls per second the scrub reads up to 64 MiB/s. */
+  /** At two calls per second the scrub reads up to 64 MiB/s, whatever its budget. */
   private static final long MAX_CALL_BYTE_COUNT = 32 << 20;
 
   private static final long STEP_BYTE_COUNT = 2 << 20;
@@ -27,24 +27,49 @@ final class SourceScrubSchedule {
   private static final long MAX_RESERVATION_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final TableFollower follower;
-  private final Duration period;
+  private final ScrubPolicy policy;
   private long dueNanos;
   private boolean isInPass;
 
   /** The first pass of a resumed follower is due at once, because it builds the row index. */
-  SourceScrubSchedule(TableFollower follower, Duration period) {
+  SourceScrubSchedule(TableFollower follower, ScrubPolicy policy) {
     this.follower = follower;
-    this.period = period;
-    dueNanos = System.nanoTime() + (follower.hasFinishedSnapshot() ? 0 : period.toNanos());
+    this.policy = policy;
+    dueNanos = System.nanoTime() + (follower.hasFinishedSnapshot() ? 0 : policy.period().toNanos());
+  }
+
+  /** Continues a pending verification; returns false if it needs more time, budget or feed. */
+  boolean finishVerification(Duration timeout, SourceListener listener) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean hasRead = true;
+    while (follower.needsVerification() && hasRead && System.nanoTime() - deadlineNanos < 0) {
+      if (policy.budget().isExhausted()) {
+        String subject = "table %s to verify it".formatted(follower.getSchema().name());
+        listener
+            .sink()
+            .markRebuilding(
+                SourceListener.SHARD,
+                policy.budget().describeProgress(subject, follower.getScrubFraction()));
+        return false;
+      }
+      hasRead =
+          chargeStep(follower.runVerificationStep(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener))
+                  .readByteCount()
+              > 0;
+    }
+    return !follower.needsVerification();
   }
 
   void continueScrub(RowListener listener) {
+    if (policy.budget().isExhausted()) {
+      return;
+    }
     try {
       long nowNanos = System.nanoTime();
       if (!isInPass
           && nowNanos - dueNanos >= 0
           && (follower.tryReserveScrub() || nowNanos - dueNanos > MAX_RESERVATION_WAIT_NANOS)) {
-        dueNanos = nowNanos + period.toNanos();
+        dueNanos = nowNanos + policy.period().toNanos();
         isInPass = true;
       }
       isInPass = isInPass && !runSteps(listener).isPassComplete();
@@ -60,12 +85,18 @@ final class SourceScrubSchedule {
     long byteCount = 0;
     ScrubStep step;
     do {
-      step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      step = chargeStep(follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener));
       byteCount += step.readByteCount();
     } while (!step.isPassComplete()
         && step.readByteCount() > 0
+        && !policy.budget().isExhausted()
         && byteCount < MAX_CALL_BYTE_COUNT
         && System.nanoTime() - startNanos < MAX_CALL_NANOS);
+    return step;
+  }
+
+  private ScrubStep chargeStep(ScrubStep step) {
+    policy.budget().chargeBytes(step.readByteCount() * policy.agentCount());
     return step;
   }
 }

@@ -26,6 +26,9 @@ record AuditorConfigWriter(
     Scenario scenario, ClusterLayout layout, Placement placement, ClusterOptions options) {
   private static final YAMLMapper YAML = new YAMLMapper();
 
+  /** Scenarios load millions of records, and time the recovery of agents that lose their disks. */
+  private static final int BULK_READ_MIB_PER_SECOND = 100_000;
+
   synchronized void writeConfig() throws IOException {
     Map<String, Object> config = new LinkedHashMap<>();
     config.put("cluster", "testbed");
@@ -76,12 +79,11 @@ record AuditorConfigWriter(
   }
 
   private Map<String, Object> declareKafka() {
-    return Map.of(
-        "connector",
-        "kafka",
-        "options",
-        new TreeMap<>(
-            Map.of("bootstrap_servers", layout.getBootstrapServers(), "topic", SourceTopic.NAME)));
+    Map<String, Object> sourceOptions = new TreeMap<>();
+    sourceOptions.put("bootstrap_servers", layout.getBootstrapServers());
+    sourceOptions.put("topic", SourceTopic.NAME);
+    sourceOptions.put("bulk_read_mib_per_second", BULK_READ_MIB_PER_SECOND);
+    return Map.of("connector", "kafka", "options", sourceOptions);
   }
 
   Map<String, Object> declareViews() {

@@ -1,0 +1,43 @@
+package dev.catchup.connector.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  private final Backlog backlog = new Backlog();
+
+  @Test
+  void chargesNothingAtTheHeadOrAfterShortPause() {
+    backlog.resumeAt(0, 0);
+    backlog.acceptHead(30_000, SECOND);
+    assertThat(backlog.recordRead(0, 30_100)).isZero();
+
+    backlog.acceptHead(1_830_000, 61 * SECOND);
+
+    assertThat(backlog.isEmpty()).isTrue();
+    assertThat(backlog.recordRead(30_100, 1_830_000)).isZero();
+  }
+
+  @Test
+  void chargesAllButTheFreePeriodAfterLongPause() {
+    backlog.resumeAt(0, 0);
+    backlog.acceptHead(4_000, 4 * Backlog.FREE_PERIOD.toNanos());
+
+    assertThat(backlog.recordRead(0, 2_000)).isEqualTo(0.5);
+    assertThat(backlog.recordRead(2_000, 4_000)).isEqualTo(1);
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @Test
+  void addsTheWriteRateToTheBudgetOfRebuild() {
+    backlog.beginRebuild(0, 1_000, 0);
+    backlog.acceptHead(1_900, SECOND);
+
+    assertThat(backlog.recordRead(0, 1_000)).isEqualTo(0.1);
+    assertThat(backlog.getReadFraction()).isBetween(0.09, 0.11);
+  }
+}

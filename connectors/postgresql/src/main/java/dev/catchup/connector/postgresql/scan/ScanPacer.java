@@ -1,0 +1,21 @@
+package dev.catchup.connector.postgresql.scan;
+
+import java.io.IOException;
+import java.sql.SQLException;
+
+/** Sets the speed of a {@link SnapshotScanner}. The default methods do not limit it. */
+public interface ScanPacer {
+  ScanPacer UNLIMITED = new ScanPacer() {};
+
+  default int getFetchByteCount() {
+    return RowCursor.BULK_FETCH_BYTE_COUNT;
+  }
+
+  /** Charges bytes that were read. It may block, but only briefly: a transaction can be open. */
+  default void chargeBytes(long byteCount) {}
+
+  /** Returns how long the scan must wait before its next transaction. */
+  default long computeDelayNanos(double readFraction) throws SQLException, IOException {
+    return 0;
+  }
+}
