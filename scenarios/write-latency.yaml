@@ -1,7 +1,7 @@
-# For `catchup testbed latency`: a load that leaves three 8-core brokers headroom, and damage that
-# keeps the agents narrowing. Needs 11 machines, with the source agents on their own.
+# For `catchup testbed latency`: a load that leaves three brokers with 4 CPUs each headroom, and damage that
+# keeps the agents narrowing. Needs an idle machine with 24 CPUs.
 seed: 8
-duration: 1080s
+duration: 540s
 topology:
   shards: 256
   source_nodes: 3
@@ -13,4 +13,4 @@ workload:
   shard_skew: 0.9
   key_skew: 0.99
 faults:
-  - {at: 10s, kind: delete_record, view: replica-a, shard: random, pick: cold, repeat: {every: 1s, times: 1050}}
+  - {at: 10s, kind: delete_record, view: replica-a, shard: random, pick: cold, repeat: {every: 1s, times: 520}}

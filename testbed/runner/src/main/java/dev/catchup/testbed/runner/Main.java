@@ -4,7 +4,6 @@ import dev.catchup.testbed.common.scenario.ScenarioException;
 import dev.catchup.testbed.runner.demo.DemoCommand;
 import dev.catchup.testbed.runner.generate.GenerateCommand;
 import dev.catchup.testbed.runner.latency.LatencyCommand;
-import dev.catchup.testbed.runner.latency.PoolCommand;
 import dev.catchup.testbed.runner.run.RecheckCommand;
 import dev.catchup.testbed.runner.run.RunCommand;
 import dev.catchup.testbed.runner.support.TestbedException;
@@ -40,7 +39,6 @@ public final class Main {
       subcommands = {
         RunCommand.class,
         LatencyCommand.class,
-        PoolCommand.class,
         RecheckCommand.class,
         GenerateCommand.class
       })

@@ -11,6 +11,7 @@ import dev.catchup.testbed.runner.fault.FaultSchedule;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadGenerator;
 import dev.catchup.testbed.runner.process.LocalLauncher;
+import dev.catchup.testbed.runner.process.NodeLauncher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -32,13 +33,17 @@ public final class Testbed implements AutoCloseable {
   public Testbed(Scenario scenario, ClusterOptions options)
       throws IOException, InterruptedException {
     // Broker CPU time follows the request rate, not the record rate.
-    this(scenario, options, Duration.ofMillis(Machine.detectMachine().isSmall() ? 250 : 20));
+    this(
+        scenario,
+        options,
+        Duration.ofMillis(Machine.detectMachine().isSmall() ? 250 : 20),
+        new LocalLauncher());
   }
 
   /** Creates a testbed whose producers have {@code linger} as their {@code linger.ms}. */
-  public Testbed(Scenario scenario, ClusterOptions options, Duration linger)
+  public Testbed(Scenario scenario, ClusterOptions options, Duration linger, NodeLauncher launcher)
       throws IOException, InterruptedException {
-    cluster = new Cluster(scenario, options, new LocalLauncher());
+    cluster = new Cluster(scenario, options, launcher);
     schedule = new FaultSchedule(scenario);
     load =
         new LoadGenerator(

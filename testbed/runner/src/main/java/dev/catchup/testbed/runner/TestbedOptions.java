@@ -40,6 +40,6 @@ public final class TestbedOptions {
         (role, text) -> optionsByRole.put(role, List.of(text.strip().split("\\s+", -1))));
     Path projectDirectory = Path.of(System.getProperty("catchup.home", "")).toAbsolutePath();
     return new ClusterOptions(
-        projectDirectory, directory.getPath(), apiPort, optionsByRole, null, null, null);
+        projectDirectory, directory.getPath(), apiPort, optionsByRole, null, null, false, null);
   }
 }

@@ -82,7 +82,9 @@ record AuditorConfigWriter(
     Map<String, Object> sourceOptions = new TreeMap<>();
     sourceOptions.put("bootstrap_servers", layout.getBootstrapServers());
     sourceOptions.put("topic", SourceTopic.NAME);
-    sourceOptions.put("bulk_read_mib_per_second", BULK_READ_MIB_PER_SECOND);
+    if (!options.usesDefaultReadBudget()) {
+      sourceOptions.put("bulk_read_mib_per_second", BULK_READ_MIB_PER_SECOND);
+    }
     return Map.of("connector", "kafka", "options", sourceOptions);
   }
 

@@ -3,6 +3,7 @@ package dev.catchup.testbed.runner.cluster;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.runner.multihost.HostList;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param javaOptions additional JVM options by role, which override the testbed's own
  * @param hosts the machines that run the nodes, or null if all run on this one
  * @param agentsPerShard the auditor's {@code source.agents_per_shard}, or null for its default
+ * @param usesDefaultReadBudget whether the source agents' bulk reads are paced as by default
  * @param postgres the stores to audit, or null for the testbed's own
  */
 public record ClusterOptions(
@@ -24,19 +26,56 @@ public record ClusterOptions(
     Map<Role, List<String>> javaOptions,
     @Nullable HostList hosts,
     @Nullable Integer agentsPerShard,
+    boolean usesDefaultReadBudget,
     @Nullable PostgresServers postgres) {
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
-        projectDirectory, workDirectory, apiPort, javaOptions, newHosts, agentsPerShard, postgres);
+        projectDirectory,
+        workDirectory,
+        apiPort,
+        javaOptions,
+        newHosts,
+        agentsPerShard,
+        usesDefaultReadBudget,
+        postgres);
   }
 
-  public ClusterOptions withAgentsPerShard(int count) {
+  public ClusterOptions withLatencySettings(int newAgentsPerShard) {
     return new ClusterOptions(
-        projectDirectory, workDirectory, apiPort, javaOptions, hosts, count, postgres);
+        projectDirectory,
+        workDirectory,
+        apiPort,
+        javaOptions,
+        hosts,
+        newAgentsPerShard,
+        true,
+        postgres);
+  }
+
+  /** Gives {@code role} these JVM options, unless it has some. */
+  public ClusterOptions withDefaultJavaOptions(Role role, List<String> defaultOptions) {
+    Map<Role, List<String>> newOptions = new HashMap<>(javaOptions);
+    newOptions.putIfAbsent(role, defaultOptions);
+    return new ClusterOptions(
+        projectDirectory,
+        workDirectory,
+        apiPort,
+        newOptions,
+        hosts,
+        agentsPerShard,
+        usesDefaultReadBudget,
+        postgres);
   }
 
   public ClusterOptions withPostgres(@Nullable PostgresServers servers) {
     return new ClusterOptions(
-        projectDirectory, workDirectory, apiPort, javaOptions, hosts, agentsPerShard, servers);
+        projectDirectory,
+        workDirectory,
+        apiPort,
+        javaOptions,
+        hosts,
+        agentsPerShard,
+        usesDefaultReadBudget,
+        servers);
   }
 }

@@ -2,21 +2,21 @@ package dev.catchup.testbed.runner.latency;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.TestbedOptions;
 import dev.catchup.testbed.runner.WorkDirectory;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.PostgresServers;
-import dev.catchup.testbed.runner.multihost.HostList;
-import dev.catchup.testbed.runner.multihost.HostOptions;
-import dev.catchup.testbed.runner.multihost.MachineServer;
-import dev.catchup.testbed.runner.support.TestbedException;
+import dev.catchup.testbed.runner.network.PortAllocator;
+import dev.catchup.testbed.runner.process.LocalLauncher;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,14 +26,23 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "latency",
     description =
-        "Compares the source's write latency with auditing on and off, and prints the result as JSON.",
-    footer = LatencyReport.EXIT_CODE_HELP)
+        "Compares the source's write latency with auditing on and off, and prints the result as JSON. Needs root and an idle machine.",
+    footer =
+        "%nExits with 0 if auditing is shown to add under 5%% at p99, 1 if not, and 3 on an error.")
 public final class LatencyCommand implements Callable<Integer> {
-  /** With fewer blocks, the bootstrap's interval is far too narrow. */
-  private static final int MIN_BLOCK_COUNT = 10;
+  private enum SourceKind {
+    KAFKA,
+    POSTGRESQL
+  }
 
   @Parameters(paramLabel = "SCENARIO", description = "The scenario file; see docs/testbed.md.")
   private @Nullable Path scenarioFile;
+
+  @Option(
+      names = "--source",
+      paramLabel = "STORE",
+      description = "kafka (the default) or postgresql.")
+  private SourceKind sourceKind = SourceKind.KAFKA;
 
   @Option(
       names = "--agents-per-shard",
@@ -42,86 +51,81 @@ public final class LatencyCommand implements Callable<Integer> {
       description = "The source agents that read each shard. Default: ${DEFAULT-VALUE}.")
   private int agentsPerShard;
 
-  @Option(
-      names = "--histograms",
-      paramLabel = "FILE",
-      description = "Receives the latencies of each window, for `testbed pool-latency`.")
-  private @Nullable Path histogramFile;
-
   @Mixin private final TestbedOptions options = new TestbedOptions();
-
-  @ArgGroup(exclusive = false)
-  private @Nullable HostOptions hostOptions;
-
-  @ArgGroup(exclusive = false)
-  private @Nullable PostgresOptions postgresOptions;
-
-  private static final class PostgresOptions {
-    @Option(
-        names = "--primary",
-        required = true,
-        paramLabel = "URL",
-        description = "Measures this PostgreSQL server, given as a pgJDBC URL, instead of Kafka.")
-    private @Nullable String primaryUrl;
-
-    @Option(
-        names = "--subscriber",
-        required = true,
-        paramLabel = "URL",
-        description = "The PostgreSQL server that receives a copy of the primary's table.")
-    private @Nullable String subscriberUrl;
-
-    PostgresServers getServers() {
-      return new PostgresServers(requireNonNull(primaryUrl), requireNonNull(subscriberUrl));
-    }
-  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.parseFile(requireNonNull(scenarioFile));
-    PostgresServers postgres = postgresOptions == null ? null : postgresOptions.getServers();
-    if (postgres != null) {
+    LatencyExperiment.checkDuration(scenario.duration());
+    boolean isKafka = sourceKind == SourceKind.KAFKA;
+    if (!isKafka) {
       PostgresTarget.checkScenario(scenario);
     }
-    WindowPlan plan =
-        new WindowPlan(
-            postgres == null ? KafkaTarget.TIMING : PostgresTarget.TIMING,
-            scenario.duration(),
-            scenario.seed());
-    int blockCount = plan.getHistograms().selectArm(WindowPlan.Arm.ON).size();
-    if (blockCount < MIN_BLOCK_COUNT) {
-      throw new TestbedException(
-          "%s: duration allows %d windows per arm; expected at least %d"
-              .formatted(scenarioFile, blockCount, MIN_BLOCK_COUNT));
-    }
-    HostList hosts = hostOptions == null ? null : hostOptions.readHostList(scenario);
-    boolean isCoordinator = hosts == null || hosts.isCoordinator();
-    try (WorkDirectory workDirectory = options.createWorkDirectory(!isCoordinator)) {
+    CpuPlan cpus =
+        CpuPlan.divideCpus(
+            Runtime.getRuntime().availableProcessors(),
+            isKafka ? scenario.topology().sourceNodeCount() : 1);
+    try (WorkDirectory workDirectory = options.createWorkDirectory(false);
+        Interference interference =
+            new Interference(isKafka ? KafkaTarget.INTERFERENCE : PostgresTarget.INTERFERENCE)) {
+      cpus.pinLoadGenerator();
+      interference.startThreads(cpus.sourceCpus());
       ClusterOptions clusterOptions =
-          options
-              .createClusterOptions(workDirectory, null)
-              .withHosts(hosts)
-              .withAgentsPerShard(agentsPerShard)
-              .withPostgres(postgres);
-      if (!isCoordinator) {
-        MachineServer.serveRun(scenario, clusterOptions);
-        return 0;
-      }
-      try (LatencyTarget target =
-          postgres == null
-              ? new KafkaTarget(scenario, clusterOptions)
-              : new PostgresTarget(scenario, clusterOptions, postgres)) {
-        LatencyReport.Run run = new LatencyExperiment(target, plan).runExperiment();
-        LatencyReport report = new LatencyReport(plan.getHistograms(), run);
+          options.createClusterOptions(workDirectory, null).withLatencySettings(agentsPerShard);
+      try {
+        LatencyReport report =
+            isKafka
+                ? measureKafka(scenario, clusterOptions, cpus, interference)
+                : measurePostgres(scenario, clusterOptions, cpus, interference);
         System.out.println(report.formatJson());
-        if (histogramFile != null) {
-          plan.getHistograms().writeFile(histogramFile);
-        }
-        return report.chooseExitCode();
+        return report.outcome() == LatencyReport.Outcome.WITHIN_LIMIT ? 0 : 1;
       } catch (IOException | RuntimeException e) {
         workDirectory.keepAfterFailure();
         throw e;
       }
+    }
+  }
+
+  private static LatencyReport measureKafka(
+      Scenario scenario, ClusterOptions options, CpuPlan cpus, Interference interference)
+      throws IOException, InterruptedException {
+    return measureTarget(
+        new KafkaTarget(scenario, options, new LocalLauncher(cpus::createCommandPrefix)),
+        interference);
+  }
+
+  private static LatencyReport measurePostgres(
+      Scenario scenario, ClusterOptions options, CpuPlan cpus, Interference interference)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(
+        options.workDirectory(), PosixFilePermissions.fromString("rwx--x--x"));
+    try (PortAllocator ports = new PortAllocator();
+        LocalPostgres primary = createServer(options, Role.SOURCE, ports, cpus);
+        LocalPostgres subscriber = createServer(options, Role.COPY_HOST, ports, cpus)) {
+      primary.startServer();
+      subscriber.startServer();
+      PostgresServers servers = new PostgresServers(primary.getUrl(), subscriber.getUrl());
+      LocalLauncher launcher = new LocalLauncher(cpus::createCommandPrefix);
+      return measureTarget(
+          new PostgresTarget(scenario, options.withPostgres(servers), servers, launcher),
+          interference);
+    }
+  }
+
+  private static LocalPostgres createServer(
+      ClusterOptions options, Role role, PortAllocator ports, CpuPlan cpus) throws IOException {
+    return new LocalPostgres(
+        options.projectDirectory(),
+        options.workDirectory().resolve(role == Role.SOURCE ? "primary" : "subscriber"),
+        ports.allocatePort(),
+        cpus.createCommandPrefix(role));
+  }
+
+  private static LatencyReport measureTarget(LatencyTarget target, Interference interference)
+      throws IOException, InterruptedException {
+    try (target) {
+      target.startNodes();
+      return new LatencyExperiment(target, interference).runExperiment();
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.catchup.testbed.runner.load.LoadResult;
 import dev.catchup.testbed.runner.support.Concurrency;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /** A source whose write latency is measured, with its copies, its load and its auditor. */
 interface LatencyTarget extends Closeable {
@@ -19,13 +20,19 @@ interface LatencyTarget extends Closeable {
   /** Starts the load, and the damage that keeps the agents narrowing. */
   void startWorkload(LatencyListener listener);
 
-  /** Stops the work of {@code agent}, or lets it work again. */
-  void setAgentActive(ManagedNode agent, boolean isActive) throws IOException, InterruptedException;
+  /** Stops all agents with SIGSTOP, and returns when they cost the source nothing. */
+  default void pauseAgents() throws IOException, InterruptedException {
+    Concurrency.runForEach(listAgents(), ManagedNode::pauseNode);
+  }
 
-  default void setAuditing(boolean isActive) throws IOException, InterruptedException {
-    Concurrency.runForEach(
-        getCluster().getLayout().listNodes(Role.SOURCE_AGENT, Role.COPY_AGENT),
-        agent -> setAgentActive(getCluster().getNode(agent), isActive));
+  default void resumeAgents() throws IOException, InterruptedException {
+    Concurrency.runForEach(listAgents(), ManagedNode::resumeNode);
+  }
+
+  private List<ManagedNode> listAgents() {
+    return getCluster().getLayout().listNodes(Role.SOURCE_AGENT, Role.COPY_AGENT).stream()
+        .map(getCluster()::getNode)
+        .toList();
   }
 
   void requireNoFailure() throws IOException, InterruptedException;

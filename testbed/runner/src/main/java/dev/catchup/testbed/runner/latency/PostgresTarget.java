@@ -5,12 +5,11 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.ClusterStartup;
-import dev.catchup.testbed.runner.cluster.ManagedNode;
 import dev.catchup.testbed.runner.cluster.PostgresServers;
 import dev.catchup.testbed.runner.load.LoadGenerator.LatencyListener;
 import dev.catchup.testbed.runner.load.LoadResult;
 import dev.catchup.testbed.runner.load.PostgresLoad;
-import dev.catchup.testbed.runner.process.LocalLauncher;
+import dev.catchup.testbed.runner.process.NodeLauncher;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -21,16 +20,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A PostgreSQL primary with a subscriber. Agents are killed, not paused: a paused agent's WAL
- * sender would keep decoding until its socket is full, its scrub could hold a snapshot, and both
- * would count against the windows with auditing off.
- */
+/** A PostgreSQL primary with a subscriber, both on this machine. */
 final class PostgresTarget implements LatencyTarget {
-  /** A started agent first reads a snapshot. A measured period is one {@code scrub_period}. */
-  static final WindowPlan.Timing TIMING =
-      new WindowPlan.Timing(Duration.ofSeconds(30), Duration.ofSeconds(2), Duration.ofSeconds(40));
+  static final Interference.DutyCycle INTERFERENCE =
+      new Interference.DutyCycle(Duration.ofNanos(300_000), Duration.ofMillis(10));
 
+  /** Lets the server notice the connections of a killed agent, or finish a statement. */
+  private static final Duration SERVER_DELAY = Duration.ofMillis(150);
+
+  private final WalSenders walSenders;
   private final Cluster cluster;
   private final ReplicatedTable table;
   private final PostgresLoad load;
@@ -39,9 +37,11 @@ final class PostgresTarget implements LatencyTarget {
   private @Nullable Future<?> damageTask;
   private int damagedRowCount;
 
-  PostgresTarget(Scenario scenario, ClusterOptions options, PostgresServers servers)
+  PostgresTarget(
+      Scenario scenario, ClusterOptions options, PostgresServers servers, NodeLauncher launcher)
       throws IOException, InterruptedException {
-    cluster = new Cluster(scenario, options, new LocalLauncher());
+    cluster = new Cluster(scenario, options, launcher);
+    walSenders = new WalSenders(servers.primaryUrl());
     table = new ReplicatedTable(servers);
     load = new PostgresLoad(scenario, servers.primaryUrl());
   }
@@ -52,7 +52,7 @@ final class PostgresTarget implements LatencyTarget {
         || scenario.topology().copyHostCount() != 1
         || !scenario.faults().isEmpty()) {
       throw new TestbedException(
-          "--primary needs a scenario with shards: 1, copy_hosts: 1 and no faults");
+          "--source postgresql needs a scenario with shards: 1, copy_hosts: 1 and no faults");
     }
   }
 
@@ -85,13 +85,21 @@ final class PostgresTarget implements LatencyTarget {
   }
 
   @Override
-  public void setAgentActive(ManagedNode agent, boolean isActive)
-      throws IOException, InterruptedException {
-    if (isActive) {
-      agent.startNode();
-    } else {
-      agent.killNode();
+  public void pauseAgents() throws IOException, InterruptedException {
+    LatencyTarget.super.pauseAgents();
+    Thread.sleep(SERVER_DELAY);
+    while (walSenders.hasAgentTransaction()) {
+      LatencyTarget.super.resumeAgents();
+      Thread.sleep(SERVER_DELAY);
+      LatencyTarget.super.pauseAgents();
     }
+    walSenders.stopSenders();
+  }
+
+  @Override
+  public void resumeAgents() throws IOException, InterruptedException {
+    walSenders.resumeSenders();
+    LatencyTarget.super.resumeAgents();
   }
 
   @Override
@@ -115,6 +123,9 @@ final class PostgresTarget implements LatencyTarget {
         cluster;
         load) {
       damageThread.shutdownNow();
+      walSenders.resumeSenders();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Starts nodes on this machine, with the runner's own JDK. */
@@ -23,6 +25,16 @@ public final class LocalLauncher implements NodeLauncher {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("launcher").daemon().factory());
 
   private final List<Process> processes = new ArrayList<>();
+  private final Function<Role, List<String>> commandPrefixes;
+
+  public LocalLauncher() {
+    this(_ -> List.of());
+  }
+
+  /** Starts each node through the command that {@code commandPrefixes} gives for its role. */
+  public LocalLauncher(Function<Role, List<String>> commandPrefixes) {
+    this.commandPrefixes = commandPrefixes;
+  }
 
   @Override
   public LocalProcess launchProcess(LaunchSpec spec) throws InterruptedException {
@@ -43,7 +55,7 @@ public final class LocalLauncher implements NodeLauncher {
    * in the runner's session: with one session each, Linux's autogroup scheduling ignores niceness
    * and gives a broker no more CPU time than any other node.
    */
-  private static List<String> createCommand(LaunchSpec spec) {
+  private List<String> createCommand(LaunchSpec spec) {
     Stream<String> prefix =
         Stream.of(
             "setpriv",
@@ -53,7 +65,12 @@ public final class LocalLauncher implements NodeLauncher {
             "-n",
             Integer.toString(spec.niceness()),
             JAVA);
-    return Stream.concat(prefix, spec.javaArguments().stream()).toList();
+    return Stream.of(
+            commandPrefixes.apply(spec.node().role()).stream(),
+            prefix,
+            spec.javaArguments().stream())
+        .flatMap(Function.identity())
+        .toList();
   }
 
   private Process startProcess(ProcessBuilder builder) throws IOException {

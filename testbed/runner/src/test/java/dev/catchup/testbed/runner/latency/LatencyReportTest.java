@@ -3,82 +3,81 @@ package dev.catchup.testbed.runner.latency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.catchup.testbed.runner.latency.ArmComparison.Outcome;
-import dev.catchup.testbed.runner.latency.WindowPlan.Arm;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import dev.catchup.testbed.common.events.Node.Role;
+import dev.catchup.testbed.runner.latency.LatencyReport.Outcome;
+import dev.catchup.testbed.runner.load.LoadResult;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 class LatencyReportTest {
-  private final WindowPlan plan = new WindowPlan(KafkaTarget.TIMING, Duration.ofMinutes(6), 1);
+  private static final LatencyReport.Activity ACTIVITY =
+      new LatencyReport.Activity(1, 1, 1, new LoadResult(1, 1, new LoadResult.Latency(1, 1, 1)));
 
   @ParameterizedTest
-  @CsvSource({"1.01, 0.01, WITHIN_LIMIT", "1.20, 0.01, OVER_LIMIT", "1.01, 2.0, UNDECIDED"})
-  void decidesOnlyIfTheIntervalExcludesTheLimit(
-      double slowdown, double windowNoise, Outcome expectedOutcome) {
-    fillWindows(plan, slowdown, windowNoise);
-
-    ArmComparison comparison = ArmComparison.compareArms(plan.getHistograms());
-
-    assertThat(comparison.outcome()).as("%s", comparison.onToOff()).isEqualTo(expectedOutcome);
-  }
-
-  @Test
-  void poolsTheBlocksOfSeveralRuns(@TempDir Path directory) throws IOException {
-    WindowPlan slowerPlan = new WindowPlan(KafkaTarget.TIMING, Duration.ofMinutes(6), 2);
-    fillWindows(plan, 1, 0);
-    fillWindows(slowerPlan, 2, 0);
-    List<Path> files = List.of(directory.resolve("a.hlog"), directory.resolve("b.hlog"));
-    plan.getHistograms().writeFile(files.get(0));
-    slowerPlan.getHistograms().writeFile(files.get(1));
-
-    JsonNode report =
-        JsonMapper.shared()
-            .readTree(new LatencyReport(ArmHistograms.readFiles(files), null).formatJson());
-
-    assertThat(report.at("/on/write_count").asInt()).isEqualTo(40_000);
-    assertThat(report.at("/on/p99_millis").asDouble()).isEqualTo(1.96);
-    assertThat(report.at("/control_to_off/estimate").asDouble()).isEqualTo(1);
-    assertThat(report.path("outcome").asString()).isEqualTo("OVER_LIMIT");
-  }
-
-  @Test
-  void refusesFileWithIncompleteBlock(@TempDir Path directory) throws IOException {
-    Path file = directory.resolve("truncated.hlog");
-    new ArmHistograms(plan.getHistograms().histograms().subList(0, 4)).writeFile(file);
-
-    assertThatThrownBy(() -> ArmHistograms.readFiles(List.of(file)))
-        .hasMessageContainingAll("truncated.hlog", "expected equal counts");
-  }
-
-  @Test
-  void measuresNeitherWarmUpNorSettlingPeriods() {
-    for (double scheduledSeconds : new double[] {29, 31, 33, 36, 39, 40, 400}) {
-      plan.recordLatency(scheduledSeconds, 1);
-    }
-
-    assertThat(plan.listWindows())
-        .extracting(window -> window.latencyMicros().getTotalCount())
-        .startsWith(1L, 2L, 0L)
-        .hasSize(60);
-  }
-
-  private static void fillWindows(WindowPlan plan, double slowdown, double windowNoise) {
+  @CsvSource({
+    "1.01, 1.01, 1.0, 1.1, 0.01, WITHIN_LIMIT",
+    "1.20, 1.01, 1.0, 1.1, 0.01, OVER_LIMIT",
+    "1.01, 1.20, 1.0, 1.1, 0.01, OVER_LIMIT",
+    "1.01, 1.01, 1.0, 1.1, 1.00, UNDECIDED",
+    "1.01, 1.01, 1.1, 1.1, 0.01, UNDECIDED",
+    "1.01, 1.01, 1.0, 0.99, 0.01, UNDECIDED"
+  })
+  void passesOnlyIfIntervalsAndControlsAllow(
+      double steady,
+      double start,
+      double control,
+      double positiveControl,
+      double noise,
+      Outcome expectedOutcome) {
     Random random = new Random(1);
-    for (WindowPlan.Window window : plan.listWindows()) {
-      double factor =
-          (window.arm() == Arm.ON ? slowdown : 1) * Math.exp(windowNoise * random.nextDouble());
-      for (int micros = 1; micros <= 1_000; micros++) {
-        window.latencyMicros().recordValue(Math.round(micros * factor));
-      }
+    List<Map<Arm, Double>> blocks = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      double off = Math.exp(noise * (random.nextDouble() - 0.5));
+      blocks.add(
+          Map.of(
+              Arm.OFF,
+              off,
+              Arm.CONTROL,
+              control,
+              Arm.POSITIVE_CONTROL,
+              positiveControl,
+              Arm.STEADY,
+              steady));
+      blocks.add(Map.of(Arm.OFF, off, Arm.CONTROL, control, Arm.START, start));
     }
+
+    LatencyReport report = LatencyReport.createReport(blocks, ACTIVITY);
+
+    assertThat(report.outcome()).as(report.formatJson()).isEqualTo(expectedOutcome);
+    assertThat(report.control().blockCount()).isEqualTo(40);
+    assertThat(report.start().blockCount()).isEqualTo(20);
+  }
+
+  @Test
+  void recordsOnlyWritesScheduledInWindow() {
+    WindowRecorder recorder = new WindowRecorder();
+    Histogram first = recorder.openWindow(10);
+    Histogram second = recorder.openWindow(13);
+
+    for (double scheduledSeconds : new double[] {9.9, 10, 11.9, 12.5, 13.1, 15}) {
+      recorder.recordLatency(scheduledSeconds, 1);
+    }
+
+    assertThat(List.of(first.getTotalCount(), second.getTotalCount())).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void dividesCpusOrRefusesSmallMachine() {
+    CpuPlan plan = CpuPlan.divideCpus(16, 1);
+
+    assertThat(plan.createCommandPrefix(Role.SOURCE)).endsWith("4,5,6,7");
+    assertThat(plan.createCommandPrefix(Role.SOURCE_AGENT)).endsWith("8,9,10,11,12,13,14,15");
+    assertThatThrownBy(() -> CpuPlan.divideCpus(16, 3)).hasMessageContaining("needs 24 CPUs");
   }
 }

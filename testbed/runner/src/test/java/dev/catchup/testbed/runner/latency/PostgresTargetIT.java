@@ -9,6 +9,7 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.PostgresServers;
+import dev.catchup.testbed.runner.process.LocalLauncher;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,13 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class PostgresTargetIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final String SLOT_COUNT_QUERY = "SELECT count(*) FROM pg_replication_slots";
+  private static final String SENT_POSITION_QUERY =
+      "SELECT max(sent_lsn) - '0/0' FROM pg_stat_replication WHERE application_name = 'catchup'";
   private static final String TABLE_COUNT_QUERY = "SELECT count(*) FROM pg_stat_user_tables";
 
   @TempDir private Path directory;
 
   @Test
-  void leavesNoAgentSlotWhileAuditingIsOff() throws Exception {
+  void stopsAgentsAndTheirWalSenders() throws Exception {
     try (TestServer primary = TestServer.startPrimary();
         TestServer subscriber = TestServer.startPrimary()) {
       try (LatencyTarget target = createTarget(primary, subscriber)) {
@@ -36,11 +38,14 @@ class PostgresTargetIT {
         target.startNodes();
         target.startWorkload((_, _) -> writeCount.increment());
 
-        target.setAuditing(false);
-        await().atMost(TIMEOUT).until(() -> primary.queryLong(SLOT_COUNT_QUERY) == 1);
-        target.setAuditing(true);
+        target.pauseAgents();
+        long sentPosition = primary.queryLong(SENT_POSITION_QUERY);
+        long pausedWriteCount = writeCount.sum();
+        await().atMost(TIMEOUT).until(() -> writeCount.sum() > pausedWriteCount + 50);
+        assertThat(primary.queryLong(SENT_POSITION_QUERY)).isEqualTo(sentPosition);
+        target.resumeAgents();
 
-        await().atMost(TIMEOUT).until(() -> primary.queryLong(SLOT_COUNT_QUERY) == 3);
+        await().atMost(TIMEOUT).until(() -> primary.queryLong(SENT_POSITION_QUERY) > sentPosition);
         await()
             .atMost(TIMEOUT)
             .until(
@@ -81,7 +86,8 @@ class PostgresTargetIT {
     Path projectDirectory = Path.of(System.getProperty("catchup.home"));
     return new PostgresTarget(
         scenario,
-        new ClusterOptions(projectDirectory, directory, null, Map.of(), null, 2, servers),
-        servers);
+        new ClusterOptions(projectDirectory, directory, null, Map.of(), null, 2, true, servers),
+        servers,
+        new LocalLauncher());
   }
 }

@@ -1,0 +1,76 @@
+package dev.catchup.testbed.runner.latency;
+
+import dev.catchup.testbed.runner.support.Commands;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A PostgreSQL server on loopback, from the programs that scripts/install-servers.sh installs. */
+record LocalPostgres(Path projectDirectory, Path directory, int port, List<String> commandPrefix)
+    implements Closeable {
+  /** The files are in memory, so {@code commit_delay} stands for the time of a flush. */
+  private static final String SETTINGS =
+      """
+      port = %d
+      listen_addresses = '127.0.0.1'
+      unix_socket_directories = ''
+      wal_level = logical
+      shared_buffers = 512MB
+      max_wal_size = 64GB
+      checkpoint_timeout = 1h
+      autovacuum = off
+      commit_delay = 500
+      commit_siblings = 0
+      """;
+
+  void startServer() throws IOException, InterruptedException {
+    Commands.runCommand(projectDirectory + "/scripts/install-servers.sh", "postgresql");
+    // Under root, the server runs as another user.
+    Files.setPosixFilePermissions(
+        Files.createDirectories(directory), PosixFilePermissions.fromString("rwxrwxrwx"));
+    runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
+    Files.writeString(
+        directory.resolve("data/postgresql.conf"),
+        SETTINGS.formatted(port),
+        StandardOpenOption.APPEND);
+    runProgram("pg_ctl", "start", "-l", directory.resolve("log").toString());
+  }
+
+  String getUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
+  }
+
+  @Override
+  public void close() throws IOException {
+    // The server must also stop after Ctrl-C.
+    boolean isInterrupted = Thread.interrupted();
+    try {
+      if (Files.exists(directory.resolve("data/postmaster.pid"))) {
+        runProgram("pg_ctl", "stop", "-m", "immediate");
+      }
+    } catch (InterruptedException e) {
+      isInterrupted = true;
+      throw new InterruptedIOException("interrupted while stopping the server in " + directory);
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void runProgram(String program, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(commandPrefix);
+    command.add(projectDirectory + "/scripts/run-unprivileged.sh");
+    command.add(projectDirectory + "/.cache/servers/postgresql/bin/" + program);
+    command.addAll(List.of("-D", directory.resolve("data").toString()));
+    command.addAll(List.of(arguments));
+    Commands.runCommand(command.toArray(String[]::new));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.catchup.testbed.runner.latency;
+
+import dev.catchup.testbed.runner.support.Commands;
+import dev.catchup.testbed.runner.support.TestbedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Stops the agents' WAL senders on a primary of this machine, which each commit would wake. */
+final class WalSenders {
+  /** The numbers of epoll_wait and epoll_pwait on x86-64, and of epoll_pwait on AArch64. */
+  private static final Set<String> WAIT_SYSCALLS =
+      System.getProperty("os.arch").equals("aarch64") ? Set.of("22") : Set.of("232", "281");
+
+  private static final String SESSIONS =
+      "SELECT pid FROM pg_stat_activity WHERE application_name = 'catchup' AND ";
+
+  private final String primaryUrl;
+  private final List<String> stoppedPids = new ArrayList<>();
+
+  WalSenders(String primaryUrl) {
+    this.primaryUrl = primaryUrl;
+  }
+
+  /** A stopped agent's transaction would keep the server from pruning. */
+  boolean hasAgentTransaction() {
+    return !listPids("backend_type = 'client backend' AND xact_start IS NOT NULL").isEmpty();
+  }
+
+  /** Stops each sender while it waits for an event, because it holds no lock then. */
+  void stopSenders() throws IOException, InterruptedException {
+    for (String pid : listPids("backend_type = 'walsender'")) {
+      stoppedPids.add(pid);
+      sendSignal("STOP", pid);
+      while (!isWaiting(pid)) {
+        sendSignal("CONT", pid);
+        sendSignal("STOP", pid);
+      }
+    }
+  }
+
+  void resumeSenders() throws IOException, InterruptedException {
+    while (!stoppedPids.isEmpty()) {
+      sendSignal("CONT", stoppedPids.removeLast());
+    }
+  }
+
+  private static boolean isWaiting(String pid) throws IOException {
+    String call = Files.readString(Path.of("/proc", pid, "syscall"));
+    return WAIT_SYSCALLS.contains(call.split(" ", 2)[0]);
+  }
+
+  private static void sendSignal(String name, String pid) throws IOException, InterruptedException {
+    Commands.runCommand("sh", "-c", "kill -s " + name + " " + pid);
+  }
+
+  private List<String> listPids(String condition) {
+    try (Connection connection = DriverManager.getConnection(primaryUrl);
+        ResultSet result = connection.createStatement().executeQuery(SESSIONS + condition)) {
+      List<String> pids = new ArrayList<>();
+      while (result.next()) {
+        pids.add(result.getString(1));
+      }
+      return pids;
+    } catch (SQLException e) {
+      throw new TestbedException("Cannot list the sessions of the primary: " + e.getMessage(), e);
+    }
+  }
+}
