@@ -50,8 +50,7 @@ class PacedReadTest extends PipelineTestBase {
 
   @Test
   void exceedsTheBudgetBeforeTheSlotRetainsTooMuch() throws Exception {
-    // At the budget, this scan would outlast the sink's timeout.
-    insertRows(primary, 150);
+    insertRows(primary, 60);
     TestCluster.awaitMinute().until(() -> countSlots() == 0);
     try (SourceReader reader = openReader(16)) {
       FutureTask<Void> writer =
@@ -64,8 +63,9 @@ class PacedReadTest extends PipelineTestBase {
               });
       Thread.ofPlatform().start(writer);
 
-      assertThat(sink.readToHead(reader, 0).entries).hasSize(9 + 150 * ROWS_PER_MIB);
-      assertThat(sink.progressDetails).hasSizeLessThan(100);
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(9 + 60 * ROWS_PER_MIB);
+      // At the budget, the scan would state its progress about 60 times.
+      assertThat(sink.progressDetails).hasSizeLessThan(45);
       writer.get();
     }
   }
@@ -89,12 +89,27 @@ class PacedReadTest extends PipelineTestBase {
             "scrub_period: 1h, bulk_read_mib_per_second: 1",
             List.of("a", "b"),
             new TestCluster.View(VIEW, copy, "subscription", "watermark: contiguous"));
-    cluster.waitForUnknown(VIEW, ReadBudget.OPTION_NAME);
     waitForStreamingAgents(2);
     cluster.waitForStatus(VIEW, "CAUGHT_UP");
 
     logger.detachAppender(appender);
     assertThat(appender.list).anyMatch(event -> event.getMessage().startsWith("Fetched shard"));
+  }
+
+  @Test
+  void namesTheOptionInTheVerdict() throws Exception {
+    insertRows(primary, 60);
+    cluster =
+        new TestCluster(
+            directory,
+            primary.getUrl(),
+            "bulk_read_mib_per_second: 1",
+            List.of("a"),
+            new TestCluster.View(VIEW, copy, "inferred", "watermark: inferred"));
+
+    cluster.waitForUnknown(VIEW, "% of table t; the source's option " + ReadBudget.OPTION_NAME);
+
+    assertThat(cluster.fetchVerdict(VIEW).path("reason").asString()).isEqualTo("rebuilding");
   }
 
   @Test

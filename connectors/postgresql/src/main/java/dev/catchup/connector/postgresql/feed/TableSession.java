@@ -63,7 +63,9 @@ public final class TableSession implements AutoCloseable {
 
   /** Returns the lower of the two limits on the WAL that the slot retains. */
   public long getMaxWalMib() {
-    return Math.min(table.maxRetainedWalMib(), settings.maxSlotWalMib());
+    return settings.boundsSlots()
+        ? Math.min(table.maxRetainedWalMib(), settings.maxSlotWalMib())
+        : table.maxRetainedWalMib();
   }
 
   public ReplicationSlot getSlot() {

@@ -6,6 +6,6 @@ import java.time.Duration;
 /**
  * How often and how fast a source's table is read again.
  *
- * @param agentCount the source agents, each of which scrubs with an equal part of {@code budget}
+ * @param agentCount the source agents, which verify a rewritten table at the same time
  */
 record ScrubPolicy(Duration period, ReadBudget budget, int agentCount) {}

@@ -8,7 +8,10 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Paces the scrub of a source's table between the reads of its feed. */
+/**
+ * Paces the scrub of a source's table between the reads of its feed. Agents take turns, so a pass
+ * has the whole budget.
+ */
 final class SourceScrubSchedule {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceScrubSchedule.class);
 
@@ -23,8 +26,8 @@ final class SourceScrubSchedule {
   /** Over a slow link, the many fetches must not delay the next read of the feed. */
   private static final long MAX_CALL_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Another agent whose passes follow each other without a pause delays this one no longer. */
-  private static final long MAX_RESERVATION_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
+  /** The time after a pass in which another agent can reserve the table for its own. */
+  private static final long HANDOVER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final TableFollower follower;
   private final ScrubPolicy policy;
@@ -52,10 +55,10 @@ final class SourceScrubSchedule {
                 policy.budget().describeProgress(subject, follower.getScrubFraction()));
         return false;
       }
-      hasRead =
-          chargeStep(follower.runVerificationStep(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener))
-                  .readByteCount()
-              > 0;
+      long byteCount =
+          follower.runVerificationStep(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener).readByteCount();
+      policy.budget().chargeBytes(byteCount * policy.agentCount());
+      hasRead = byteCount > 0;
     }
     return !follower.needsVerification();
   }
@@ -66,13 +69,16 @@ final class SourceScrubSchedule {
     }
     try {
       long nowNanos = System.nanoTime();
-      if (!isInPass
-          && nowNanos - dueNanos >= 0
-          && (follower.tryReserveScrub() || nowNanos - dueNanos > MAX_RESERVATION_WAIT_NANOS)) {
+      if (!isInPass && nowNanos - dueNanos >= 0 && follower.tryReserveScrub()) {
         dueNanos = nowNanos + policy.period().toNanos();
         isInPass = true;
       }
-      isInPass = isInPass && !runSteps(listener).isPassComplete();
+      if (isInPass && runSteps(listener).isPassComplete()) {
+        isInPass = false;
+        nowNanos = System.nanoTime();
+        long handoverNanos = Math.min(HANDOVER_NANOS, policy.period().toNanos());
+        dueNanos = nowNanos + Math.max(dueNanos - nowNanos, handoverNanos);
+      }
     } catch (IOException e) {
       LOGGER.warn(
           "A step of the scrub of {} failed: {}", follower.getSchema().name(), e.getMessage());
@@ -85,18 +91,14 @@ final class SourceScrubSchedule {
     long byteCount = 0;
     ScrubStep step;
     do {
-      step = chargeStep(follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener));
+      step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      policy.budget().chargeBytes(step.readByteCount());
       byteCount += step.readByteCount();
     } while (!step.isPassComplete()
         && step.readByteCount() > 0
         && !policy.budget().isExhausted()
         && byteCount < MAX_CALL_BYTE_COUNT
         && System.nanoTime() - startNanos < MAX_CALL_NANOS);
-    return step;
-  }
-
-  private ScrubStep chargeStep(ScrubStep step) {
-    policy.budget().chargeBytes(step.readByteCount() * policy.agentCount());
     return step;
   }
 }
