@@ -32,14 +32,15 @@ class DefaultSettingsTest extends RealStoreTestBase {
   @Test
   void reportsWriteWithoutWalAsLagUntilItsFlush() throws Exception {
     RocksDB.loadLibrary();
-    String copy = "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}";
+    String copy =
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}"
+            .formatted(storeDirectory);
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB database = RocksDB.open(options, storeDirectory.toString());
         WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
         FlushOptions flushOptions = new FlushOptions();
         Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
-        AgentGroup agents =
-            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
       String document = "{\"title\": \"a\"}";
       pipeline.commitDocument(SHARD, "key", document);
       database.put(writeOptions, "d/0/key".getBytes(UTF_8), document.getBytes(UTF_8));
@@ -64,12 +65,12 @@ class DefaultSettingsTest extends RealStoreTestBase {
 
   @Test
   void verifiesLuceneIndexThatOmitsNulls() throws Exception {
-    String copy = "connector: lucene, options: {path: '%s', shard_field: shard}";
+    String copy =
+        "connector: lucene, options: {path: '%s', shard_field: shard}".formatted(storeDirectory);
     try (IndexWriter writer =
             new IndexWriter(FSDirectory.open(storeDirectory), new IndexWriterConfig());
         Pipeline pipeline = createPipeline(StoreKind.LUCENE);
-        AgentGroup agents =
-            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
       pipeline.commitDocument(SHARD, "a", "{\"title\": \"a\"}");
       pipeline.commitDocument(SHARD, "b", "{\"title\": null}");
       NumericDocValuesField shard = new NumericDocValuesField("shard", SHARD);
