@@ -4,6 +4,7 @@ import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -66,7 +67,7 @@ final class LivenessProbe implements AutoCloseable {
       socket.getInputStream().read();
       failure = null;
     } catch (IOException e) {
-      recordFailure("failed with " + e);
+      recordFailure(describeError(e));
     }
   }
 
@@ -80,12 +81,16 @@ final class LivenessProbe implements AutoCloseable {
         recordFailure("returned status " + statusCode);
       }
     } catch (ExecutionException e) {
-      recordFailure("failed with " + e.getCause());
+      recordFailure(describeError(e.getCause()));
     } catch (TimeoutException e) {
       recordFailure("did not answer within " + TIMEOUT.toSeconds() + " s");
     } finally {
       response.cancel(true);
     }
+  }
+
+  private static String describeError(@Nullable Throwable error) {
+    return error instanceof ConnectException ? "refused the connection" : "failed with " + error;
   }
 
   private void recordFailure(String outcome) {

@@ -14,6 +14,7 @@ import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.SchemaCodec;
+import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.spi.SourceSchema;
@@ -122,7 +123,8 @@ final class RoundBatch {
         // A small answer can reveal a flood, as for an emptied copy.
         pendingMessages.keySet().forEach(AuditedShard::expectFlood);
       }
-      failPendingRounds(Reason.SOURCE_AGENT_UNREACHABLE, "the call failed with " + e.getMessage());
+      failPendingRounds(
+          Reason.SOURCE_AGENT_UNREACHABLE, "the call failed with " + Transport.describeError(e));
     } catch (RuntimeException e) {
       LOGGER.error("The rounds of view {} failed", header.getView(), e);
       failPendingRounds(Reason.INTERNAL_ERROR, "the round failed: " + e);

@@ -6,7 +6,6 @@ import dev.catchup.connector.lucene.row.RowTable;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.slf4j.Logger;
@@ -19,7 +18,7 @@ public final class MergeInputs {
   private final List<SegmentRows> inputs;
 
   /** By input or merged segment, the live documents that a merge has moved unchanged. */
-  private final Map<RowTable, FixedBitSet> movedDocuments = new IdentityHashMap<>();
+  private final IdentityHashMap<RowTable, FixedBitSet> movedDocuments = new IdentityHashMap<>();
 
   public MergeInputs(List<SegmentRows> inputs) {
     this.inputs = inputs;
