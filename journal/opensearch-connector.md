@@ -76,8 +76,8 @@ makes a replica lose an operation, so `ReplicaMergerTest` models that; a flipped
 After a flush, the first version waited two refresh intervals and then took the writes for searchable. The index API
 reports 1 s under `cluster.default.index.refresh_interval`, which gave false findings; a late refresh would have too.
 `_segments` marks the segments that searches use, and `docs.count` comes from the internal reader, so the two show a
-hidden write directly. One case remains: an insert that a flush hides, then a delete and another internal refresh,
-all before the next refresh and followed by no write. The counts then agree until that refresh.
+hidden write directly. A first version ignored the segments of an outdated commit, and so missed a flushed insert that
+an unrefreshed delete offsets; see [the review](public-reports-indexes.md).
 
 ## Requests as built
 

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.AgentGroup;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Reason;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.lucene.document.Field.Store;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -63,6 +67,81 @@ class DefaultSettingsTest extends RealStoreTestBase {
     }
   }
 
+  /**
+   * Shard 0 skips an entry and stores positions, 1 stops logging, and 2 skips without positions.
+   */
+  @Test
+  void reportsOnlySkipsThatALoggedWriteFollows() throws Exception {
+    RocksDB.loadLibrary();
+    String copy = "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}";
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB database = RocksDB.open(options, storeDirectory.toString());
+        WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+        FlushOptions flushOptions = new FlushOptions();
+        Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
+        AgentGroup agents =
+            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+      byte[] document = "{\"title\": \"a\"}".getBytes(UTF_8);
+      for (int shard = 0; shard < 3; shard++) {
+        for (String key : List.of("a", "b", "c")) {
+          pipeline.commitDocument(shard, key, new String(document, UTF_8));
+        }
+      }
+      for (String key : List.of("d/1/a", "d/1/b", "d/2/a", "d/2/c")) {
+        database.put(key.getBytes(UTF_8), document);
+      }
+      database.put("d/0/a".getBytes(UTF_8), "{\"title\": \"a\", \"_position\": 0}".getBytes(UTF_8));
+      database.put("d/0/c".getBytes(UTF_8), "{\"title\": \"a\", \"_position\": 2}".getBytes(UTF_8));
+      database.put(writeOptions, "d/1/c".getBytes(UTF_8), document);
+      pipeline.commitOffsets(3);
+      agents.gapTimeout = Duration.ofSeconds(3);
+      agents.startAgents();
+
+      assertThat(agents.waitForFinding(0).result().gaps().groups())
+          .extracting(GapGroup::fromPosition)
+          .containsExactly(1L);
+      AuditResult result = waitForProblem(agents, 1, Reason.RECORD_OVERDUE);
+      assertThat(result.gaps().groups())
+          .extracting(GapGroup::status)
+          .containsExactly(GapStatus.OVERDUE);
+      database.flush(flushOptions);
+      assertThat(agents.waitForReport(1, isVerifiedTo(2)).result().gaps().groups()).isEmpty();
+      database.put("d/1/c".getBytes(UTF_8), document);
+      assertThat(agents.waitForFinding(2).result().gaps().groups())
+          .extracting(GapGroup::fromPosition)
+          .containsExactly(1L);
+    }
+  }
+
+  @Test
+  void refusesKeyLayoutThatFitsNoKeyUntilTheViewHasMatched() throws Exception {
+    RocksDB.loadLibrary();
+    String copy =
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}', uses_wal: true}";
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB database = RocksDB.open(options, storeDirectory.toString());
+        Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
+        AgentGroup agents =
+            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+      String document = "{\"title\": \"a\"}";
+      pipeline.commitDocument(SHARD, "key", document);
+      database.put("doc/0/key".getBytes(UTF_8), document.getBytes(UTF_8));
+      pipeline.commitOffsets(1);
+      agents.startAgents();
+
+      AuditResult result = waitForProblem(agents, SHARD, Reason.CONFIGURATION_MISMATCH);
+      assertThat(result.problem().detail()).contains("key_layout 'd/{shard}/{key}'");
+      assertThat(result.gaps().groups()).noneMatch(GapGroup::isConfirmed);
+
+      database.put("d/0/key".getBytes(UTF_8), document.getBytes(UTF_8));
+      agents.waitForReport(SHARD, isVerifiedTo(0));
+      agents.stopAgent(AgentGroup.COPY_AGENT);
+      database.delete("d/0/key".getBytes(UTF_8));
+      agents.startAgent(AgentGroup.COPY_AGENT);
+      assertThat(agents.waitForFinding(SHARD).result().problem()).isNull();
+    }
+  }
+
   @Test
   void verifiesLuceneIndexThatOmitsNulls() throws Exception {
     String copy =
@@ -86,5 +165,16 @@ class DefaultSettingsTest extends RealStoreTestBase {
 
       assertThat(agents.waitForReport(SHARD, isVerifiedTo(1)).result().gaps().groups()).isEmpty();
     }
+  }
+
+  private static AuditResult waitForProblem(AgentGroup agents, int shard, Reason reason) {
+    return agents
+        .waitForReport(
+            shard,
+            report ->
+                report.result() != null
+                    && report.result().problem() != null
+                    && report.result().problem().reason() == reason)
+        .result();
   }
 }

@@ -49,6 +49,14 @@ public interface CopyReader extends Closeable {
   }
 
   /**
+   * Returns whether the store seems to show each write at once, but {@link #hasReadWritesBefore}
+   * can prove that only by a later write. See {@link CopySink#setTentativeWatermark}.
+   */
+  default boolean mayHideLastWrites() {
+    return false;
+  }
+
+  /**
    * Returns for how long, as of the last {@link #readChanges}, a write may stay invisible after a
    * later one has become visible. A watermark that is inferred from the rows passes such a write.
    */

@@ -22,6 +22,12 @@ public interface CopySink {
   void setWatermark(int shard, long position);
 
   /**
+   * Follows {@link #setWatermark} with a higher claim whose last writes the store may still hide.
+   * An entry above the highest position of a row can then be overdue, but not missing.
+   */
+  default void setTentativeWatermark(int shard, long position) {}
+
+  /**
    * States that this read proves nothing about a shard. Its rows are kept, and the statement lapses
    * with the next read.
    *
@@ -39,6 +45,14 @@ public interface CopySink {
   default void markMisconfigured(int shard, String detail) throws IOException {
     throw new ConfigurationMismatchException("shard " + shard + ": " + detail);
   }
+
+  /**
+   * States that a shard is empty because the options select none of the store's rows. That is a
+   * wrong configuration unless the view has matched before. It lapses with the next read.
+   *
+   * @param detail the cause and the remedy
+   */
+  default void markRowsUnselected(int shard, String detail) {}
 
   /**
    * States that the scan since {@link #resetShard} omitted rows because their storage is damaged.

@@ -98,6 +98,14 @@ public final class AuditedShard {
     session.setWatermark(position);
   }
 
+  synchronized void setTentativeWatermark(long position) {
+    session.setTentativeWatermark(position);
+  }
+
+  synchronized void markRowsUnselected(String detail) {
+    session.markRowsUnselected(detail);
+  }
+
   synchronized void markRowsUnreadable() {
     session.markRowsUnreadable();
   }

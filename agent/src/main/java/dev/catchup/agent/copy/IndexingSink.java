@@ -44,6 +44,16 @@ final class IndexingSink implements CopySink {
   }
 
   @Override
+  public void setTentativeWatermark(int shard, long position) {
+    shardsByNumber[shard].setTentativeWatermark(position);
+  }
+
+  @Override
+  public void markRowsUnselected(int shard, String detail) {
+    shardsByNumber[shard].markRowsUnselected(detail);
+  }
+
+  @Override
   public void markUnavailable(int shard, String detail) {
     shardsByNumber[shard].skipNextRound(new Problem(Reason.COPY_UNREADABLE, detail));
   }

@@ -20,6 +20,16 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
     sink.markMisconfigured(shard, detail);
   }
 
+  @Override
+  public void markRowsUnselected(int shard, String detail) {
+    sink.markRowsUnselected(shard, detail);
+  }
+
+  @Override
+  public void setTentativeWatermark(int shard, long position) {
+    sink.setTentativeWatermark(shard, position);
+  }
+
   /** Needs no record, because the scrub finds the damage again after a restart. */
   @Override
   public void markRowsUnreadable(int shard) {

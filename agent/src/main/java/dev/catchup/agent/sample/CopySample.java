@@ -71,6 +71,11 @@ final class CopySample implements CopySink {
   }
 
   @Override
+  public void markRowsUnselected(int shard, String detail) {
+    failure = detail;
+  }
+
+  @Override
   public void markUnavailable(int shard, String detail) {
     failure = detail;
   }

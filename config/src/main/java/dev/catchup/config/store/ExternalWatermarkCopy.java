@@ -85,8 +85,10 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
       pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
       firstReadNanos = OptionalLong.of(firstReadNanos.orElseGet(System::nanoTime));
+      boolean isTentative = storeReader.mayHideLastWrites();
       boolean isWaiting =
-          System.nanoTime() - firstReadNanos.getAsLong() < FIRST_WATERMARK_TIMEOUT.toNanos();
+          !isTentative
+              && System.nanoTime() - firstReadNanos.getAsLong() < FIRST_WATERMARK_TIMEOUT.toNanos();
       Map<Integer, Long> visibleWatermarks =
           pendingWatermarks.releaseWatermarks(storeReader::hasReadWritesBefore);
       for (int shard : shards) {
@@ -103,6 +105,9 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
           sink.setWatermark(
               shard,
               Math.min(watermark, visibleWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST)));
+          if (isTentative) {
+            sink.setTentativeWatermark(shard, watermark);
+          }
         }
       }
     }

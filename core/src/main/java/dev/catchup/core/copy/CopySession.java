@@ -48,6 +48,8 @@ public final class CopySession {
   private boolean isPositionless;
   private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
+  private long tentativeWatermark = Positions.NONE;
+  private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
 
   /** Creates a session; {@code instanceId} must differ from that of any earlier one. */
@@ -67,12 +69,24 @@ public final class CopySession {
 
   public void setWatermark(long position) {
     storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
+    tentativeWatermark = Positions.NONE;
+  }
+
+  /** Follows {@link #setWatermark} with a claim that holds only up to the newest stored record. */
+  public void setTentativeWatermark(long position) {
+    tentativeWatermark = Math.min(position, Positions.MAX);
+  }
+
+  /** States for the next round that the options select none of the store's rows, and why. */
+  public void markRowsUnselected(String detail) {
+    selectionProblem = detail;
   }
 
   /** Forgets the records and the stored watermark, before a rescan. */
   public void reset() {
     index.clear();
     storedWatermark = Positions.NONE;
+    tentativeWatermark = Positions.NONE;
     hasUnreadableRows = false;
   }
 
@@ -93,6 +107,11 @@ public final class CopySession {
    */
   public Snapshot takeSnapshot(GapTable table, long readStartNanos, long nowNanos) {
     boolean hasStoredWatermark = storedWatermark != Positions.NONE;
+    long watermark = Math.max(storedWatermark, tentativeWatermark);
+    long visiblePosition =
+        watermark == storedWatermark
+            ? Positions.MAX
+            : Math.max(storedWatermark, index.getPositionBound());
     boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
     boolean isStarting =
         !isEvaluated
@@ -101,7 +120,15 @@ public final class CopySession {
             || (round != null && round.read().hasStoredWatermark() != hasStoredWatermark);
     round =
         new Round(
-            table, new StoreRead(readStartNanos, nowNanos, hasStoredWatermark, hasUnreadableRows));
+            table,
+            new StoreRead(
+                readStartNanos,
+                nowNanos,
+                hasStoredWatermark,
+                hasUnreadableRows,
+                visiblePosition,
+                selectionProblem));
+    selectionProblem = null;
     isEvaluated = false;
     isPositionless = index.isPositionless();
     ChangeCollector changes = new ChangeCollector(table, isStarting, hasStoredWatermark);
@@ -111,15 +138,15 @@ public final class CopySession {
       start =
           new SessionStart(instanceId, !hasStoredWatermark, table.getHistoryId(), isPositionless);
       table.beginSession(!hasSeenEveryWrite);
-      if (hasStoredWatermark && index.getPositionBound() > storedWatermark) {
-        index.scanSnapshot(new FrontierCollector(storedWatermark, changes.frontier));
+      if (hasStoredWatermark && index.getPositionBound() > watermark) {
+        index.scanSnapshot(new FrontierCollector(watermark, changes.frontier));
       }
     }
     changes.frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
     return new Snapshot(
         ++sequence,
         start,
-        hasStoredWatermark ? storedWatermark : table.getWatermark(),
+        hasStoredWatermark ? watermark : table.getWatermark(),
         changes.frontier,
         changes.overrides,
         index.getDigests().computeRoot(),

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides, for one round, when a key has a gap and when that gap is a finding. Pure.
  *
+ * @param visiblePosition the claim does not cover later entries, whose writes the store may hide
  * @param mayConfirm false while a wrong configuration would explain every gap
  * @param firstPosition the position below which the source's log was trimmed before it was read
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record GapRule(
     GapPolicy policy,
     WatermarkClaim claim,
+    long visiblePosition,
     boolean mayConfirm,
     long firstPosition,
     boolean hasHiddenEntries,
@@ -152,7 +154,11 @@ record GapRule(
   boolean isClaimed(Gap gap, KeyFacts facts) {
     boolean wasHeld = facts.wasRemoved() || gap.position() <= facts.verifiedPosition();
     boolean isAbsent = gap.fingerprint() == Fingerprints.ABSENT;
-    return claim != WatermarkClaim.NONE || (!gap.isOlderVersion() && (!isAbsent || wasHeld));
+    return isPositionClaimed(gap.position()) || (!gap.isOlderVersion() && (!isAbsent || wasHeld));
+  }
+
+  boolean isPositionClaimed(long position) {
+    return claim != WatermarkClaim.NONE && position <= visiblePosition;
   }
 
   /** Returns whether only a second read is missing before {@code gap} can be confirmed. */

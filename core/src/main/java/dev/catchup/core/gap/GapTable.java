@@ -193,12 +193,16 @@ public final class GapTable {
     Coverage previous = coverage;
     coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
-    boolean isUnmatched = keys.hasNoMatch() && !coverage.hasMatched() && !hasViewMatched;
+    boolean isUnmatched =
+        (keys.hasNoMatch() || read.selectionProblem() != null)
+            && !coverage.hasMatched()
+            && !hasViewMatched;
     long watermark = progress.getEvaluatedPosition();
     GapRule rule =
         new GapRule(
             policy,
             policy.getClaim(read.hasStoredWatermark()),
+            read.visiblePosition(),
             !isUnmatched,
             progress.firstPosition(),
             evaluation.historyFloor() > previous.watermark(),
@@ -373,7 +377,9 @@ public final class GapTable {
       endOverflow();
     } else if (range != null) {
       long validUntil =
-          rule.claim() == WatermarkClaim.NONE ? range.damagedValidUntil() : range.validUntil();
+          rule.isPositionClaimed(range.fromPosition())
+              ? range.validUntil()
+              : range.damagedValidUntil();
       boolean isTimedOut = overflowClock.recordOverflow(validUntil, watermark, rule);
       overflow =
           overflow == null

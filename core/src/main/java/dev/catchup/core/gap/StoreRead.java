@@ -1,11 +1,20 @@
 package dev.catchup.core.gap;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The read of a copy behind one round.
  *
  * @param startNanos when it began, on the copy agent's monotonic clock
  * @param endNanos a time after it ended
  * @param hasUnreadableRows whether the last scan omitted rows whose storage is damaged
+ * @param visiblePosition the store may hide the writes of later entries, although it claims them
+ * @param selectionProblem why the options select none of the store's rows; null if they select any
  */
 public record StoreRead(
-    long startNanos, long endNanos, boolean hasStoredWatermark, boolean hasUnreadableRows) {}
+    long startNanos,
+    long endNanos,
+    boolean hasStoredWatermark,
+    boolean hasUnreadableRows,
+    long visiblePosition,
+    @Nullable String selectionProblem) {}

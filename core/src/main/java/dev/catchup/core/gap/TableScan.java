@@ -81,16 +81,24 @@ final class TableScan {
           progress.withVerifiedPosition(
               Positions.NONE, new Progress.Lag(-1, -1, progress.lag().applierMillis()));
     }
-    return new AuditResult(round, progress, gaps, findProblem(evaluation.problem(), gaps));
+    return new AuditResult(
+        round, progress, gaps, findProblem(evaluation.problem(), progress, gaps));
   }
 
-  private @Nullable Problem findProblem(@Nullable Problem sourceProblem, GapSummary gaps) {
+  private @Nullable Problem findProblem(
+      @Nullable Problem sourceProblem, Progress progress, GapSummary gaps) {
     boolean hasLastingDifference =
         gaps.groups().stream()
             .anyMatch(
                 group ->
                     group.status() == GapStatus.OVERDUE
                         || group.ageMillis() > GapSummary.GRACE_MILLIS);
+    String selectionProblem = read.selectionProblem();
+    if (!rule.mayConfirm()
+        && selectionProblem != null
+        && (hasLastingDifference || progress.lag().millis() > GapSummary.GRACE_MILLIS)) {
+      return new Problem(Reason.CONFIGURATION_MISMATCH, selectionProblem);
+    }
     if (!rule.mayConfirm() && hasLastingDifference) {
       return NO_MATCH;
     }
@@ -105,8 +113,11 @@ final class TableScan {
     }
     return new Problem(
         Reason.RECORD_OVERDUE,
-        ("the record at position %d differs from the source; the copy has no watermark, so it may"
-                + " be late or lost")
-            .formatted(overdue.fromPosition()));
+        "the record at position %d differs from the source; %s, so it may be late or lost"
+            .formatted(
+                overdue.fromPosition(),
+                read.visiblePosition() == Positions.MAX
+                    ? "the copy has no watermark"
+                    : "the store does not show whether it has logged all writes"));
   }
 }

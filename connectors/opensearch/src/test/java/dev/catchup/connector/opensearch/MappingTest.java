@@ -38,6 +38,11 @@ class MappingTest extends IndexTestBase {
           {"type": "text", "index": false}                         | null        | INTACT
           {"type": "long", "ignore_malformed": true}               | "a"         | CORRUPT
           {"type": "long"}                                         | ""          | INTACT
+          {"type": "long"}                                         | 7.0         | INTACT
+          {"type": "long"}                                         | 7.5         | CORRUPT
+          {"type": "byte"}                                         | [1, "98.6"] | CORRUPT
+          {"type": "float"}                                        | 1485851710.686809 | INTACT
+          {"type": "text", "norms": false}                         | "a"         | INTACT
           {"type": "object", "enabled": false}                     | {"a": 1}    | MISMATCH
           {"type": "object", "dynamic": false}                     | {"a": 1}    | MISMATCH
           {"type": "nested"}                                       | [{"a": 1}]  | INTACT
@@ -74,6 +79,27 @@ class MappingTest extends IndexTestBase {
         .hasSize(2)
         .contains(createRow("after", json))
         .doesNotContain(createRow("before", json));
+  }
+
+  /** An exists query misses such a document, although a search by its value finds it. */
+  @Test
+  void refusesFieldWhoseNormsWereDisabledAfterTheWrite() throws Exception {
+    index = createIndex("{\"properties\": {\"f\": {\"type\": \"text\"}}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{\"f\": \"a\"}");
+    sendRequest(
+        "PUT", "/_mapping", "{\"properties\": {\"f\": {\"type\": \"text\", \"norms\": false}}}");
+
+    assertMismatch(Map.of(), "[f]", "norms", "stored_only_fields");
+  }
+
+  @Test
+  void refusesFieldThatNoExistsQueryCanFind() throws Exception {
+    index =
+        createIndex(
+            "{\"_field_names\": {\"enabled\": false}, \"properties\": {\"f\": {\"type\": \"keyword\", \"doc_values\": false}}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{\"f\": \"a\", \"other\": 1}");
+
+    assertMismatch(Map.of(), "[f]", "_field_names", "stored_only_fields");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that a write which no search shows yet is never claimed. */
 class RefreshTest extends IndexTestBase {
@@ -40,6 +41,35 @@ class RefreshTest extends IndexTestBase {
 
     sendRequest("POST", "/_refresh", "");
     assertThat(readRows(follower)).hasSize(rowCount);
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+  }
+
+  /**
+   * Each sequence empties the indexing buffer, and leaves the document count as searches see it.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PUT /_doc/2, POST /_flush, DELETE /_doc/1, POST /_flush",
+        "PUT /_doc/2, POST /_flush, DELETE /_doc/1, PUT /_doc/2, GET /_termvectors/2",
+        "PUT /_doc/2, POST /_forcemerge?flush=false&only_expunge_deletes"
+      })
+  void claimsNoWriteThatLeftTheBufferWithoutRefresh(String requests) throws Exception {
+    index =
+        cluster.createIndex(
+            "{\"settings\": {\"refresh_interval\": -1, \"number_of_replicas\": 0}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+    for (String request : requests.split(", ", -1)) {
+      String[] words = request.split(" ", 2);
+      sendRequest(words[0], words[1], words[0].equals("PUT") ? "{}" : "");
+    }
+    long writeNanos = System.nanoTime();
+    CopyFollower follower = followIndex(index, Map.of());
+
+    assertThat(readRows(follower)).containsExactly(createRow("1", "{}"));
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+    sendRequest("POST", "/_refresh", "");
+    assertThat(readRows(follower)).contains(createRow("2", "{}"));
     assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
   }
 

@@ -65,6 +65,11 @@ final class RocksDbReader implements CopyReader {
             "the writer uses only the column families %s, but only the default one is audited; store the view's rows there"
                 .formatted(families));
       }
+    } else if (!decoder.hasDecodedRow() && follower.hasOnlyUnselectedKeys()) {
+      String detail =
+          "the default column family has keys, but none fits key_layout '%s'; correct that option"
+              .formatted(copy.rowLayout().getTemplate());
+      shards.forEach(shard -> sink.markRowsUnselected(shard, detail));
     }
   }
 
@@ -76,8 +81,15 @@ final class RocksDbReader implements CopyReader {
   /** A write that bypasses the WAL is in no file until the writer flushes it. */
   @Override
   public boolean hasReadWritesBefore(long nanos) {
-    return Objects.requireNonNullElseGet(copy.usesWal(), follower::isWalInUse)
+    return Objects.requireNonNullElseGet(
+            copy.usesWal(), () -> follower.areWritesLoggedBefore(nanos))
         || follower.areWritesFlushedBefore(nanos);
+  }
+
+  /** No file shows that a writer has stopped logging until it logs or flushes again. */
+  @Override
+  public boolean mayHideLastWrites() {
+    return copy.usesWal() == null && follower.isWalInUse();
   }
 
   @Override

@@ -36,6 +36,7 @@ final class RowDecoder {
   private final int[] fieldIndexes;
 
   private final Map<Integer, Long> lastWatermarks = new HashMap<>();
+  private boolean hasDecodedRow;
 
   RowDecoder(RocksDbCopy copy, KeySpace keySpace, RowHasher hasher) {
     this.copy = copy;
@@ -95,6 +96,10 @@ final class RowDecoder {
     };
   }
 
+  boolean hasDecodedRow() {
+    return hasDecodedRow;
+  }
+
   RowFields hashFields(Bytes storageKey, Bytes value) {
     RowFields fields = valueHasher.hashFields(value.array(), value.offset(), value.length());
     Bytes[] parts = copy.rowLayout().splitKey(storageKey);
@@ -119,6 +124,7 @@ final class RowDecoder {
   }
 
   private void putRow(CopySink sink, int shard, Bytes storageKey, Bytes value) {
+    hasDecodedRow = true;
     Bytes[] parts = copy.rowLayout().splitKey(storageKey);
     KeyId key = hashKey(selectRecordKey(storageKey, parts));
     RowHasher.JsonRow row = valueHasher.hashRow(value.array(), value.offset(), value.length());

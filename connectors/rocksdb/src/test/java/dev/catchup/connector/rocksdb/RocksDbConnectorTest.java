@@ -188,32 +188,52 @@ class RocksDbConnectorTest extends StoreTestBase {
       assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
       assertThat(follower.getReader().hasReadWritesBefore(System.nanoTime())).isFalse();
     }
-    assertThat(claimsAllWrites(Map.of())).as("new reader").isFalse();
+    assertThat(believesWatermark(Map.of())).as("new reader").isFalse();
     store.stop();
     store.open();
-    assertThat(claimsAllWrites(Map.of())).as("restarted writer").isFalse();
+    assertThat(believesWatermark(Map.of())).as("restarted writer").isFalse();
   }
 
   @Test
-  void claimsAllWritesWhileTheNewestIsLogged() throws Exception {
+  void believesTheWatermarkWhileTheNewestWriteIsLogged() throws Exception {
     openStore();
-    assertThat(claimsAllWrites(Map.of("uses_wal", true))).as("declared").isTrue();
+    assertThat(believesWatermark(Map.of("uses_wal", true))).as("declared").isTrue();
     store.put("d/0/a", "{}");
-    assertThat(claimsAllWrites(Map.of())).as("unflushed").isTrue();
-    assertThat(claimsAllWrites(Map.of("uses_wal", false))).as("declared").isFalse();
+    assertThat(believesWatermark(Map.of())).as("unflushed").isTrue();
+    assertThat(believesWatermark(Map.of("uses_wal", false))).as("declared").isFalse();
     store.flush();
     try (CopyFollower follower = follow(Map.of())) {
-      assertThat(claimsAllWrites(follower)).as("flushed").isTrue();
+      assertThat(believesWatermark(follower)).as("flushed").isTrue();
       byte[] checkpoint = follower.suspendReader();
       follower.resumeReader(checkpoint);
       store.stop();
       store.open();
-      assertThat(claimsAllWrites(follower)).as("restarted").isTrue();
+      assertThat(believesWatermark(follower)).as("restarted").isTrue();
       store.putWithoutWal("d/0/b", "{}");
       store.flush();
-      assertThat(claimsAllWrites(follower)).as("after an unlogged write").isFalse();
+      assertThat(believesWatermark(follower)).as("after an unlogged write").isFalse();
       store.put("d/0/c", "{}");
-      assertThat(claimsAllWrites(follower)).as("after a logged write").isTrue();
+      assertThat(believesWatermark(follower)).as("after a logged write").isTrue();
+    }
+  }
+
+  @Test
+  void claimsWritesOnlyOnceALaterOneIsLogged() throws Exception {
+    openStore();
+    store.put("d/0/a", "{}");
+    try (CopyFollower follower = follow(Map.of())) {
+      long firstNanos = System.nanoTime();
+      follower.readChanges();
+      assertThat(follower.getReader().hasReadWritesBefore(firstNanos)).isFalse();
+      store.put("d/1/b", "{}");
+      follower.readChanges();
+      assertThat(follower.getReader().hasReadWritesBefore(firstNanos)).isTrue();
+
+      store.putWithoutWal("d/0/c", "{}");
+      long secondNanos = System.nanoTime();
+      follower.readChanges();
+      follower.readChanges();
+      assertThat(follower.getReader().hasReadWritesBefore(secondNanos)).isFalse();
     }
   }
 
@@ -223,12 +243,11 @@ class RocksDbConnectorTest extends StoreTestBase {
     try (ColumnFamilyHandle family =
         store
             .getDatabase()
-            .createColumnFamily(
-                new ColumnFamilyDescriptor(TestStore.encode("keyValueWithTimestamp")))) {
+            .createColumnFamily(new ColumnFamilyDescriptor(TestStore.encode("rows")))) {
       store.getDatabase().put(family, TestStore.encode("d/0/a"), TestStore.encode("{}"));
       assertThatThrownBy(() -> follow(Map.of()))
           .isInstanceOf(ConfigurationMismatchException.class)
-          .hasMessageContaining("[keyValueWithTimestamp]");
+          .hasMessageContaining("[rows]");
 
       store.put("d/0/b", "{}");
       try (CopyFollower follower = follow(Map.of())) {
@@ -243,19 +262,20 @@ class RocksDbConnectorTest extends StoreTestBase {
     store.put("d/0/a", "{}");
     store.getDatabase().flushWal(false);
     store.put("d/0/b", "{}");
-    assertThat(claimsAllWrites(Map.of())).isFalse();
+    assertThat(believesWatermark(Map.of())).isFalse();
   }
 
-  private boolean claimsAllWrites(Map<String, ?> options) throws IOException {
+  private boolean believesWatermark(Map<String, ?> options) throws IOException {
     try (CopyFollower follower = follow(options)) {
-      return claimsAllWrites(follower);
+      return believesWatermark(follower);
     }
   }
 
-  private static boolean claimsAllWrites(CopyFollower follower) throws IOException {
+  private static boolean believesWatermark(CopyFollower follower) throws IOException {
     long startNanos = System.nanoTime();
     follower.readChanges();
-    return follower.getReader().hasReadWritesBefore(startNanos);
+    return follower.getReader().hasReadWritesBefore(startNanos)
+        || follower.getReader().mayHideLastWrites();
   }
 
   private CopyFollower follow(Map<String, ?> options) throws IOException {

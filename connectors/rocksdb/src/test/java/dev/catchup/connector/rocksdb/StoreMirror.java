@@ -56,6 +56,11 @@ final class StoreMirror implements EntryListener, Closeable {
     return entries;
   }
 
+  boolean hasOnlyUnselectedKeys() throws IOException {
+    readEntries();
+    return follower.hasOnlyUnselectedKeys();
+  }
+
   long completeScrubPass() throws IOException {
     CopyReader.ScrubStep step = scrubber.scrubFiles(Long.MAX_VALUE);
     assertThat(step.isPassComplete()).isTrue();

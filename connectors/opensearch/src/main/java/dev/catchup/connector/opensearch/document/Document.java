@@ -17,6 +17,11 @@ public record Document(
     byte[] json,
     @Nullable String defectiveField,
     @Nullable String mismatch) {
+  /** States that the stored bytes break every response that includes them. */
+  public Document markSourceMalformed() {
+    return new Document(seqNo, id, sourceShard, json, "_source", mismatch);
+  }
+
   /** Unlike the row hash, this can be computed on the scrub's thread. */
   public long computeChecksum() {
     return Hashing.xxh3_64()

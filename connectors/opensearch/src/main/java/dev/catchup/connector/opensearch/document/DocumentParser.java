@@ -111,6 +111,7 @@ public final class DocumentParser {
   private final class ValueCheck {
     private final Set<String> ignoredPaths;
     private final Set<String> unindexedPaths = new TreeSet<>();
+    private final Set<String> unprovenPaths = new TreeSet<>();
     private @Nullable String defectiveField;
 
     ValueCheck(Set<String> ignoredPaths) {
@@ -134,10 +135,15 @@ public final class DocumentParser {
 
     /** A mapping that indexes no value of a field is a setting of the index, not damage. */
     @Nullable String formatMismatch() {
-      return unindexedPaths.isEmpty()
+      if (!unindexedPaths.isEmpty()) {
+        return "the mapping makes the compared fields %s unsearchable; index them, or list them in the option stored_only_fields"
+            .formatted(unindexedPaths.stream().limit(MAX_NAMED_FIELD_COUNT).toList())
+            .intern();
+      }
+      return unprovenPaths.isEmpty()
           ? null
-          : "the mapping makes the compared fields %s unsearchable; index them, or list them in the option stored_only_fields"
-              .formatted(unindexedPaths.stream().limit(MAX_NAMED_FIELD_COUNT).toList())
+          : "an exists query misses values of the compared fields %s, as after norms or _field_names were disabled; reindex with them enabled, or list the fields in the option stored_only_fields"
+              .formatted(unprovenPaths.stream().limit(MAX_NAMED_FIELD_COUNT).toList())
               .intern();
     }
 
@@ -149,9 +155,14 @@ public final class DocumentParser {
             field != null && field.path().length() > comparedName.length()
                 ? field.path()
                 : comparedName);
-      } else if (!field.isNull(value)
-          && (ignoredPaths.contains(field.path()) || field.exceedsLengthLimit(value))) {
+      } else if (field.exceedsLengthLimit(value) || field.losesFraction(value)) {
         defectiveField = comparedName;
+      } else if (!field.isNull(value) && ignoredPaths.contains(field.path())) {
+        if (mapping.hasIncompleteProbe(field)) {
+          unprovenPaths.add(field.path());
+        } else {
+          defectiveField = comparedName;
+        }
       }
     }
   }

@@ -34,23 +34,27 @@ final class Mapping {
           && value.asString("").length() > definition.path("ignore_above").asInt();
     }
 
+    /** An integer field drops a fraction silently, and a search by the value then finds nothing. */
+    boolean losesFraction(JsonNode value) {
+      if (!INTEGER_TYPES.contains(getType()) || value.isIntegralNumber()) {
+        return false;
+      }
+      return value
+          .asDecimalOpt()
+          .filter(number -> number.stripTrailingZeros().scale() > 0)
+          .isPresent();
+    }
+
     /** A number field takes the empty string for null. */
     boolean isNull(JsonNode value) {
       return value.isString() && value.asString().isEmpty() && NUMBER_TYPES.contains(getType());
     }
   }
 
+  private static final Set<String> INTEGER_TYPES =
+      Set.of("long", "integer", "short", "byte", "unsigned_long");
   private static final Set<String> NUMBER_TYPES =
-      Set.of(
-          "long",
-          "integer",
-          "short",
-          "byte",
-          "double",
-          "float",
-          "half_float",
-          "scaled_float",
-          "unsigned_long");
+      addTypes(INTEGER_TYPES, "double", "float", "half_float", "scaled_float");
   private static final Set<String> DOC_VALUE_TYPES =
       addTypes(NUMBER_TYPES, "keyword", "date", "date_nanos", "boolean", "ip", "geo_point");
 
@@ -64,9 +68,11 @@ final class Mapping {
   private final Map<String, MappedField> fieldsByPath = new HashMap<>();
   private final Set<String> probedPaths = new HashSet<>();
   private final DocumentFormat format;
+  private final boolean hasFieldNames;
 
   Mapping(JsonNode mappings, DocumentFormat format) {
     this.format = format;
+    hasFieldNames = mappings.at("/_field_names/enabled").asBoolean(true);
     addFields("", mappings, false);
   }
 
@@ -87,6 +93,16 @@ final class Mapping {
     hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
     hit.path("_ignored").forEach(path -> paths.add(path.asString()));
     return paths;
+  }
+
+  /**
+   * Returns whether the probe of {@code field} also misses indexed values. Without norms and doc
+   * values it reads {@code _field_names}, which lacks what was written while the field had norms.
+   */
+  boolean hasIncompleteProbe(MappedField field) {
+    return field.getType().equals("text")
+        ? !field.definition().path("norms").asBoolean(true)
+        : !hasFieldNames && !field.definition().path("doc_values").asBoolean(true);
   }
 
   boolean hasField(String path) {

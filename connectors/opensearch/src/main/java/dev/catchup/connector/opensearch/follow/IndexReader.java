@@ -112,6 +112,8 @@ public final class IndexReader implements CopyReader {
 
   private boolean readShards(CopySink sink) throws IOException {
     IndexSettings settings = options.fetchCheckedSettings(client);
+    snapshots.setMaxHitCount(settings.maxHitCount());
+    scrubSnapshots.setMaxHitCount(settings.maxHitCount());
     reorderingWindow = windowSource.fetchWindow(settings);
     IndexState state = new IndexState(client, settings, options.replicaNumber());
     if (!state.listHistoryIds().equals(historyIds)) {

@@ -59,7 +59,7 @@ final class RowEmitter {
     if (document.defectiveField() != null && !isDefectLogged) {
       isDefectLogged = true;
       LOGGER.warn(
-          "A search by {} does not find the document with _seq_no {} of index shard {}; such documents are corrupt",
+          "Searches lose or fail on {} of the document with _seq_no {} of index shard {}; such documents are corrupt",
           document.defectiveField(),
           document.seqNo(),
           indexShard);

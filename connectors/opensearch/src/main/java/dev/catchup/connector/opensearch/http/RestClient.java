@@ -145,7 +145,7 @@ public final class RestClient implements AutoCloseable {
       throw new StatusException(description, response.statusCode(), body);
     }
     if (body.isMissingNode()) {
-      throw new IOException(description + ": the response is not JSON");
+      throw new MalformedResponseException(description);
     }
     if (body.at("/_shards/failed").asInt(0) > 0 || body.path("timed_out").asBoolean(false)) {
       throw new IOException(description + ": partial result: _shards=" + body.path("_shards"));
@@ -156,7 +156,7 @@ public final class RestClient implements AutoCloseable {
   private static JsonNode parseBody(byte[] body) {
     try {
       return JSON.readTree(body);
-    } catch (JacksonException _) {
+    } catch (JacksonException | NumberFormatException _) {
       // The parser's message could quote a document.
       return JSON.missingNode();
     }

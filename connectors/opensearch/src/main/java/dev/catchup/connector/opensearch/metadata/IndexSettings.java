@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  *     scheduled refresh
  * @param pipelines the IDs of its default and final ingest pipelines
  * @param hasDerivedSource whether {@code _source} is rebuilt from the indexed values
+ * @param maxHitCount how many documents one search may list in a terms query, and return
  */
 public record IndexSettings(
     String name,
@@ -27,7 +28,8 @@ public record IndexSettings(
     @Nullable Duration refreshInterval,
     boolean hasSegmentReplication,
     List<String> pipelines,
-    boolean hasDerivedSource) {
+    boolean hasDerivedSource,
+    int maxHitCount) {
   private static final String NO_PIPELINE = "_none";
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
@@ -64,7 +66,10 @@ public record IndexSettings(
             .filter(id -> !id.equals(NO_PIPELINE))
             .toList(),
         Stream.of("index.derived_source.enabled", "index.knn.derived_source.enabled")
-            .anyMatch(setting -> settings.path(setting).asBoolean(false)));
+            .anyMatch(setting -> settings.path(setting).asBoolean(false)),
+        Math.min(
+            settings.path("index.max_result_window").asInt(10_000),
+            settings.path("index.max_terms_count").asInt(65_536)));
   }
 
   public static String formatPath(String index) {

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  * @param externalRefreshCount the completed refreshes that made writes searchable
  * @param documentCount the live Lucene documents as of the last refresh of any kind, such as that
  *     of a flush, which empties the indexing buffer but shows nothing to searches
- * @param isCommitted whether no operation has followed the last flush
+ * @param uncommittedCount the number of operations that have followed the last flush
  */
 public record ReplicaStats(
     Replica replica,
@@ -26,7 +26,7 @@ public record ReplicaStats(
     long externalRefreshCount,
     long documentCount,
     boolean isBufferEmpty,
-    boolean isCommitted) {
+    long uncommittedCount) {
 
   /**
    * Returns the audited replicas of each shard: the primary first, then by node ID.
@@ -77,7 +77,7 @@ public record ReplicaStats(
 
   public ReplicaStats withoutRefreshes() {
     return new ReplicaStats(
-        replica, localCheckpoint, maxSeqNo, 0, documentCount, isBufferEmpty, isCommitted);
+        replica, localCheckpoint, maxSeqNo, 0, documentCount, isBufferEmpty, uncommittedCount);
   }
 
   static String getNodeId(JsonNode replica) {
@@ -122,8 +122,8 @@ public record ReplicaStats(
         node.requiredAt("/refresh/external_total").asLong(),
         node.requiredAt("/docs/count").asLong(),
         node.requiredAt("/segments/index_writer_memory_in_bytes").asLong() == 0,
-        node.at("/commit/user_data/max_seq_no").asLong(-1)
-            == node.requiredAt("/seq_no/max_seq_no").asLong());
+        node.requiredAt("/seq_no/max_seq_no").asLong()
+            - node.at("/commit/user_data/max_seq_no").asLong(-1));
   }
 
   private static boolean isPrimary(JsonNode replica) {

@@ -18,7 +18,8 @@ public final class SegmentListing {
 
   /**
    * Returns whether searches see all that had left the indexing buffer at {@code stats}. Otherwise
-   * a new document is in a segment that is not searched, or a deleted one is still counted.
+   * a new document is in a segment that is not searched or not listed, or a deleted one is still
+   * counted.
    */
   public boolean areSegmentsSearchable(ReplicaStats stats) throws IOException {
     if (shards == null) {
@@ -36,8 +37,10 @@ public final class SegmentListing {
         .anyMatch(node -> showsAllDocuments(node.path("segments"), stats));
   }
 
-  private static boolean showsAllDocuments(JsonNode segments, ReplicaStats stats) {
+  /** Each operation, also a delete, adds a Lucene document that no merge drops before a flush. */
+  static boolean showsAllDocuments(JsonNode segments, ReplicaStats stats) {
     long searchedCount = 0;
+    long uncommittedCount = 0;
     long searchedGeneration = -1;
     long hiddenGeneration = -1;
     for (JsonNode segment : segments) {
@@ -46,12 +49,16 @@ public final class SegmentListing {
       if (segment.required("search").asBoolean()) {
         searchedCount += liveCount;
         searchedGeneration = Math.max(searchedGeneration, generation);
-      } else if (liveCount > 0 && (stats.isCommitted() || !segment.path("committed").asBoolean())) {
-        // An outdated commit is ignored, because it lists segments that deletes have since emptied.
+        if (!segment.required("committed").asBoolean()) {
+          uncommittedCount += liveCount + segment.required("deleted_docs").asLong();
+        }
+      } else if (liveCount > 0) {
         hiddenGeneration = Math.max(hiddenGeneration, generation);
       }
     }
-    // A segment that has been merged is older than a searched one.
-    return searchedCount == stats.documentCount() && hiddenGeneration <= searchedGeneration;
+    // A segment that has been merged or emptied is older than a searched one.
+    return searchedCount == stats.documentCount()
+        && uncommittedCount >= stats.uncommittedCount()
+        && hiddenGeneration <= searchedGeneration;
   }
 }

@@ -28,11 +28,13 @@ final class DocumentLister {
 
   private static final int LIMIT_FACTOR = 4;
 
-  private int maxLimit = 4000;
+  private static final int MAX_LIMIT = 4000;
+
   private int limit = 64;
   private boolean areScriptsAllowed = true;
 
-  Listing listDocuments(PointInTime pointInTime, String query) throws IOException {
+  Listing listDocuments(PointInTime pointInTime, String query, int maxHitCount) throws IOException {
+    limit = Math.min(limit, maxHitCount);
     int requestedCount = limit;
     JsonNode hits;
     try {
@@ -40,10 +42,6 @@ final class DocumentLister {
     } catch (IOException e) {
       // The same listing might time out again.
       limit = Math.ceilDiv(limit, LIMIT_FACTOR);
-      if (requestedCount > 1 && String.valueOf(e.getMessage()).contains("max_result_window")) {
-        maxLimit = limit;
-        return listDocuments(pointInTime, query);
-      }
       throw e;
     }
     List<DocumentSize> documents =
@@ -61,7 +59,7 @@ final class DocumentLister {
           Math.clamp(
               TARGET_BYTE_COUNT * requestedCount / (byteCount + 1),
               1,
-              Math.min(maxLimit, LIMIT_FACTOR * requestedCount));
+              Math.min(MAX_LIMIT, LIMIT_FACTOR * requestedCount));
     }
     return new Listing(documents, isTruncated);
   }

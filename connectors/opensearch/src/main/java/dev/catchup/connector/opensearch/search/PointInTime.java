@@ -24,12 +24,13 @@ record PointInTime(RestClient client, String id) {
 
   /**
    * Runs a search whose body has {@code members}. It has no filter_path, which would parse and
-   * rewrite each _source, and round its numbers.
+   * rewrite each _source, and round its numbers. The default search pipeline is bypassed, since it
+   * may filter and rewrite hits.
    */
   JsonNode sendSearch(String members) throws IOException {
     return client.sendRequest(
         "POST",
-        "/_search?allow_partial_search_results=false",
+        "/_search?allow_partial_search_results=false&search_pipeline=_none",
         "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": false, %s}"
             .formatted(id, KEEP_ALIVE, members));
   }

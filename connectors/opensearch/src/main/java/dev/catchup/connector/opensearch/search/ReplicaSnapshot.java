@@ -3,6 +3,7 @@ package dev.catchup.connector.opensearch.search;
 import dev.catchup.connector.opensearch.document.Document;
 import dev.catchup.connector.opensearch.document.DocumentFormat;
 import dev.catchup.connector.opensearch.document.DocumentParser;
+import dev.catchup.connector.opensearch.http.MalformedResponseException;
 import dev.catchup.connector.opensearch.http.RestClient;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -18,8 +19,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The searches of one replica at one point in time. Each response is bounded in bytes. */
 public final class ReplicaSnapshot implements AutoCloseable {
+  private static final String STORED_SOURCE = "true";
+
+  /** Any filter makes the node parse a _source and serialize it again. */
+  private static final String REWRITTEN_SOURCE = "[\"*\"]";
+
   private final PointInTime pointInTime;
   private final String index;
+  private final int maxHitCount;
   private final DocumentFormat format;
   private final DocumentLister lister;
   private final Runnable closeAction;
@@ -28,11 +35,13 @@ public final class ReplicaSnapshot implements AutoCloseable {
   ReplicaSnapshot(
       PointInTime pointInTime,
       String index,
+      int maxHitCount,
       DocumentFormat format,
       DocumentLister lister,
       Runnable closeAction) {
     this.pointInTime = pointInTime;
     this.index = index;
+    this.maxHitCount = maxHitCount;
     this.format = format;
     this.lister = lister;
     this.closeAction = closeAction;
@@ -48,7 +57,8 @@ public final class ReplicaSnapshot implements AutoCloseable {
               pointInTime,
               "{\"bool\": {\"filter\": [%s, %s]}}"
                   .formatted(
-                      SeqNoRange.formatQuery(ranges), SeqNoRange.formatQuery(List.of(window))));
+                      SeqNoRange.formatQuery(ranges), SeqNoRange.formatQuery(List.of(window))),
+              maxHitCount);
       List<DocumentSize> documents = listing.documents();
       fetchDocuments(documents, consumer);
       if (listing.isTruncated()) {
@@ -66,20 +76,20 @@ public final class ReplicaSnapshot implements AutoCloseable {
   /** Passes those of {@code documents} that are still live to {@code consumer}, in their order. */
   public void fetchDocuments(List<DocumentSize> documents, Consumer<Document> consumer)
       throws IOException {
-    for (LongList page : DocumentSize.splitIntoPages(documents)) {
-      fetchHits(formatQuery(page), page.size()).forEach(consumer);
+    for (LongList page : splitIntoPages(documents)) {
+      fetchPage(page, consumer);
     }
   }
 
   /** Unlike a real-time get, this causes no refresh, and needs no routing value. */
   public List<Document> fetchDocumentsWithId(String id) throws IOException {
-    return fetchHits(
-        RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", List.of(id)))), 1);
+    return fetchOneHit(
+        RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", List.of(id)))));
   }
 
   /** Passes the IDs of those of {@code documents} that are still live to {@code consumer}. */
   public void fetchIds(List<DocumentSize> documents, Consumer<String> consumer) throws IOException {
-    for (LongList page : DocumentSize.splitIntoPages(documents)) {
+    for (LongList page : splitIntoPages(documents)) {
       String request =
           "\"query\": %s, \"size\": %d, \"_source\": false"
               .formatted(formatQuery(page), page.size());
@@ -117,7 +127,37 @@ public final class ReplicaSnapshot implements AutoCloseable {
     closeAction.run();
   }
 
-  private List<Document> fetchHits(String query, int maxCount) throws IOException {
+  private List<LongList> splitIntoPages(List<DocumentSize> documents) {
+    return DocumentSize.splitIntoPages(
+        documents, Math.min(maxHitCount, DocumentSize.MAX_PAGE_DOCUMENT_COUNT));
+  }
+
+  /** A response holds each _source as it was sent, so one with a comment makes it malformed. */
+  private void fetchPage(LongList page, Consumer<Document> consumer) throws IOException {
+    if (page.size() == 1) {
+      fetchOneHit(formatQuery(page)).forEach(consumer);
+      return;
+    }
+    try {
+      fetchHits(formatQuery(page), page.size(), STORED_SOURCE).forEach(consumer);
+    } catch (MalformedResponseException _) {
+      fetchPage(page.subList(0, page.size() / 2), consumer);
+      fetchPage(page.subList(page.size() / 2, page.size()), consumer);
+    }
+  }
+
+  private List<Document> fetchOneHit(String query) throws IOException {
+    try {
+      return fetchHits(query, 1, STORED_SOURCE);
+    } catch (MalformedResponseException _) {
+      return fetchHits(query, 1, REWRITTEN_SOURCE).stream()
+          .map(Document::markSourceMalformed)
+          .toList();
+    }
+  }
+
+  private List<Document> fetchHits(String query, int maxCount, String sourceFilter)
+      throws IOException {
     if (parser == null) {
       // Read after the point in time, so that it has every dynamically mapped field of the hits.
       parser = DocumentParser.fetchMapping(pointInTime.client(), index, format);
@@ -125,9 +165,9 @@ public final class ReplicaSnapshot implements AutoCloseable {
     String request =
         """
         "query": {"bool": {"filter": %s, "should": %s}}, "size": %d, "sort": "_doc",
-        "seq_no_primary_term": true, "version": true
+        "seq_no_primary_term": true, "version": true, "_source": %s
         """
-            .formatted(query, parser.getProbes(), maxCount);
+            .formatted(query, parser.getProbes(), maxCount, sourceFilter);
     List<Document> documents = new ArrayList<>();
     for (JsonNode hit : pointInTime.sendSearch(request).requiredAt("/hits/hits")) {
       documents.add(parser.parseHit(hit));

@@ -14,6 +14,7 @@ public final class SnapshotFactory implements AutoCloseable {
   private final RestClient client;
   private final DocumentFormat format;
   private final DocumentLister lister = new DocumentLister();
+  private volatile int maxHitCount = 1;
   private @Nullable PointInTime undeleted;
 
   public SnapshotFactory(RestClient client, DocumentFormat format) {
@@ -21,12 +22,18 @@ public final class SnapshotFactory implements AutoCloseable {
     this.format = format;
   }
 
+  /** Applies the index's limit to later snapshots; any thread may call this. */
+  public void setMaxHitCount(int count) {
+    maxHitCount = count;
+  }
+
   public ReplicaSnapshot openSnapshot(Replica replica) throws IOException {
     // After a second failure its node is probably gone; otherwise the point in time expires.
     close();
     undeleted = null;
     undeleted = PointInTime.createPointInTime(client, replica);
-    return new ReplicaSnapshot(undeleted, replica.index(), format, lister, this::close);
+    return new ReplicaSnapshot(
+        undeleted, replica.index(), maxHitCount, format, lister, this::close);
   }
 
   @Override

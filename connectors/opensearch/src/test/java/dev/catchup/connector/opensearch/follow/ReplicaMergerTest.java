@@ -123,12 +123,6 @@ class ReplicaMergerTest {
 
   private static ReplicaStats createStats(String node, long maxSeqNo) {
     return new ReplicaStats(
-        new Replica("index", "uuid", 0, node, "a", "history"),
-        maxSeqNo,
-        maxSeqNo,
-        0,
-        0,
-        true,
-        false);
+        new Replica("index", "uuid", 0, node, "a", "history"), maxSeqNo, maxSeqNo, 0, 0, true, 0);
   }
 }

@@ -161,9 +161,9 @@ final class ChangeFeed implements Closeable {
     return wal.getNextSequence() - 1;
   }
 
-  /** Returns whether the newest write that any file shows went through the WAL. */
-  boolean isLastWriteLogged() {
-    return hasLoggedWrites() && getLastSequence() > lastSkippedSequence;
+  /** Returns whether the newest write that any file shows reached the WAL file at once. */
+  boolean isWalInUse() {
+    return hasLoggedWrites() && getLastSequence() > lastSkippedSequence && !options.buffersWal();
   }
 
   /** Returns whether the database has been written to, but only in other column families. */

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 /**
  * Infers which writes have reached a file although they may have bypassed the WAL. A writer has a
  * limited number of memtables and flushes them in order, so as many flushes cover any earlier
- * write.
+ * write. So does a logged write whose sequence number continues those that were read.
  */
 final class FlushTracker {
   /** For each of the latest flushes, the oldest first, a time at which it had not ended. */
@@ -15,13 +15,20 @@ final class FlushTracker {
 
   private OptionalLong flushedNanos = OptionalLong.empty();
   private OptionalLong lastReadNanos = OptionalLong.empty();
+  private OptionalLong loggedNanos = OptionalLong.empty();
   private long lastFlushCount;
+  private long lastSequence;
 
   /** Adds the result of a read that began at {@code startNanos}. */
-  void recordRead(long startNanos, long flushCount, int maxMemtableCount) {
+  void recordRead(long startNanos, ChangeFeed feed) {
+    if (feed.isWalInUse() && feed.getLastSequence() > lastSequence) {
+      loggedNanos = lastReadNanos;
+    }
+    lastSequence = feed.getLastSequence();
+    long flushCount = feed.getFlushCount();
     for (; lastReadNanos.isPresent() && lastFlushCount < flushCount; lastFlushCount++) {
       pendingNanos.addLast(lastReadNanos.getAsLong());
-      while (pendingNanos.size() >= Math.max(1, maxMemtableCount)) {
+      while (pendingNanos.size() >= Math.max(1, feed.getOptions().maxMemtableCount())) {
         flushedNanos = OptionalLong.of(pendingNanos.removeFirst());
       }
     }
@@ -30,6 +37,14 @@ final class FlushTracker {
   }
 
   boolean areWritesFlushedBefore(long nanos) {
-    return flushedNanos.isPresent() && flushedNanos.getAsLong() - nanos >= 0;
+    return isAtOrAfter(flushedNanos, nanos);
+  }
+
+  boolean areWritesLoggedBefore(long nanos) {
+    return isAtOrAfter(loggedNanos, nanos);
+  }
+
+  private static boolean isAtOrAfter(OptionalLong laterNanos, long nanos) {
+    return laterNanos.isPresent() && laterNanos.getAsLong() - nanos >= 0;
   }
 }

@@ -31,6 +31,7 @@ public final class StoreFollower implements Closeable {
   private final KeySpace keySpace;
   private final DamageLog damageLog;
   private final RescanSchedule schedule;
+  private final LayoutCheck layoutCheck;
   private final Set<byte[]> unresolvedKeys = new TreeSet<>(Arrays::compareUnsigned);
   private @Nullable ChangeFeed feed;
   private FlushTracker flushTracker = new FlushTracker();
@@ -42,6 +43,7 @@ public final class StoreFollower implements Closeable {
     this.keySpace = keySpace;
     this.damageLog = damageLog;
     schedule = new RescanSchedule(keySpace);
+    layoutCheck = new LayoutCheck(directory, keySpace);
     if (checkpoint != null) {
       try {
         feed = ChangeFeed.resume(directory, schedule, checkpoint);
@@ -60,8 +62,7 @@ public final class StoreFollower implements Closeable {
           feed = ChangeFeed.open(directory, schedule);
         }
         if (tryReadChanges(feed, listener)) {
-          flushTracker.recordRead(
-              startNanos, feed.getFlushCount(), feed.getOptions().maxMemtableCount());
+          flushTracker.recordRead(startNanos, feed);
           return;
         }
       } catch (StoreChangedException e) {
@@ -74,7 +75,7 @@ public final class StoreFollower implements Closeable {
 
   /** Returns whether the files suggest that each write reaches the WAL file at once. */
   public boolean isWalInUse() {
-    return feed != null && feed.isLastWriteLogged() && !feed.getOptions().buffersWal();
+    return feed != null && feed.isWalInUse();
   }
 
   /** Returns the other column families if only they have been written to; otherwise none. */
@@ -86,6 +87,15 @@ public final class StoreFollower implements Closeable {
 
   public boolean areWritesFlushedBefore(long nanos) {
     return flushTracker.areWritesFlushedBefore(nanos);
+  }
+
+  public boolean areWritesLoggedBefore(long nanos) {
+    return flushTracker.areWritesLoggedBefore(nanos);
+  }
+
+  /** Must follow a read. */
+  public boolean hasOnlyUnselectedKeys() throws IOException {
+    return feed != null && layoutCheck.hasOnlyUnselectedKeys(feed);
   }
 
   /** Returns a stored value as the writer's own reads return it. */

@@ -64,6 +64,14 @@ public final class KeyLayout {
     return List.copyOf(names);
   }
 
+  public String getTemplate() {
+    return template;
+  }
+
+  byte[] getLeadingLiteral() {
+    return beforeShard.clone();
+  }
+
   /** Returns the bytes that every key of {@code shard} starts with. */
   byte[] buildPrefix(int shard) {
     String digits = hasShard ? Integer.toString(shard) : "";

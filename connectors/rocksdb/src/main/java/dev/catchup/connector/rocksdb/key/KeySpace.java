@@ -50,6 +50,16 @@ public final class KeySpace {
     return findWatermarkShard(key) != KeyLayout.NO_SHARD;
   }
 
+  /** Returns whether {@code key} has the row prefix of any shard, assigned or not. */
+  public boolean isRowKey(Bytes key) {
+    return rowLayout.findShard(key) != KeyLayout.NO_SHARD && !isWatermarkKey(key);
+  }
+
+  /** Returns the bytes that the row keys of all shards start with. */
+  public byte[] getLayoutPrefix() {
+    return rowLayout.getLeadingLiteral();
+  }
+
   public KeyRange getRowRange(int shard) {
     byte[] prefix = rowLayout.buildPrefix(shard);
     return KeyRange.createForPrefix(

@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb.log;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,15 @@ public record WriterOptions(
   private static final Pattern FILE_NAME = Pattern.compile("OPTIONS-\\d{1,18}");
   private static final Pattern OTHER_FAMILY_SECTION =
       Pattern.compile("\\[CFOptions \"(?!default\")(.*)\"]");
-  private static final Set<String> SECTIONS = Set.of("[DBOptions]", "[CFOptions \"default\"]");
+  private static final Set<String> SECTIONS =
+      Set.of(
+          "[DBOptions]", "[CFOptions \"default\"]", "[TableOptions/BlockBasedTable \"default\"]");
+
+  /** The newest SST format that the bundled engine reads. */
+  private static final int MAX_FORMAT_VERSION = 7;
+
+  /** Kafka Streams moves the rows of the default column family to those with this prefix. */
+  private static final String STREAMS_FAMILY_PREFIX = "keyValueWithTimestamp";
 
   /** Returns {@code cached} unless the writer has stored newer options. */
   public static WriterOptions readLatest(Path directory, @Nullable WriterOptions cached)
@@ -50,6 +59,13 @@ public record WriterOptions(
     }
     List<String> lines = Files.readAllLines(directory.resolve(fileName));
     Map<String, String> values = parseValues(lines);
+    List<String> otherFamilies =
+        lines.stream()
+            .map(line -> OTHER_FAMILY_SECTION.matcher(line.strip()))
+            .filter(Matcher::matches)
+            .map(section -> section.group(1))
+            .toList();
+    requireReadableFormat(values, otherFamilies);
     List<String> filters =
         Stream.of("compaction_filter", "compaction_filter_factory")
             .map(name -> values.getOrDefault(name, UNSET))
@@ -63,11 +79,35 @@ public record WriterOptions(
         filters.stream().anyMatch(filter -> filter.contains("TtlCompactionFilter")),
         Boolean.parseBoolean(values.get("manual_wal_flush")),
         Integer.parseInt(values.getOrDefault("max_write_buffer_number", "2")),
-        lines.stream()
-            .map(line -> OTHER_FAMILY_SECTION.matcher(line.strip()))
-            .filter(Matcher::matches)
-            .map(section -> section.group(1))
-            .toList());
+        otherFamilies);
+  }
+
+  /** The engine reports a file of another format as corrupt, so its rows would look lost. */
+  private static void requireReadableFormat(Map<String, String> values, List<String> otherFamilies)
+      throws ConfigurationMismatchException {
+    requireValue(values, "table_factory", "BlockBasedTable");
+    requireValue(values, "comparator", "leveldb.BytewiseComparator");
+    int formatVersion = Integer.parseInt(values.getOrDefault("format_version", "0"));
+    if (formatVersion > MAX_FORMAT_VERSION) {
+      throw new ConfigurationMismatchException(
+          "the writer has format_version %d; set it to %d or lower, and compact the database"
+              .formatted(formatVersion, MAX_FORMAT_VERSION));
+    }
+    if (otherFamilies.stream().anyMatch(name -> name.startsWith(STREAMS_FAMILY_PREFIX))) {
+      throw new ConfigurationMismatchException(
+          "a timestamped store of Kafka Streams keeps its rows in the column families %s, but only the default one is audited; use Stores.persistentKeyValueStore"
+              .formatted(otherFamilies));
+    }
+  }
+
+  private static void requireValue(Map<String, String> values, String name, String expected)
+      throws ConfigurationMismatchException {
+    String value = values.getOrDefault(name, expected);
+    if (!value.equals(expected)) {
+      throw new ConfigurationMismatchException(
+          "the writer has %s %s, but only a database with %s can be audited"
+              .formatted(name, value, expected));
+    }
   }
 
   private static Map<String, String> parseValues(List<String> lines) {

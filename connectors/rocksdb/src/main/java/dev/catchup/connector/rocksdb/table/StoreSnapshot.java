@@ -13,6 +13,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -97,6 +98,24 @@ public final class StoreSnapshot implements AutoCloseable {
       recordMissingFiles(KeyRange.createClosed(key, key));
     }
     return isIntact;
+  }
+
+  /** Tests up to {@code maxKeyCount} keys from {@code startKey} on. Unreadable ones may match. */
+  public boolean mayHaveKey(byte[] startKey, int maxKeyCount, Predicate<byte[]> predicate) {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      iterator.seek(startKey);
+      for (int count = 0; count < maxKeyCount && iterator.isValid(); count++) {
+        if (predicate.test(iterator.key())) {
+          return true;
+        }
+        iterator.next();
+      }
+      iterator.status();
+      return false;
+    } catch (RocksDBException _) {
+      return true;
+    }
   }
 
   /** Returns the files that a read needed and did not find, whether lost or compacted. */
