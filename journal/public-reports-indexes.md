@@ -44,3 +44,9 @@ The tests are `MappingTest` and `SinkPipelineTest` (1 to 9), `WriterSettingsTest
 Every row for these stores has a test, with two limits. The large documents are 600 of 500 KB on a heap of 512 MiB, which
 is the ratio of the original 1,200 on 1 GiB. A replica that loses an operation is modelled, and only a flipped bit is
 tested on real nodes.
+
+## Left open
+
+By reading, and not run: the Lucene reader believes a `watermark_source` at once, so a writer that commits its offsets
+before its index has its uncommitted documents reported as missing. A misspelt `watermark_key` in RocksDB claims
+nothing, so lost records look like lag.
