@@ -96,6 +96,10 @@ G1 needs a range finding. With 100 rows the trackers opened 100 findings, and ke
 | P2 | A key stayed undecidable after its undecodable version was superseded by the content that the copy held | A match clears the mark |
 | P2 | Without a claim, deleting a corrupt record turned its gap into a late record | It is a loss if the record was due |
 
+After these fixes, seeds 0 to 99,999 pass at `d25196b`, and each of the 16 mutations fails one of the first 1,500. The
+last failures came at about one seed in 10,000, and most were faults of the checker. The same seeds served to find
+them, so other seeds may still fail.
+
 ## Two truths with the same observations
 
 The checker stops or restarts a clock in these cases too. None is among the seven exceptions.
@@ -108,6 +112,8 @@ The checker stops or restarts a clock in these cases too. None is among the seve
 - **Without a claim, what the auditor no longer knows the copy to have held.** That is a record first seen in the 6 s
   before a crash of the copy agent, one from before a hole in the history, and one that was corrupt above the inferred
   watermark. Its loss is `record_overdue`.
+- **A key of a trimmed log whose delete has left the history.** It looks like a key of which the log says nothing, so
+  an unconfirmed gap in it ends. That needs a history shorter than `gap_timeout`, or an outage.
 - **Without a watermark, a replay from before the history** looks like damage, even if the copy never matched entirely.
 
 ## Wrong guesses of the second checker
@@ -116,3 +122,5 @@ The checker stops or restarts a clock in these cases too. None is among the seve
 - It took a version for known to be held whenever the copy had its content. With three values, that is often chance.
 - It demanded that every `UNKNOWN` reply have a cause. A failover or a half-applied record costs a round or two.
 - It let a copy without a claim report any key that was behind the history, which after 20 s is nearly every gap.
+- It dated a gap's 2 s of grace from its start. A failover can delay the first read by 4 s.
+- It restarted a gap's age when the source wrote the held content again. Only a write of the copy does.
