@@ -8,12 +8,14 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,11 @@ final class FindingRule {
   /** A longer key name is truncated, which bounds the size of a batch. */
   static final int MAX_KEY_NAME_LENGTH = 512;
 
-  /** Bounds the size of a command; further findings that may have the keys inherit no notes. */
-  private static final int MAX_HEIR_COUNT = 16;
+  /** Bounds the size of a command; further findings in a merged range inherit no notes. */
+  private static final int MAX_HEIR_COUNT = 128;
+
+  /** A key's position may have changed, so the nearest findings outside the range inherit too. */
+  private static final int NEAREST_HEIR_COUNT = 16;
 
   private final ViewShard viewShard;
   private final AuditResult result;
@@ -124,15 +129,28 @@ final class FindingRule {
     if (heirs.accountedPosition() < recorded.toPosition()) {
       return Optional.empty();
     }
-    List<Long> heirIds =
-        heirs.findings().entrySet().stream()
-            .filter(heir -> heir.getValue().validUntil() < recorded.toPosition())
-            .map(heir -> heir.getKey().id())
-            .limit(MAX_HEIR_COUNT)
-            .toList();
+    List<Long> heirIds = selectHeirIds(recorded, heirs);
     return heirIds.isEmpty()
         ? Optional.empty()
         : Optional.of(closeFinding(finding, Resolution.MERGED, heirIds));
+  }
+
+  private static List<Long> selectHeirIds(GapGroup recorded, Heirs heirs) {
+    ToLongFunction<Map.Entry<Finding, GapGroup>> distance =
+        heir ->
+            Math.max(
+                heir.getValue().fromPosition() - recorded.toPosition(),
+                recorded.fromPosition() - heir.getValue().toPosition());
+    List<Map.Entry<Finding, GapGroup>> candidates =
+        heirs.findings().entrySet().stream()
+            .filter(heir -> heir.getValue().validUntil() < recorded.toPosition())
+            .sorted(Comparator.comparingLong(distance))
+            .toList();
+    long overlapCount = candidates.stream().filter(heir -> distance.applyAsLong(heir) <= 0).count();
+    return candidates.stream()
+        .limit(Math.clamp(overlapCount, NEAREST_HEIR_COUNT, MAX_HEIR_COUNT))
+        .map(heir -> heir.getKey().id())
+        .toList();
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {

@@ -194,6 +194,25 @@ class FindingRuleTest {
   }
 
   @Test
+  void passesTheNotesToEveryHeirInTheRangeAmongManyEarlierFindings() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 500, 599, true, 0)));
+    Command note = new Command.AcknowledgeFinding(VIEW_SHARD, 1, "henrike", "reindex on Monday");
+    monitor.state.applyBatch(new Batch(Batch.ANY_VERSION, 5, List.of(note)), monitor.nowNanos);
+    GapGroup[] gaps =
+        LongStream.rangeClosed(40, 119)
+            .mapToObj(index -> createGap(index, 5 * index))
+            .toArray(GapGroup[]::new);
+
+    monitor.commitResult(buildResult(2, 1, gaps));
+
+    assertResolutions(Resolution.MERGED);
+    assertThat(monitor.state.listOpenFindings())
+        .filteredOn(finding -> !monitor.state.getAnnotation(finding.id()).notes().isEmpty())
+        .extracting(finding -> finding.group().fromPosition())
+        .containsExactlyElementsOf(LongStream.range(100, 120).mapToObj(n -> 5 * n).toList());
+  }
+
+  @Test
   void returnsTheBackupOnlyToAnAgentThatMayHaveRestarted() {
     TableBackup backup = new TableBackup(new byte[] {1});
     monitor.recordReport(
