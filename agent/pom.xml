@@ -31,6 +31,11 @@
       <artifactId>catchup-testbed-ports</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-contract</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

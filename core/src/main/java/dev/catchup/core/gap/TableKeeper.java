@@ -7,8 +7,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,10 @@ public final class TableKeeper {
       if (mayRestore(nowNanos)
           && input.readInt() == FORMAT_VERSION
           && input.readLong() == storeId) {
+        int bodyLength = bytes.length - Integer.BYTES;
+        int checksum = ByteBuffer.wrap(bytes).getInt(bodyLength);
+        CheckpointInput.checkValue(
+            checksum == computeChecksum(bytes, bodyLength), "checksum", checksum);
         readTable(input, nowNanos);
       }
     }
@@ -105,12 +111,21 @@ public final class TableKeeper {
     return firstResultNanos == null || nowNanos - firstResultNanos < RESTORE_TIMEOUT_NANOS;
   }
 
+  /** A damaged backup would decode, and could then move a gap or keep a repaired one. */
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
   private TableBackup createBackup() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (CheckpointOutput output = new CheckpointOutput(bytes)) {
       output.writeInt(FORMAT_VERSION);
       output.writeLong(storeId);
       table.writeTable(output, MAX_BACKUP_KEY_COUNT);
+      output.flush();
+      output.writeInt(computeChecksum(bytes.toByteArray(), bytes.size()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,6 +11,9 @@ import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +198,41 @@ class UnclaimedCopyTest {
         .containsExactly(tuple(GapStatus.OVERDUE, "key-5"));
     assertThat(result.problem().reason()).isEqualTo(Reason.RECORD_OVERDUE);
     assertThat(fixture.session.inspectKey(AuditFixture.hashKey(6), 1_000, 0).problem()).isNull();
+  }
+
+  @Test
+  void takesAKnownVersionForLateWhileTheCopyIsBehindTheHistory() {
+    fixture.deleteRecord(5);
+    fixture.commitEntry(1_001, 6, 77);
+
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .extracting(gap -> gap.firstKey().name())
+        .containsExactly("key-5");
+  }
+
+  @Test
+  void listsAnUnknownVersionAsOverdueUntilEnoughWritesShowTheCopyPastTheHistoryFloor() {
+    // The applier never receives the compacted entry 1,002, so it keeps a version that no agent
+    // saw.
+    fixture.compactionAge = Duration.ZERO;
+    fixture.putRecord(5, Positions.NONE, 55);
+    fixture.commitEntry(1_002, 5, 56);
+    fixture.removedPositions.add(1_002L);
+    for (int key = 200; key < 400; key++) {
+      fixture.commitEntry(fixture.head + 1, key, -key);
+    }
+    fixture.commitEntry(fixture.head + 1, 5, 57);
+    fixture.runRounds(2);
+
+    List<Integer> overdueCounts = new ArrayList<>();
+    for (int key = 200; key < 300; key++) {
+      fixture.putRecord(key, Positions.NONE, -key);
+      if (key % 10 == 9) {
+        overdueCounts.add(fixture.runRound().gaps().groups().size());
+      }
+    }
+
+    assertThat(overdueCounts).startsWith(1, 1, 1).endsWith(0, 0, 0);
   }
 
   @Test
