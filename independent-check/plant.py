@@ -89,6 +89,21 @@ def close_open_findings(reply):
     return is_list
 
 
+def merge_without_notes():
+    acknowledged_ids = set()
+
+    def falsify_reply(reply):
+        is_list = reply["code"] == 200 and reply["request"] == ["findings"]
+        findings = reply["body"]["findings"] if is_list else []
+        merged_findings = [finding for finding in findings if finding["id"] in acknowledged_ids]
+        acknowledged_ids.update(finding["id"] for finding in findings if finding["acknowledgement"])
+        for finding in merged_findings:
+            finding.update(id=finding["id"] + "-heir", acknowledgement=None)
+        return bool(merged_findings)
+
+    return falsify_reply
+
+
 def promote_overdue_records(verdict):
     identity = {"id": "f-0", "kind": "absent", "first_seen": ""}
     return {"findings": [identity | record for record in verdict["overdue_records"]]}
@@ -129,6 +144,7 @@ FALSIFICATIONS = {
     "P4 finding_forgotten": change_verdicts(
         has_status("MISSING"), lambda verdict: {"findings": verdict["findings"][1:]}
     ),
+    "P4 notes_not_inherited": merge_without_notes(),
     "P4 closed_unrepaired": close_open_findings,
     "P4 answer_without_quorum": change_verdicts(has_reason("no_quorum"), lambda _: {"reason": "rebuilding"}),
     "findings acknowledgement_lost": change_findings(

@@ -45,7 +45,7 @@ class CopyHistory:
         """inference is None if the copy stores a watermark."""
         self.source_log, self._project_row, self._inference = source_log, project_row, inference
         self.first_damage_times, self._watermark, self._watermark_by_poll = {}, -1, []
-        self._observed_entry_count = 0
+        self._observed_entry_count, self._write_counts = 0, []
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
         self._limits, self._row_changes = {}, {}
         self._starts, self._ends, self._verified_positions, self._progress_by_poll = [], [], [], []
@@ -67,6 +67,15 @@ class CopyHistory:
     def get_watermark(self, time):
         """Returns a lower bound of the stored or inferred watermark."""
         return self._watermark_by_poll[bisect.bisect_left(self._ends, time) - 1]
+
+    def count_writes_since(self, position, time):
+        """Returns how many rows the copy wrote before the time, once its progress had reached the position."""
+        first_index = bisect.bisect_left(self._progress_by_poll, position)
+        return sum(self._write_counts[first_index : bisect.bisect_left(self._ends, time)])
+
+    def get_lowest_key_limit(self, key, start, end):
+        """Returns the lowest limit of the rows that the key had in the interval, against the source at its start."""
+        return min(self._compute_limit(key, row, start) for row in self.list_rows(key, start, end))
 
     def get_highest_watermark(self, time):
         progress = self._progress_by_poll[bisect.bisect_right(self._starts, time) - 1]
@@ -116,6 +125,7 @@ class CopyHistory:
                 self._progress = max(self._progress, self.source_log.position_by_version.get(row and row[0], -1))
             verified_position = max(verified_position, min(self._limits.values()))
         self._verified_positions.append(verified_position)
+        self._write_counts.append(sum(len(entry["changes"]) for entry in poll["entries"].get(table, [])))
         self._progress_by_poll.append(self._progress)
 
     def _advance_watermark(self, poll):

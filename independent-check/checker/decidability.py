@@ -9,6 +9,8 @@ from deployment.topology import COMPACTION_LAG_SECONDS, SOURCE_AGENTS
 # A source agent writes a checkpoint every 60 rounds.
 MAX_CHECKPOINT_AGE_SECONDS = 70
 WATERMARK_DELAY_SECONDS = 2
+# An inferred watermark passes a hole within this many writes of the copy. A compacted entry causes no write.
+INFERENCE_SLACK_WRITE_COUNT = 100
 
 
 @dataclass
@@ -52,6 +54,19 @@ def is_undecidable(truth, history, key, time):
 def may_be_undecidable(truth, history, key, start, end):
     """Like is_undecidable, for evidence that was read in an interval. An external watermark is read a round earlier."""
     return any(is_undecidable(truth, history, key, time) for time in (start - WATERMARK_DELAY_SECONDS, start, end))
+
+
+def may_hold_unknown_version(truth, history, key, start, end):
+    """The key's row was outdated before a hole ended, and the copy's writes may not yet show that it is past that."""
+    start -= WATERMARK_DELAY_SECONDS
+    limit = history.get_lowest_key_limit(key, start, end)
+    for hole in truth.holes:
+        position = history.source_log.find_first_position_after(hole.end)
+        if hole.loss_time <= end and history.source_log.get_entry_above(limit).earliest <= hole.end:
+            has_few_writes = history.count_writes_since(position, start) < INFERENCE_SLACK_WRITE_COUNT
+            if has_few_writes or history.get_watermark(start) < position:
+                return True
+    return False
 
 
 def is_version_compacted(history, gap, time):

@@ -4,13 +4,14 @@ import itertools
 import math
 from datetime import datetime
 
-from checker.decidability import may_be_undecidable
-from checker.listings import list_named_keys, list_stated_positions
+from checker.decidability import may_hold_unknown_version
+from checker.listings import list_covered_keys, list_named_keys, list_stated_positions
 from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
 from deployment.topology import MONITORS, has_watermark
 
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
+GAP_TIMEOUT_SECONDS = 45
 
 
 def measure_detection(truth, listings):
@@ -33,6 +34,7 @@ def check_findings(truth, listings):
         yield from _check_durability(view, history, listings[view, shard])
         yield from _check_foundation(truth, view, history, listings[view, shard])
         yield from _check_overdue_records(truth, view, history, listings[view, shard])
+        yield from _check_inherited_notes(truth, (view, shard), listings[view, shard])
     yield from _check_identity(truth, [listing for items in listings.values() for listing in items])
 
 
@@ -131,10 +133,18 @@ def _check_overdue_records(truth, view, history, listings):
     """Only a copy without a watermark has overdue records, and lag makes one only before the start of the history."""
     for listing in listings:
         for key in {record["first_key"] for record in listing.overdue_records} - {None}:
-            has_gap = history.get_last_possible_gap(key, listing.reply["received"])
-            is_founded = has_gap or may_be_undecidable(truth, history, key, *listing.evidence_window)
+            is_founded = _may_have_timed_out(truth, view, history, key, *listing.evidence_window)
+            is_founded = is_founded or may_hold_unknown_version(truth, history, key, *listing.evidence_window)
             if has_watermark(truth.plan, view) or not is_founded:
                 yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
+
+
+def _may_have_timed_out(truth, view, history, key, start, end):
+    """The key's first gap began gap_timeout ago, and its last one did not end long before the evidence was read."""
+    gap = history.get_last_possible_gap(key, end)
+    if not gap or end - history.possible_gaps[key][0].start < GAP_TIMEOUT_SECONDS:
+        return False
+    return start <= gap.end or truth.availability.count_clock_seconds(view, gap.end, start) <= CLOSE_TIMEOUT_SECONDS
 
 
 def _has_true_position(truth, history, finding, reply):
@@ -148,14 +158,25 @@ def _has_true_position(truth, history, finding, reply):
     return is_snapshot_position or finding["kind"] == "unexpected"
 
 
+def _check_inherited_notes(truth, view_shard, listings):
+    """A gap that was in an acknowledged finding stays in one, also if that finding is merged into others."""
+    history, acknowledgement_times = truth.histories[view_shard], {}
+    for listing in (item for item in listings if item.reply["request"] == ["findings"]):
+        reply = listing.reply
+        findings = [finding for finding in listing.findings if finding["acknowledgement"]]
+        covered_keys = list_covered_keys(truth, view_shard, findings, reply)
+        for gap in history.list_certain_gaps(reply["sent"], reply["received"]):
+            time = acknowledgement_times.get(id(gap), math.inf)
+            if any(finding["first_key"] == gap.key and finding["from_position"] > gap.limit for finding in findings):
+                acknowledgement_times[id(gap)] = min(time, reply["received"])
+            elif time < reply["sent"] and gap.key in listing.keys - covered_keys:
+                if not truth.availability.list_disk_losses(MONITORS, gap.start, reply["received"]):
+                    yield "P4 notes_not_inherited", reply, {"view": view_shard[0], "key": gap.key}
+
+
 def _check_identity(truth, listings):
-    """An ID names one finding and keeps its acknowledgement, unless most monitors lose their disks."""
-    losses = [
-        outage["start"]
-        for outage in truth.availability.outages
-        if outage["process"] in MONITORS and outage["action"].endswith("_disk")
-    ]
-    resets = [time for time in losses if sum(abs(time - other) < 1 for other in losses) == len(MONITORS)]
+    """An ID names one finding and keeps its acknowledgement, unless all monitors lose their disks."""
+    resets = truth.availability.list_disk_losses(MONITORS, 0, math.inf)
     first_seen_times, acknowledgement_times = {}, {}
     for listing in sorted(listings, key=lambda item: item.reply["received"]):
         reply = listing.reply

@@ -25,23 +25,23 @@ def extract_listings(truth, replies):
     for reply in replies:
         for verdict in list_verdicts(reply):
             view_shard = verdict["view"], verdict["shard"]
-            keys = _list_covered_keys(truth, view_shard, verdict["findings"], reply)
+            keys = list_covered_keys(truth, view_shard, verdict["findings"], reply)
             listing = Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum")
             listing.evidence_window = get_window(reply, verdict["age_seconds"] or 0)
             listing.overdue_records = verdict.get("overdue_records", [])
-            listing.overdue_keys = _list_covered_keys(truth, view_shard, listing.overdue_records, reply)
+            listing.overdue_keys = list_covered_keys(truth, view_shard, listing.overdue_records, reply)
             listings[view_shard].append(listing)
         path, body = reply["request"][0], reply["body"]
         for view_shard in listings if reply["code"] == 200 else []:
             if reply["request"] == ["findings"]:
                 findings = _select_view_shard(body["findings"], view_shard)
                 listings[view_shard].append(
-                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings, reply), True)
+                    Listing(reply, findings, list_covered_keys(truth, view_shard, findings, reply), True)
                 )
             elif path.endswith("/ack"):
                 findings = _select_view_shard([body], view_shard)
                 listings[view_shard].append(
-                    Listing(reply, findings, _list_covered_keys(truth, view_shard, findings, reply), False)
+                    Listing(reply, findings, list_covered_keys(truth, view_shard, findings, reply), False)
                 )
             elif path == "findings/export":
                 lines = _select_view_shard(body[:-1], view_shard)
@@ -64,7 +64,7 @@ def _select_view_shard(items, view_shard):
     return [item for item in items if (item["view"], item["shard"]) == view_shard]
 
 
-def _list_covered_keys(truth, view_shard, findings, reply):
+def list_covered_keys(truth, view_shard, findings, reply):
     """A range covers a faulty key that has a version in it, or whose version only a later snapshot has dated."""
     history = truth.histories[view_shard]
     keys = {finding["first_key"] for finding in findings} - {None}

@@ -53,5 +53,9 @@ class SourceLog:
         index = self.count_entries_through(position) + skip_count
         return self.entries[index] if index < len(self.entries) else Entry(math.inf, {}, math.inf, math.inf)
 
+    def find_first_position_after(self, time):
+        index = bisect.bisect_right(self.entries, time, key=lambda entry: entry.earliest)
+        return self.entries[index].position if index < len(self.entries) else math.inf
+
     def get_versions(self, key):
         return self.entries_by_key.get(key, [])
