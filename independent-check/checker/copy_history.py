@@ -64,6 +64,19 @@ class CopyHistory:
         first_index, end_index = self._select_polls(start, end)
         return max(self._verified_positions[first_index:end_index], default=math.inf)
 
+    def was_correct_through(self, position, head, start, end):
+        """Tells whether one state of the copy in the interval is correct through position, given the log to head.
+
+        An audit reads the head after the copy, so an entry that was committed in between may stand for earlier ones.
+        """
+        time = min(end, self.source_log.get_entry_above(head, -1).earliest)
+        first_index, end_index = self._select_polls(start, end)
+        keys = [*self.possible_gaps, *self._limits]
+        return any(
+            all(self._compute_limit(key, self._get_row(key, index), time) >= position for key in keys)
+            for index in range(first_index - 1, end_index)
+        )
+
     def get_watermark(self, time):
         """Returns a lower bound of the stored or inferred watermark."""
         return self._watermark_by_poll[bisect.bisect_left(self._ends, time) - 1]
@@ -106,6 +119,11 @@ class CopyHistory:
 
     def get_last_possible_gap(self, key, time):
         return next((gap for gap in reversed(self.possible_gaps.get(key, [])) if gap.start <= time), None)
+
+    def _get_row(self, key, poll_index):
+        changes = self._row_changes.get(key, [])
+        count = bisect.bisect_right(changes, poll_index, key=lambda change: change[0])
+        return changes[count - 1][1] if count else None
 
     def _select_polls(self, start, end):
         return bisect.bisect_left(self._ends, start), bisect.bisect_right(self._starts, end)

@@ -74,10 +74,11 @@ def _check_evidence(truth, reply, verdict):
     history = truth.histories[verdict["view"], verdict["shard"]]
     start, end = get_window(reply, verdict["age_seconds"])
     true_position = history.get_verified_position(start, end)
-    if verdict["verified_position"] is not None and verdict["verified_position"] > true_position:
-        yield "P1 verified_too_high", {"true_position": true_position}
+    head, position = verdict["source"]["position"], verdict["verified_position"]
+    if position is not None and position > true_position:
+        if not history.was_correct_through(position, head, start, end):
+            yield "P1 verified_too_high", {"true_position": true_position}
 
-    head = verdict["source"]["position"]
     if (excess_seconds := start - history.source_log.get_entry_above(head).latest) > 0:
         yield "P3 age_understated", {"excess_seconds": excess_seconds}
     last_entry = history.source_log.get_entry_above(head, -1)
