@@ -29,4 +29,13 @@ public interface TextAnalyzer {
   default boolean analyzesWordsIndependently() {
     return false;
   }
+
+  /**
+   * Returns whether a word of up to 32 ASCII letters and digits is always one term, the word in
+   * lower case. If {@link #analyzesWordsIndependently}, such words then bypass the analyzer and the
+   * cache (journal/lucene-cost.md). The default is false, because it is wrong for stemmers.
+   */
+  default boolean lowerCasesAsciiWords() {
+    return false;
+  }
 }

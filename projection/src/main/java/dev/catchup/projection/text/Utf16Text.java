@@ -10,6 +10,17 @@ public final class Utf16Text {
   private static final VarHandle CHARACTERS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Each ASCII letter and digit in lower case, and 0 for the other characters. */
+  private static final byte[] LOWER_CASE_ASCII = new byte[128];
+
+  static {
+    for (char character = 0; character < LOWER_CASE_ASCII.length; character++) {
+      if (Character.isLetterOrDigit(character)) {
+        LOWER_CASE_ASCII[character] = (byte) Character.toLowerCase(character);
+      }
+    }
+  }
+
   private final byte[] bytes;
   private final int offset;
   private final int length;
@@ -31,12 +42,29 @@ public final class Utf16Text {
   /** Returns the index of the first word after the one at {@code start}, else the length. */
   int findNextWord(int start) {
     for (int index = start; index < length - 1; index++) {
-      char character = getCharacter(index);
-      if ((character == ' ' || character == '\n') && canStartWord(getCharacter(index + 1))) {
+      if (isLastSeparator(index)) {
         return index + 1;
       }
     }
     return length;
+  }
+
+  /**
+   * Copies the word at {@code start} in lower case, without its separator, and returns that length.
+   * Returns 0 unless it has only ASCII letters and digits and one separator, and fits {@code term}.
+   */
+  int copyAsciiWord(int start, byte[] term) {
+    int end = Math.min(length, start + term.length);
+    int index = start;
+    for (; index < end; index++) {
+      char character = getCharacter(index);
+      byte lowerCase = character < LOWER_CASE_ASCII.length ? LOWER_CASE_ASCII[character] : 0;
+      if (lowerCase == 0) {
+        break;
+      }
+      term[index - start] = lowerCase;
+    }
+    return index == length || isLastSeparator(index) ? index - start : 0;
   }
 
   long hashRange(ValueHasher hasher, int start, int end) {
@@ -51,6 +79,12 @@ public final class Utf16Text {
       characters[index - start] = getCharacter(index);
     }
     return new String(characters);
+  }
+
+  private boolean isLastSeparator(int index) {
+    char character = getCharacter(index);
+    return (character == ' ' || character == '\n')
+        && (index + 1 == length || canStartWord(getCharacter(index + 1)));
   }
 
   private char getCharacter(int index) {

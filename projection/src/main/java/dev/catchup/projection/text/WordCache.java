@@ -13,6 +13,7 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
   private static final int SLOT_COUNT = 1 << 17;
   private static final int MAX_CACHED_TERM_COUNT = 3;
   private static final int SLOT_SIZE = 1 + MAX_CACHED_TERM_COUNT;
+  private static final int MAX_ASCII_WORD_LENGTH = 32;
 
   /** All words of a batch are hashed before the first lookup, so that memory accesses overlap. */
   private static final int BATCH_SIZE = 64;
@@ -31,7 +32,12 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
   private final LongConsumer termHashConsumer;
   private final long nameHash;
   private final long keySalt;
-  private final long[] keys = new long[BATCH_SIZE];
+  private final byte[] asciiTerm = new byte[MAX_ASCII_WORD_LENGTH];
+
+  /** For each word of the batch, the hash of its only term or else its key in the cache. */
+  private final long[] wordHashes = new long[BATCH_SIZE];
+
+  private final boolean[] isTermHash = new boolean[BATCH_SIZE];
   private final int[] wordStarts = new int[BATCH_SIZE + 1];
   private final long[] analyzedHashes = new long[MAX_CACHED_TERM_COUNT];
   private int analyzedTermCount;
@@ -55,10 +61,8 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
       int wordCount = 0;
       wordStarts[0] = start;
       while (wordCount < BATCH_SIZE && start < text.getLength()) {
-        int end = text.findNextWord(start);
-        keys[wordCount] = text.hashRange(hasher, start, end) + keySalt;
-        wordStarts[++wordCount] = end;
-        start = end;
+        start = hashWord(text, start, wordCount);
+        wordStarts[++wordCount] = start;
       }
       hashBatch(text, wordCount);
     }
@@ -74,10 +78,27 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
     analyzedTermCount++;
   }
 
+  /** Fills the batch's entry {@code word}, and returns the start of the next word. */
+  private int hashWord(Utf16Text text, int start, int word) {
+    int termLength = analyzer.lowerCasesAsciiWords() ? text.copyAsciiWord(start, asciiTerm) : 0;
+    isTermHash[word] = termLength > 0;
+    if (termLength > 0) {
+      wordHashes[word] = hasher.hashTerm(nameHash, asciiTerm, 0, termLength);
+      return Math.min(start + termLength + 1, text.getLength());
+    }
+    int end = text.findNextWord(start);
+    wordHashes[word] = text.hashRange(hasher, start, end) + keySalt;
+    return end;
+  }
+
   private void hashBatch(Utf16Text text, int wordCount) {
     int missCount = 0;
     for (int word = 0; word < wordCount; word++) {
-      if (readCachedWord(keys[word])) {
+      if (isTermHash[word]) {
+        termHashConsumer.accept(wordHashes[word]);
+        continue;
+      }
+      if (readCachedWord(wordHashes[word])) {
         continue;
       }
       if (++missCount > MAX_MISS_COUNT) {
@@ -86,7 +107,7 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
       }
       analyzeWords(text, word, word + 1);
       if (analyzedTermCount <= MAX_CACHED_TERM_COUNT) {
-        storeAnalyzedWord(keys[word]);
+        storeAnalyzedWord(wordHashes[word]);
       }
     }
   }

@@ -31,6 +31,11 @@ public final class StandardAnalyzerProvider implements TextAnalyzer.Provider, Te
   }
 
   @Override
+  public boolean lowerCasesAsciiWords() {
+    return true;
+  }
+
+  @Override
   public void analyzeText(String text, TermConsumer consumer) {
     try (TokenStream tokens = ANALYZER.tokenStream("", text)) {
       TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);

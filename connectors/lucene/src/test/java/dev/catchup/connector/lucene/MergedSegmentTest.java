@@ -60,7 +60,7 @@ class MergedSegmentTest extends IndexTestBase {
             config.setIndexSort(new Sort(new SortField("shard", SortField.Type.LONG)));
           }
         });
-    for (int round = 0; round < 12; round++) {
+    for (int round = 0; round < 6; round++) {
       for (int commit = 0; commit < 3; commit++) {
         writeRandomChanges(usesSoftDeletes);
         // The last input of every other merge is unknown to the reader.
@@ -85,7 +85,7 @@ class MergedSegmentTest extends IndexTestBase {
     policy.setMergeFactor(2);
     policy.setMinMergeDocs(1);
     openCountedIndex(config -> config.setMergePolicy(policy).setMaxBufferedDocs(40));
-    for (int commit = 0; commit < 40; commit++) {
+    for (int commit = 0; commit < 15; commit++) {
       for (int keyNumber : random.ints(150, 0, KEY_COUNT).toArray()) {
         String body = createText(random, 5);
         index

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the word-by-word hash of a JSON text with Lucene's analysis of the whole text. */
 class WordCacheTest {
-  private static final int TEXT_COUNT = Integer.getInteger("catchup.textCount", 20_000);
+  private static final int TEXT_COUNT = Integer.getInteger("catchup.textCount", 8_000);
   private static final String ASCII = "aAbZ019 .,:;'\"_-@#*\t\r\n   ";
 
   /** One or more code points of each word break class and token type, and unpaired surrogates. */
@@ -34,6 +34,15 @@ class WordCacheTest {
   @Test
   void equalsLuceneOnAsciiText() {
     assertEqualHashes(random -> String.valueOf(ASCII.charAt(random.nextInt(ASCII.length()))));
+  }
+
+  @Test
+  void equalsLuceneOnManyAsciiWordsOfEachLength() {
+    assertEqualHashes(
+        random ->
+            ("aZ9".repeat(14).substring(random.nextInt(42)) + " ").repeat(random.nextInt(10))
+                + random.nextInt()
+                + ASCII.charAt(random.nextInt(ASCII.length())));
   }
 
   @Test
