@@ -22,7 +22,7 @@ because hashing a large segment outlasts the commit's files.
 
 ## Merges
 
-A merged segment is hashed again, and its rows cancel against those of its sources. Times are for a
+This is the first design; `lucene-cost.md` has the present one. A merged segment is hashed again, and its rows cancel against those of its sources. Times are for a
 merge of 1M documents, one run each on a shared machine, so they show direction only.
 
 | Variant | Time | CPU |

@@ -23,7 +23,7 @@ final class DocumentIndex {
   }
 
   void addDocument(int hash, int setIndex, int document) {
-    slots[findSlot(hash, _ -> false)] = (long) setIndex << Integer.SIZE | document;
+    slots[findSlot(hash, _ -> false)] = ((long) setIndex << Integer.SIZE) | document;
   }
 
   /** Returns the first reference for {@code hash} that matches, else {@link #NO_REFERENCE}. */
@@ -32,7 +32,7 @@ final class DocumentIndex {
   }
 
   private int findSlot(int hash, LongPredicate isMatch) {
-    int slot = (int) (Integer.toUnsignedLong(hash) * slots.length >>> Integer.SIZE);
+    int slot = (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
     while (slots[slot] != NO_REFERENCE && !isMatch.test(slots[slot])) {
       slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
