@@ -12,6 +12,7 @@ from checker.finding_rules import measure_detection
 from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
+from checker.upgrade_rules import summarize_upgrade
 from checker.verdict_rules import list_verdicts
 from record import read_records
 
@@ -63,6 +64,8 @@ def main():
             line = {"rule": rule, "seconds": seconds, "request": request, "detail": detail}
             print(json.dumps(line, default=vars), file=output_file)
     summary = summarize_coverage(truth, replies, listings)
+    if truth.availability.upgrades:
+        summary["inherited_findings"] = summarize_upgrade(truth, replies)
     print(json.dumps(summary | {"exceptions": exception_counts, "violations": violation_counts}))
     sys.exit(1 if violation_counts else 0)
 

@@ -75,7 +75,7 @@ def main():
         start_thread(load.write_until, stop_load),
         start_thread(load.update_keys_until, stop_load, random.Random(f"{plan['seed']} key updates")),
     ]
-    recorder = Recorder(plan, run_directory, source, load)
+    recorder = Recorder(plan, run_directory, source, load, start_time)
     recorder.start_clients()
     fault_writer = RecordWriter(run_directory, "faults")
     injectors = [FaultInjector(plan, source, load, copy, key_pools, recorder, fault_writer) for copy in copies]

@@ -11,6 +11,8 @@ from pathlib import Path
 
 from deployment import topology
 from deployment.outage_schedule import PROFILES, draw_outages
+from deployment.servers import build_product_command
+from deployment.upgrade_schedule import ORDERS, draw_upgrade
 
 
 def parse_arguments():
@@ -18,7 +20,9 @@ def parse_arguments():
     parser.add_argument("run_directory", type=Path)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--source", choices=["postgresql", "kafka", "kafka-compacted"], required=True)
-    parser.add_argument("--outages", choices=PROFILES, default="mixed")
+    schedule_group = parser.add_mutually_exclusive_group()
+    schedule_group.add_argument("--outages", choices=PROFILES, default="mixed")
+    schedule_group.add_argument("--upgrade", choices=ORDERS, help="upgrades from --previous-catchup under load")
     parser.add_argument("--faults", choices=["dense", "sparse"], default="dense")
     parser.add_argument("--duration-seconds", type=int, default=400)
     parser.add_argument("--base-port", type=int, default=12000, help="the first of 16 ports")
@@ -26,9 +30,20 @@ def parse_arguments():
     parser.add_argument("--host", action="append", default=[], metavar="PROCESS=HOST", help=str(topology.PROCESSES))
     parser.add_argument("--data-directory", type=Path, help="default: RUN_DIRECTORY/data")
     parser.add_argument("--catchup", type=Path, required=True, help="bin/catchup of the unpacked tarball")
+    parser.add_argument("--previous-catchup", type=Path, help="the launcher of the previous release")
     parser.add_argument("--postgresql-directory", type=Path, required=True)
     parser.add_argument("--kafka-classpath")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if bool(arguments.upgrade) != bool(arguments.previous_catchup):
+        parser.error("--upgrade and --previous-catchup require each other")
+    return arguments
+
+
+def draw_schedule(arguments):
+    seeded_random = random.Random(arguments.seed)
+    if arguments.upgrade:
+        return draw_upgrade(arguments.upgrade, seeded_random)
+    return draw_outages(arguments.outages, arguments.duration_seconds, seeded_random)
 
 
 def build_plan(arguments):
@@ -48,9 +63,10 @@ def build_plan(arguments):
         },
         "data_directory": str((arguments.data_directory or arguments.run_directory / "data").absolute()),
         "catchup": str(arguments.catchup.absolute()),
+        "previous_catchup": arguments.previous_catchup and str(arguments.previous_catchup.absolute()),
         "postgresql_directory": str(arguments.postgresql_directory.absolute()),
         "kafka_classpath": arguments.kafka_classpath,
-        "outages": draw_outages(arguments.outages, arguments.duration_seconds, random.Random(arguments.seed)),
+        "outages": draw_schedule(arguments),
     }
 
 
@@ -64,7 +80,9 @@ def main():
     tokens = [{"name": "operator", "role": "operate", "sha256": hashlib.sha256(token.encode()).hexdigest()}]
     cluster = topology.build_cluster_file(plan) | {"security": {"certificate_directory": "security", "tokens": tokens}}
     (run_directory / "cluster.yaml").write_text(json.dumps(cluster, indent=1))
-    command = [plan["catchup"], "init", "certificates", "--config", run_directory / "cluster.yaml"]
+    if plan["previous_catchup"]:
+        (run_directory / "previous-cluster.yaml").write_text(json.dumps(topology.remove_claims(cluster), indent=1))
+    command = build_product_command(plan, run_directory, bool(plan["previous_catchup"]), "init", "certificates")
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -7,6 +7,7 @@ import itertools
 import math
 
 from deployment.topology import COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
+from deployment.upgrade_schedule import list_upgrades
 
 TICK_SECONDS = 0.25
 # P2's clock resumes this long after a process accepts connections again.
@@ -35,8 +36,13 @@ class Availability:
                     certain |= get_ticks(first["time"], second["time"])
             for outage in outages:
                 if outage["process"] == link[1]:
+                    # During a graceful shutdown, one port can be closed while the other still serves.
+                    certain -= get_ticks(outage.get("signal_time", outage["start"]), outage["start"])
                     certain |= get_ticks(outage["start"], outage["end"])
                     possible |= get_ticks(outage["start"] - TICK_SECONDS, outage["end"] + RECOVERY_SECONDS)
+        self.upgrades = list_upgrades(outages)
+        self.upgrade_start = min((outage["start"] for outage in self.upgrades), default=-math.inf)
+        self.upgrade_end = max(map(self.get_recovery_time, self.upgrades), default=-math.inf)
         self._copy_agent_ticks = self._get_link(self._possible, COPY_AGENT, COPY)
         self._stopped_ticks = {view: self._compute_stopped_ticks(view) for view in plan["views"]}
         self._unreachable_ticks = {monitor: self._list_unreachable_ticks(monitor) for monitor in MONITORS}
@@ -68,7 +74,7 @@ class Availability:
     def list_restarts(self, processes, start, end):
         """Returns the outages, other than pauses, that overlap the interval before their recovery ends."""
         outages = (outage for outage in self.outages if outage["process"] in processes and outage["action"] != "pause")
-        return [outage for outage in outages if outage["start"] < end and self._get_recovery_time(outage) > start]
+        return [outage for outage in outages if outage["start"] < end and self.get_recovery_time(outage) > start]
 
     def list_disk_losses(self, processes, start, end):
         """Returns the times in the interval at which all the processes lost their disks together."""
@@ -99,7 +105,7 @@ class Availability:
         caller_host = self._plan["addresses"][caller][0]
         return ticks_by_link[caller_host, callee] | ticks_by_link[self._plan["driver_host"], caller]
 
-    def _get_recovery_time(self, outage):
+    def get_recovery_time(self, outage):
         ticks = self._possible[self._plan["driver_host"], outage["process"]]
         later_ticks = itertools.count(math.ceil(outage["end"] / TICK_SECONDS))
         return next(tick for tick in later_ticks if tick not in ticks) * TICK_SECONDS
@@ -125,7 +131,8 @@ class Availability:
         ticks |= self._get_source_path(self._possible) | self._copy_agent_ticks
         if self._plan["views"][view]["watermark"] == "group":
             ticks |= self._get_link(self._possible, COPY_AGENT, SOURCE)
-        return ticks
+        # Nodes of different versions do not exchange audits, so the link between them is down.
+        return ticks | get_ticks(self.upgrade_start, self.upgrade_end) if self.upgrades else ticks
 
 
 def _list_majorities_with(monitor):

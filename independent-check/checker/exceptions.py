@@ -20,11 +20,14 @@ OBSERVATION_SECONDS = 3
 
 class Exceptions:
     def __init__(self, truth, listings):
+        self._upgrade_start = truth.availability.upgrade_start
         # One gap can be in thousands of violations, which share its case's cache.
         self._get_case = functools.cache(functools.partial(_Case, truth, listings))
 
     def find_exception(self, rule, reply, detail):
         """Returns the name of the exception that covers the violation, or None."""
+        if reply and reply["received"] < self._upgrade_start:
+            return "none: a reply of the previous release"
         if rule == "status healthy_with_gap" and detail["verdict"]["status"] == "LAGGING":
             case = self._get_case(detail["verdict"]["view"], detail["detail"])
             evidence_time, _ = get_window(reply, detail["verdict"]["age_seconds"])

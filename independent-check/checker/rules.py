@@ -3,6 +3,7 @@
 from checker.explain_rules import check_explanations
 from checker.finding_rules import check_closures, check_findings
 from checker.listings import extract_listings
+from checker.upgrade_rules import check_upgrade
 from checker.verdict_rules import check_verdicts
 
 
@@ -12,6 +13,7 @@ def find_violations(truth, replies):
     yield from check_findings(truth, extract_listings(truth, replies))
     yield from check_closures(truth, replies)
     yield from check_explanations(truth, replies)
+    yield from check_upgrade(truth, replies)
     for reply in replies:
         if reply["code"] not in (None, 200, 404, 409, 503):
             yield "api unexpected_code", reply, reply["body"]

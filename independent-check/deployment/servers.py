@@ -12,14 +12,20 @@ from deployment.topology import COMPACTION_LAG_SECONDS, MONITORS, PRODUCT_NODES,
 JAVA_OPTIONS = ["-Xmx512m", "-XX:TieredStopAtLevel=1"]
 
 
-def prepare_command(plan, run_directory, process):
+def build_product_command(plan, run_directory, is_previous_release, *arguments):
+    if is_previous_release:
+        return [plan["previous_catchup"], *arguments, "--config", run_directory / "previous-cluster.yaml"]
+    return [plan["catchup"], *arguments, "--config", run_directory / "cluster.yaml"]
+
+
+def prepare_command(plan, run_directory, process, is_previous_release):
     """Returns the arguments of subprocess.Popen for the process."""
     data_directory = Path(plan["data_directory"], process)
     data_directory.parent.mkdir(parents=True, exist_ok=True)
     if process in PRODUCT_NODES:
         role = "monitor" if process in MONITORS else "agent"
         return {
-            "args": [plan["catchup"], role, "--config", run_directory / "cluster.yaml", "--node", process],
+            "args": build_product_command(plan, run_directory, is_previous_release, role, "--node", process),
             "env": {**os.environ, "CATCHUP_JAVA_OPTIONS": " ".join(JAVA_OPTIONS)},
         }
     if process == SOURCE and plan["source"] != "postgresql":

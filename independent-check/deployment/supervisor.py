@@ -1,6 +1,7 @@
 """Runs one process, and applies the outages that the plan schedules for it."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -12,8 +13,9 @@ from pathlib import Path
 from clients.monitor import MonitorClient
 from concurrency import sleep_until
 from deployment.outage_schedule import LEADER
-from deployment.servers import prepare_command
+from deployment.servers import build_product_command, prepare_command
 from deployment.topology import MONITORS, PRODUCT_NODES
+from deployment.upgrade_schedule import REINSTALL, RESTORING_MONITOR, UPGRADE
 
 # The product starts this long before the load, and after the initial rows were written.
 PRODUCT_LEAD_SECONDS = 25
@@ -26,6 +28,7 @@ class Supervisor:
         self._data_directory = Path(plan["data_directory"], name)
         self._old_directory = Path(plan["data_directory"], f"{name}.old")
         self._process = None
+        self._is_previous_release = bool(plan["previous_catchup"])
         self._start_lock = threading.Lock()
 
     def run_schedule(self, start_time):
@@ -53,30 +56,57 @@ class Supervisor:
     def _apply_outage(self, action, end_time):
         if self._process.poll() is not None:
             self._outage_writer.append(process=self._name, action="exited", start=time.time(), end=time.time())
+        is_restoring = action == REINSTALL and self._name == RESTORING_MONITOR
+        if is_restoring:
+            self._save_backup()
+        signal_time = time.time()
         if action == "pause":
             self._send_signal(signal.SIGSTOP)
-        elif action == "terminate":
+        elif action in ("terminate", UPGRADE, REINSTALL):
             self._process.terminate()
             self._process.wait()
         else:
             self._kill_process()
-        self._outage_writer.append(process=self._name, action=action, start=time.time(), end=end_time)
-        if action in ("empty_disk", "old_disk"):
+        # A graceful shutdown can outlast the planned outage.
+        stop_time = time.time()
+        end_time = max(end_time, stop_time)
+        self._outage_writer.append(
+            process=self._name, action=action, signal_time=signal_time, start=stop_time, end=end_time
+        )
+        if action in ("empty_disk", "old_disk", REINSTALL):
             shutil.rmtree(self._data_directory, ignore_errors=True)
         if action == "old_disk":
             shutil.copytree(self._old_directory, self._data_directory)
+        if action in (UPGRADE, REINSTALL):
+            self._is_previous_release = False
+        if is_restoring:
+            self._restore_backup()
         sleep_until(end_time)
         if action == "pause":
             self._send_signal(signal.SIGCONT)
         else:
             self._start_process()
 
+    def _save_backup(self):
+        code, body = self._send_request("backup")
+        if code != 200:
+            raise OSError(f"{self._name} answered the request for a backup with code {code}: {body}")
+        (self._run_directory / "backup.json").write_text(json.dumps(body))
+
+    def _restore_backup(self):
+        arguments = "restore", "--node", self._name, self._run_directory / "backup.json"
+        command = build_product_command(self._plan, self._run_directory, self._is_previous_release, *arguments)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def _send_request(self, path):
+        return MonitorClient(self._run_directory, self._plan["addresses"][self._name]).send_request(path)
+
     def _is_leader(self):
-        code, body = MonitorClient(self._run_directory, self._plan["addresses"][self._name]).send_request("cluster")
+        code, body = self._send_request("cluster")
         return code == 200 and body["leader"] == self._name
 
     def _start_process(self):
-        command = prepare_command(self._plan, self._run_directory, self._name)
+        command = prepare_command(self._plan, self._run_directory, self._name, self._is_previous_release)
         with self._start_lock, open(self._run_directory / f"{self._name}.log", "a") as log_file:
             self._process = subprocess.Popen(**command, stdout=log_file, stderr=log_file)
 

@@ -52,6 +52,15 @@ def format_address(plan, process, port_offset=0):
     return f"{host}:{port + port_offset}"
 
 
+def remove_claims(cluster):
+    """Returns the cluster file for the previous release, which infers a watermark without being told to."""
+    views = {
+        name: {field: value for field, value in view.items() if (field, value) != ("watermark", "inferred")}
+        for name, view in cluster["views"].items()
+    }
+    return cluster | {"views": views}
+
+
 def build_cluster_file(plan):
     def build_table_options(process, table):
         return {
@@ -72,7 +81,8 @@ def build_cluster_file(plan):
         copy = {"view": view, "shards": [shard], "connector": "postgresql", "options": options}
         watermark = plan["views"][view]["watermark"]
         if watermark == "subscription":
-            copy["watermark_source"] = "subscription"
+            # The previous release accepts it only among the options.
+            (options if plan["previous_catchup"] else copy)["watermark_source"] = "subscription"
         elif watermark == "group":
             copy["watermark_source"] = {"connector": "kafka", "options": {**topic_options, "group": view}}
         elif has_position_column(plan, view):

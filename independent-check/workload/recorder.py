@@ -4,15 +4,17 @@ import random
 import time
 
 from clients.monitor import MonitorClient
-from concurrency import start_thread
+from concurrency import sleep_until, start_thread
 from deployment.topology import MONITORS, list_view_shards
+from deployment.upgrade_schedule import REINSTALL
 from record import RecordWriter
 from workload.load import CHURN_KEYS, COLD_KEYS, HOT_KEYS, KEY_PAIRS, TOGGLE_KEYS
 
 
 class Recorder:
-    def __init__(self, plan, run_directory, source, load):
+    def __init__(self, plan, run_directory, source, load, start_time):
         self._plan, self._run_directory, self._source, self._load = plan, run_directory, source, load
+        self._start_time = start_time
         self._writer = RecordWriter(run_directory, "replies")
         self._random = random.Random(f"{plan['seed']} recorder")
         self._open_finding_ids = []
@@ -27,7 +29,7 @@ class Recorder:
             (lambda: ("findings", {"state": "closed"}), 10),
             (self._draw_explain, 0.1),
             (self._draw_wait, 0.3),
-            (self._draw_acknowledgement, 8),
+            (self._draw_acknowledgement, 2 if self._plan["previous_catchup"] else 8),
         ]
         for monitor in MONITORS:
             for draw_request, interval_seconds in clients:
@@ -65,5 +67,9 @@ class Recorder:
         return "wait", {"view": view, "shard": shard, "position": position, "timeout_seconds": 1}
 
     def _draw_acknowledgement(self):
+        # A note that is newer than the backup cannot be restored.
+        for event in self._plan["outages"]:
+            if event["action"] == REINSTALL and time.time() > self._start_time + event["start"]:
+                sleep_until(self._start_time + event["end"])
         finding_id = self._random.choice(self._open_finding_ids or ["f-1"])
-        return f"findings/{finding_id}/ack", None, {"note": "acknowledged"}
+        return f"findings/{finding_id}/ack", None, {"note": f"note for {finding_id}"}
