@@ -127,7 +127,8 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
                   0,
                   5_000,
                   null,
-                  new TableBackup(new byte[] {(byte) shard}))));
+                  new TableBackup(new byte[] {(byte) shard}),
+                  false)));
     }
     observer.onNext(response.build());
     observer.onCompleted();

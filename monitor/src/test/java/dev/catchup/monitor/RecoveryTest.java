@@ -4,7 +4,6 @@ import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -200,11 +199,10 @@ class RecoveryTest extends ClusterFixture {
     damageDisks(disk, 0, 1, 2);
 
     cluster.startMonitors(0, 1, 2);
-    // Empty disks look like a new cluster, which names the failed link.
-    assertFindingsAreWithheld(disk == Disk.EMPTY ? "copy_agent_unreachable" : "no_quorum");
+    assertFindingsAreWithheld();
     cluster.stopMonitors(0, 1, 2);
     cluster.startMonitors(0, 1, 2);
-    assertFindingsAreWithheld("no_quorum", "copy_agent_unreachable");
+    assertFindingsAreWithheld();
 
     cluster.getAgent().start();
     assertThat(waitForAnswer(0, 1).get("findings")).hasSize(1);
@@ -232,10 +230,10 @@ class RecoveryTest extends ClusterFixture {
     assertThat(cluster.getNode(0).dataDirectory().resolve("raft.diverged")).isDirectory();
   }
 
-  private void assertFindingsAreWithheld(String... reasons) throws Exception {
+  private void assertFindingsAreWithheld() throws Exception {
     for (int index = 0; index < 3; index++) {
       waitForQuorum(index);
-      assertThat(cluster.getVerdict(index, 1).get("reason").asString()).isIn(List.of(reasons));
+      assertThat(cluster.getVerdict(index, 1).get("reason").asString()).isEqualTo("no_quorum");
       assertThat(cluster.get(index, "/api/v1/findings").statusCode()).isEqualTo(503);
       JsonNode partial = cluster.get(index, "/api/v1/findings?partial=true").body();
       assertThat(partial.get("problem").asString()).contains("4 view-shard(s)");

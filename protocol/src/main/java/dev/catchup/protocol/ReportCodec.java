@@ -42,7 +42,8 @@ public final class ReportCodec {
             .setResultAgeMillis(report.resultAgeMillis())
             .setSourceAgent(report.sourceAgent())
             .setFailureAgeMillis(report.failureAgeMillis())
-            .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis());
+            .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis())
+            .setHasSavedGaps(report.hasSavedGaps());
     if (report.result() != null) {
       proto.setResult(encodeAuditResult(report.result()));
     }
@@ -81,7 +82,8 @@ public final class ReportCodec {
         proto.getFailureAgeMillis(),
         proto.getStorageCheckedAgeMillis(),
         proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null,
-        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null);
+        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null,
+        proto.getHasSavedGaps());
   }
 
   public static AuditResultProto encodeAuditResult(AuditResult result) {

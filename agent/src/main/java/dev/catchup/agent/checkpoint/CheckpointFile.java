@@ -58,9 +58,13 @@ public final class CheckpointFile {
     this.bindingHash = bindingHash;
   }
 
+  public boolean exists() {
+    return Files.exists(path);
+  }
+
   /** Returns false if the checkpoint is absent or unusable. {@code decoder} may then have run. */
   public boolean load(Decoder decoder) {
-    if (!Files.exists(path)) {
+    if (!exists()) {
       return false;
     }
     long startNanos = System.nanoTime();

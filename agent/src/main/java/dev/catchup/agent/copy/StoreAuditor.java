@@ -192,7 +192,10 @@ final class StoreAuditor implements AutoCloseable {
       if (failure != null
           || sinceNanos.isEmpty()
           || shard.getOutcome().hasUpdateSince(sinceNanos.getAsLong())) {
-        reports.add(shard.getOutcome().createReport(failure, scrubSchedule, sinceNanos));
+        reports.add(
+            shard
+                .getOutcome()
+                .createReport(failure, scrubSchedule, sinceNanos, checkpoints.hasSavedGaps()));
       }
     }
     return reports;

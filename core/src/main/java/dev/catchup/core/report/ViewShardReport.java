@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     result} reflects that; -1 if never
  * @param scrubProblem set while the scrub is overdue; a finding takes precedence
  * @param backup null if the monitor already has the latest one
+ * @param hasSavedGaps the agent started with a gap table on its disk, which may hold findings
  */
 public record ViewShardReport(
     String view,
@@ -26,7 +27,8 @@ public record ViewShardReport(
     long failureAgeMillis,
     long storageCheckedAgeMillis,
     @Nullable Problem scrubProblem,
-    @Nullable TableBackup backup) {
+    @Nullable TableBackup backup,
+    boolean hasSavedGaps) {
   public ViewShardReport withoutBackup() {
     return new ViewShardReport(
         view,
@@ -38,6 +40,7 @@ public record ViewShardReport(
         failureAgeMillis,
         storageCheckedAgeMillis,
         scrubProblem,
-        null);
+        null,
+        hasSavedGaps);
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.core.verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
 final class EvidenceTable {
   private static final Observation NO_OBSERVATION =
-      new Observation(-1, 0, false, null, null, null, null);
+      new Observation(-1, 0, false, true, null, null, null, null);
 
   private final Map<ViewShard, Observation> observations = new HashMap<>();
   private final Map<ViewShard, TableBackup> backups = new HashMap<>();
@@ -58,6 +59,9 @@ final class EvidenceTable {
             epoch,
             requestNanos,
             result != null,
+            result == null
+                ? report.hasSavedGaps()
+                : result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed),
             evidence,
             failure == null
                 ? null

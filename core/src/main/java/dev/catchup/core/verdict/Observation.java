@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch of the assignment under which the report was received
  * @param requestNanos when the monitor sent the request
+ * @param mayHaveFindings the owner has a confirmed gap, or a saved table and no result from it yet
  * @param evidence from this report if {@code hasResult}; otherwise the last that any report had
  * @param scrubFailure dated from the first consecutive report that had it
  * @param resultFailure the problem that the result states or implies, dated in the same way
@@ -15,6 +16,7 @@ record Observation(
     long epoch,
     long requestNanos,
     boolean hasResult,
+    boolean mayHaveFindings,
     @Nullable Evidence evidence,
     @Nullable Failure failure,
     @Nullable Failure scrubFailure,

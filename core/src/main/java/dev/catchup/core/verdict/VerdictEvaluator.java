@@ -88,8 +88,13 @@ final class VerdictEvaluator {
     if (time.noQuorumSinceNanos().isEmpty()
         && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      // Where nothing shows an earlier audit, the failed link is the root cause.
-      if (!isNewCluster || failure == null) {
+      // Empty disks also look like a new cluster, so the owner must confirm that nothing is lost.
+      boolean hasNoFindings =
+          isNewCluster
+              && observation != null
+              && observation.epoch() == assignment.epoch()
+              && !observation.mayHaveFindings();
+      if (!hasNoFindings || failure == null) {
         failure = rebuildTable.createFailure(failure);
         evidenceFailure = failure;
       }

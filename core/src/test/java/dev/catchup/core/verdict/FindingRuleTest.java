@@ -218,7 +218,17 @@ class FindingRuleTest {
     monitor.recordReport(
         OWNER,
         new ViewShardReport(
-            "search", 0, buildResult(1, 1).build(), 0, "source-0", null, 0, 0, null, backup));
+            "search",
+            0,
+            buildResult(1, 1).build(),
+            0,
+            "source-0",
+            null,
+            0,
+            0,
+            null,
+            backup,
+            false));
     monitor.recordResult(buildResult(1, 2));
     assertThat(monitor.state.listBackups(OWNER)).isEmpty();
     monitor.state.recordCallFailure(OWNER, "refused", monitor.nowNanos);

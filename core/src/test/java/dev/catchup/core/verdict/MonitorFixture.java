@@ -75,7 +75,17 @@ final class MonitorFixture {
 
   static ViewShardReport createReport(ViewShard viewShard, AuditResult result, long ageMillis) {
     return new ViewShardReport(
-        viewShard.view(), viewShard.shard(), result, ageMillis, "source-0", null, 0, 0, null, null);
+        viewShard.view(),
+        viewShard.shard(),
+        result,
+        ageMillis,
+        "source-0",
+        null,
+        0,
+        0,
+        null,
+        null,
+        false);
   }
 
   void advanceMillis(long millis) {

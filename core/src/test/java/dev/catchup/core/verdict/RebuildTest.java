@@ -10,7 +10,9 @@ import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ViewShardReport;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,13 +41,19 @@ class RebuildTest {
   }
 
   @Test
-  void showsTheFailedLinkInAClusterThatNeverHadAFinding() {
+  void showsTheFailedLinkOnlyIfTheOwnerHasNoFindingsEither() {
     MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
     monitor.commitBatches();
 
     monitor.state.recordCallFailure(OWNER, "connection refused", 0);
+    assertWithheld(monitor);
+    monitor.recordReport(OWNER, createFailureReport(true));
+    assertWithheld(monitor);
+    monitor.recordResult(buildResult(1, 1, createGap(1, 41)));
+    assertWithheld(monitor);
+    monitor.recordReport(OWNER, createFailureReport(false));
 
-    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.COPY_AGENT_UNREACHABLE);
+    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.SOURCE_UNREACHABLE);
     assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD);
   }
 
@@ -103,6 +111,11 @@ class RebuildTest {
     monitor.commitBatches();
 
     assertThat(monitor.state.listIncompleteViewShards()).isEmpty();
+  }
+
+  private static ViewShardReport createFailureReport(boolean hasSavedGaps) {
+    Problem failure = new Problem(Reason.SOURCE_UNREACHABLE, "connection refused");
+    return new ViewShardReport("search", 0, null, 0, "", failure, 0, -1, null, null, hasSavedGaps);
   }
 
   private static void assertWithheld(MonitorFixture monitor) {
