@@ -79,7 +79,7 @@ public final class Monitor implements AutoCloseable {
       log.close();
       throw e;
     }
-    proposer = Proposer.start(state, log);
+    proposer = Proposer.start(state, log, nodes::hasFirstReleaseMonitor);
     collector =
         new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
     collector.applyConfig(initialConfig);

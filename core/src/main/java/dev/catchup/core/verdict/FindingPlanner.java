@@ -29,6 +29,7 @@ final class FindingPlanner {
   private long reservedFindingId;
 
   private long plannedFindingId;
+  private boolean mayMerge = true;
 
   FindingPlanner(
       EvidenceTable evidenceTable,
@@ -45,6 +46,10 @@ final class FindingPlanner {
         || replicated.get().getRebuilds().isPending(viewShard)) {
       unreconciled.add(viewShard);
     }
+  }
+
+  void setMayMerge(boolean mayMerge) {
+    this.mayMerge = mayMerge;
   }
 
   void recordBatch(Batch batch) {
@@ -117,6 +122,12 @@ final class FindingPlanner {
                 replicated.get().getFindings().getOpenFindings(viewShard),
                 findingIds,
                 timeMillis));
+    if (!mayMerge) {
+      commands.removeIf(
+          command ->
+              command instanceof Command.CloseFinding closure
+                  && closure.resolution() == Resolution.MERGED);
+    }
     if (canFinishRebuild(viewShard, evidence)) {
       commands.add(new Command.FinishRebuild(viewShard));
     }

@@ -123,6 +123,11 @@ public final class MonitorState {
                 commands.stream().limit(Batch.MAX_COMMAND_COUNT).toList()));
   }
 
+  /** Sets whether every monitor passes the notes of a merged finding to its heirs. */
+  public void setMayMerge(boolean mayMerge) {
+    findingPlanner.setMayMerge(mayMerge);
+  }
+
   /** Applies a committed batch. */
   public void applyBatch(Batch batch, long nowNanos) {
     if (!replicated.applyBatch(batch, nowNanos)) {

@@ -110,6 +110,19 @@ class FindingRuleTest {
   }
 
   @Test
+  void defersAMergeWhileAMonitorWouldDropTheNotes() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+
+    monitor.state.setMayMerge(false);
+    monitor.commitResult(buildResult(2, 1, createGap(7, 12)));
+    assertOpenFindings(1L, 2L);
+
+    monitor.state.setMayMerge(true);
+    monitor.commitResult(buildResult(2, 2, createGap(7, 12)));
+    assertOpenFindings(2L);
+  }
+
+  @Test
   void closesAFindingOfAnotherHistoryOnlyOnceTheCopyIsVerified() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
 

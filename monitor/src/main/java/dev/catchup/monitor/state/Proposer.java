@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,16 +25,18 @@ public final class Proposer implements AutoCloseable {
 
   private final SharedState state;
   private final ReplicatedLog log;
+  private final BooleanSupplier hasFirstReleasePeer;
   private final Thread thread =
       Thread.ofPlatform().name("proposer").daemon().unstarted(this::runProposals);
 
-  private Proposer(SharedState state, ReplicatedLog log) {
+  private Proposer(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
+    this.hasFirstReleasePeer = hasFirstReleasePeer;
     this.state = state;
     this.log = log;
   }
 
-  public static Proposer start(SharedState state, ReplicatedLog log) {
-    Proposer proposer = new Proposer(state, log);
+  public static Proposer start(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
+    Proposer proposer = new Proposer(state, log, hasFirstReleasePeer);
     proposer.thread.start();
     return proposer;
   }
@@ -86,11 +89,14 @@ public final class Proposer implements AutoCloseable {
     Optional<Settings> settings = state.read(MonitorState::findUncommittedSettings);
     boolean isShared =
         settings.isPresent() && log.isInventoryShared(settings.get().computeInventoryFingerprint());
+    // The first release would apply a merge without its notes, and keep that state in its snapshot.
+    boolean mayMerge = !hasFirstReleasePeer.getAsBoolean();
     return state.compute(
-        locked ->
-            locked.planBatch(
+        locked -> {
+            locked.setMayMerge(mayMerge);
+            return locked.planBatch(
                 System.nanoTime(),
                 System.currentTimeMillis(),
-                isShared && locked.findUncommittedSettings().equals(settings)));
+                isShared && locked.findUncommittedSettings().equals(settings));});
   }
 }
