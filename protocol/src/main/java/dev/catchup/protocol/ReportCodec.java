@@ -94,6 +94,7 @@ public final class ReportCodec {
             .setRoundNumber(result.round().number())
             .setProgress(encodeProgress(result.progress()))
             .setAccountedDistance(result.progress().head() - gaps.accountedPosition())
+            .setListedDistance(result.progress().head() - gaps.listedPosition())
             .setIsComplete(gaps.isComplete())
             .setIsSettled(gaps.isSettled())
             .setTransientGapCount(gaps.transientGapCount());
@@ -119,6 +120,7 @@ public final class ReportCodec {
             List.copyOf(Lists.transform(proto.getGroupsList(), ReportCodec::decodeGapGroup)),
             Map.copyOf(proto.getAddedCountsOfEmptyGroupsMap()),
             proto.getProgress().getHead() - proto.getAccountedDistance(),
+            proto.getProgress().getHead() - proto.getListedDistance(),
             proto.getIsComplete(),
             proto.getIsSettled(),
             proto.getTransientGapCount()),

@@ -416,6 +416,7 @@ public final class GapTable {
         names.nameGroups(listed, key -> rows.findRow(key) != null),
         groups.listAddedCountsOfEmptyGroups(),
         scan.getAccountedPosition(),
+        scan.computeListedPosition(evaluation),
         isComplete,
         isSettled,
         transientGapCount);

@@ -25,6 +25,7 @@ final class TableScan {
   private final StoreRead read;
   private final GroupListing listing = new GroupListing();
   private long accountedPosition;
+  private long unlistedValidUntil = Long.MAX_VALUE;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
   private boolean needsSecondRead;
@@ -40,6 +41,8 @@ final class TableScan {
     GapGroup key = row.describeKey(rule, read.hasStoredWatermark());
     if (key != null) {
       listing.addKey(key);
+    } else {
+      unlistedValidUntil = Math.min(unlistedValidUntil, row.getValidUntil());
     }
     KeyFacts facts = row.facts();
     if (row.getGroupId() == GapGroup.NO_ID) {
@@ -67,6 +70,17 @@ final class TableScan {
 
   long getAccountedPosition() {
     return accountedPosition;
+  }
+
+  /** Returns {@link GapSummary#listedPosition}. */
+  long computeListedPosition(Evaluation evaluation) {
+    boolean mayOmitKeys =
+        read.hasUnreadableRows()
+            || evaluation.keys().overflow() != null
+            || evaluation.progress().firstPosition() > 0;
+    return mayOmitKeys
+        ? Positions.NONE
+        : Math.min(evaluation.keys().coveredPosition(), unlistedValidUntil);
   }
 
   boolean hasUndecidedInitialGap() {

@@ -102,6 +102,7 @@ final class FindingRule {
    * It is of another history                     its range becomes the present watermark
    * Its entries were trimmed from the log        unchanged
    * The verified position has passed it          closes as repaired
+   * It has one key, which is now correct         closes as repaired
    * The accounted position has passed it         closes as merged into the findings below its end
    * Otherwise                                    unchanged
    * </pre>
@@ -123,7 +124,7 @@ final class FindingRule {
     if (progress.firstPosition() > Math.max(0, recorded.fromPosition())) {
       return Optional.empty();
     }
-    if (progress.verifiedPosition() >= recorded.toPosition()) {
+    if (progress.verifiedPosition() >= recorded.toPosition() || isOnlyKeyCorrect(recorded)) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
     }
     if (heirs.accountedPosition() < recorded.toPosition()) {
@@ -151,6 +152,22 @@ final class FindingRule {
         .limit(Math.clamp(overlapCount, NEAREST_HEIR_COUNT, MAX_HEIR_COUNT))
         .map(heir -> heir.getKey().id())
         .toList();
+  }
+
+  /** Other keys can hold the verified position back for as long as they are overdue. */
+  private boolean isOnlyKeyCorrect(GapGroup recorded) {
+    long position = recorded.toPosition();
+    return recorded.recordCount() == 1
+        && result.gaps().listedPosition() >= position
+        && result.gaps().groups().stream()
+            .noneMatch(group -> group.validUntil() < position && mayHaveKey(group, recorded));
+  }
+
+  /** An upgrade can change the ID of a key, but not its position. */
+  private static boolean mayHaveKey(GapGroup group, GapGroup recorded) {
+    return group.recordCount() > 1
+        || group.firstKey().id().equals(recorded.firstKey().id())
+        || group.toPosition() == recorded.toPosition();
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {

@@ -10,8 +10,13 @@ import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -110,6 +115,22 @@ class FindingRuleTest {
   }
 
   @Test
+  void closesAFindingOfALostTableOnceItsOnlyKeyIsCorrect() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 59, true, 0)));
+    GapGroup otherKey = createGroup(0, 7, 7, false, 0);
+
+    monitor.commitResult(buildResult(2, 1, otherKey, createGroup(0, 41, 41, false, 0)));
+    monitor.commitResult(buildResult(2, 2, createGroup(0, 7, 8, false, 0)));
+    monitor.commitResult(buildResult(2, 3, otherKey).withComplete(false));
+    monitor.commitResult(buildResult(2, 4, otherKey).withWatermark(40));
+    assertOpenFindings(1L, 2L);
+
+    monitor.commitResult(buildResult(2, 5, otherKey));
+    assertOpenFindings(2L);
+    assertResolutions(Resolution.REPAIRED);
+  }
+
+  @Test
   void defersAMergeWhileAMonitorWouldDropTheNotes() {
     monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
 
@@ -126,8 +147,9 @@ class FindingRuleTest {
   void closesAFindingOfAnotherHistoryOnlyOnceTheCopyIsVerified() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
 
-    monitor.commitResult(
-        buildResult(2, 1, createGroup(7, 900, 900, false, 0)).withHistoryId("history-2"));
+    GapKey sameKey = new GapKey(new KeyId(0, 41), "key-41", GapKind.ABSENT, 900, Positions.NONE);
+    GapGroup gap = GapGroup.createForKey(GapGroup.NO_ID, GapStatus.UNCONFIRMED, sameKey, 899, 0);
+    monitor.commitResult(buildResult(2, 1, gap).withHistoryId("history-2"));
     monitor.commitResult(buildResult(2, 2).withHistoryId("history-2").withWatermark(5));
     assertOpenFindings(1L);
 

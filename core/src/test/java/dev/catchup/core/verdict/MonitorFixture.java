@@ -196,7 +196,14 @@ final class MonitorFixture {
       return new AuditResult(
           round,
           new Progress(historyId, firstPosition, HEAD, 0, watermark, verifiedPosition, lag),
-          new GapSummary(gaps, emptyGroups, accountedPosition, isComplete, isSettled, 0),
+          new GapSummary(
+              gaps,
+              emptyGroups,
+              accountedPosition,
+              findLowestPosition(Stream.of()),
+              isComplete,
+              isSettled,
+              0),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }
 

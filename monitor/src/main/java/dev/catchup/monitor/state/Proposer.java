@@ -35,7 +35,8 @@ public final class Proposer implements AutoCloseable {
     this.log = log;
   }
 
-  public static Proposer start(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
+  public static Proposer start(
+      SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
     Proposer proposer = new Proposer(state, log, hasFirstReleasePeer);
     proposer.thread.start();
     return proposer;
@@ -93,10 +94,11 @@ public final class Proposer implements AutoCloseable {
     boolean mayMerge = !hasFirstReleasePeer.getAsBoolean();
     return state.compute(
         locked -> {
-            locked.setMayMerge(mayMerge);
-            return locked.planBatch(
-                System.nanoTime(),
-                System.currentTimeMillis(),
-                isShared && locked.findUncommittedSettings().equals(settings));});
+          locked.setMayMerge(mayMerge);
+          return locked.planBatch(
+              System.nanoTime(),
+              System.currentTimeMillis(),
+              isShared && locked.findUncommittedSettings().equals(settings));
+        });
   }
 }
