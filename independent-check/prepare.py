@@ -81,7 +81,8 @@ def main():
     cluster = topology.build_cluster_file(plan) | {"security": {"certificate_directory": "security", "tokens": tokens}}
     (run_directory / "cluster.yaml").write_text(json.dumps(cluster, indent=1))
     if plan["previous_catchup"]:
-        (run_directory / "previous-cluster.yaml").write_text(json.dumps(topology.remove_claims(cluster), indent=1))
+        previous_cluster = topology.convert_for_previous_release(cluster)
+        (run_directory / "previous-cluster.yaml").write_text(json.dumps(previous_cluster, indent=1))
     command = build_product_command(plan, run_directory, bool(plan["previous_catchup"]), "init", "certificates")
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 

@@ -52,13 +52,15 @@ def format_address(plan, process, port_offset=0):
     return f"{host}:{port + port_offset}"
 
 
-def remove_claims(cluster):
-    """Returns the cluster file for the previous release, which infers a watermark without being told to."""
+def convert_for_previous_release(cluster):
+    """Omits the settings that the previous release rejects. It always infers a watermark, and paces no read."""
     views = {
         name: {field: value for field, value in view.items() if (field, value) != ("watermark", "inferred")}
         for name, view in cluster["views"].items()
     }
-    return cluster | {"views": views}
+    options = dict(cluster["source"]["options"])
+    del options["bulk_read_mib_per_second"]
+    return cluster | {"views": views, "source": cluster["source"] | {"options": options}}
 
 
 def build_cluster_file(plan):
