@@ -26,7 +26,8 @@ process includes much compilation; the Java threads exclude that and garbage col
 The reader takes keys, shards, positions and all other fields from the merged segment as before. It then guesses the
 predecessor of each live document, and compares the sum of weight(document) x text hash with the same sum over the
 predecessors' rows. Documents without a predecessor are hashed in the same pass. On a mismatch it hashes all rows, so a
-wrong guess costs only time. The weights are random for each check, and odd.
+wrong guess costs only time. The weights are random for each check, and odd. With equal weights, four of the six wrong
+merges of `MergedSegmentTest` pass the check, and the test fails.
 
 Lucene does not record the predecessors. An unsorted merge keeps the order, so the search scans 64 documents from its
 last match, and indexes one key in 16 to find the start of a run. That found about 99.9% of the live documents of large
@@ -61,9 +62,10 @@ A miss costs about four times a word's share of a whole analysis, so after 12 mi
 one call. Text whose words never repeat and are not plain ASCII should still cost about twice as much as before, as
 "unique" did in the second row. One table of 4 MiB serves the process, so that memory does not grow with the shards.
 
-Splitting at every space, as the prototype did, is not safe:
+The property test, `WordCacheTest`, found one case in which splitting at spaces is wrong. If a text ends with an unpaired
+high surrogate, Lucene's tokenizer drops the terms in its last buffer. The index lacks them too, so such a text is
+analyzed whole.
 
-- Unicode attaches marks, joiners and further spaces to a space, and a Thai vowel sign is a term if it stands alone.
-  A word therefore keeps its trailing separators, and the next starts only at printable ASCII or a letter.
-- If a text ends with an unpaired high surrogate, Lucene's tokenizer drops the terms in its last buffer. The index then
-  lacks them too, so such a text is analyzed whole. The property test, `WordCacheTest`, found this.
+The first guess for that failure was that Unicode attaches marks and joiners to a space, so a word now starts only at
+printable ASCII or a letter. The test also passes without that rule, so Lucene 10.6 apparently does not need it. It stays
+because it makes the contract safe for analyzers that follow Unicode there.
