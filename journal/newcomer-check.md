@@ -124,3 +124,39 @@ were refused with their line and cause.
 | `password: ${PGPASSWORD}` | That text was the password | Refused, with the right form |
 
 The script found the first; the others came from reading the parser for faults of the same kind.
+
+## An upgrade, a repair and a migration
+
+A second model-run check used only the README, the changelog and the manual of the tarball at commit 295ca776. The
+pipeline was a PostgreSQL primary and a logical subscriber, audited by `catchup run`. The table `wms.stock` had 300 rows,
+the key `(site text, sku int)` with commas and apostrophes in its values, and a `jsonb` column. Separate nodes, TLS,
+systemd, durable slots, declared fields and Alertmanager were not tried.
+
+| Step | Result |
+|---|---|
+| Under the first release: two rows deleted, one `jsonb` value altered, one row inserted, a note added | Four findings |
+| Upgrade, with the same cluster file | All four keys stayed in open findings, and every note was kept |
+| Going back with the backup, and upgrading again | The same |
+| Prometheus with the new rules | `CatchupMissing` fired with its runbook link, and resolved after the repair |
+| `explain`, the export and the repair | `explain` named the column `attrs`. The findings closed as `repaired` within 3 s |
+| A column added, with and without a default, or widened to `bigint`, on the copy first; one dropped on the source first | `CAUGHT_UP` at every query |
+| A column renamed on the source first | `configuration_mismatch` with the remedy, then `CAUGHT_UP` |
+
+| Stumble in the manual | Change |
+|---|---|
+| "permission denied for schema wms" after the listed grants | The list has `GRANT USAGE ON SCHEMA` |
+| The changelog had upgrade steps and fixes twice, after union merges | Each appears once |
+| The repair script worked only for one `bigint` key column, and copied columns by their order without checking it | It takes any key columns, and `HEADER MATCH` rolls it back if the columns differ. Both were run |
+| No order for dropping a column from two tables. Dropping it from the copy first made all 300 rows `corrupt` | The table of migrations has the order |
+| "Open findings are kept" did not say that positions and IDs can change | The changelog says so |
+| No example of a composite key for `explain` | Added |
+
+The check also found these faults of the product, and did not fix them:
+
+- Both tarballs were named `catchup-0.1.0-SNAPSHOT` and printed that version, although the changelog says 0.2.0.
+  Unpacking one beside the other would mix their files.
+- The upgrade merged two `absent` findings into a new one, whose first-seen time was that of the upgrade. Their notes were
+  also copied to the two other open findings of the view-shard, which shared no key with them and so became `acknowledged`.
+- `findings show`, `export` and `recheck` of a merged finding do not name its successor.
+- A column that is dropped from the copy first is `MISSING`, whereas one that the source has renamed is a `configuration_mismatch`.
+- `cache-classes` prints the JVM's progress and its whole class path.
