@@ -68,8 +68,6 @@ public final class LatencyCommand implements Callable<Integer> {
     try (WorkDirectory workDirectory = options.createWorkDirectory(false);
         Interference interference =
             new Interference(isKafka ? KafkaTarget.INTERFERENCE : PostgresTarget.INTERFERENCE)) {
-      cpus.pinLoadGenerator();
-      interference.startThreads(cpus.sourceCpus());
       ClusterOptions clusterOptions =
           options.createClusterOptions(workDirectory, null).withLatencySettings(agentsPerShard);
       try {
@@ -91,6 +89,7 @@ public final class LatencyCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     return measureTarget(
         new KafkaTarget(scenario, options, new LocalLauncher(cpus::createCommandPrefix)),
+        cpus,
         interference);
   }
 
@@ -108,6 +107,7 @@ public final class LatencyCommand implements Callable<Integer> {
       LocalLauncher launcher = new LocalLauncher(cpus::createCommandPrefix);
       return measureTarget(
           new PostgresTarget(scenario, options.withPostgres(servers), servers, launcher),
+          cpus,
           interference);
     }
   }
@@ -121,9 +121,13 @@ public final class LatencyCommand implements Callable<Integer> {
         cpus.createCommandPrefix(role));
   }
 
-  private static LatencyReport measureTarget(LatencyTarget target, Interference interference)
+  private static LatencyReport measureTarget(
+      LatencyTarget target, CpuPlan cpus, Interference interference)
       throws IOException, InterruptedException {
     try (target) {
+      // The target has sized its nodes by all CPUs of the machine, which pinning would hide.
+      cpus.pinLoadGenerator();
+      interference.startThreads(cpus.sourceCpus());
       target.startNodes();
       return new LatencyExperiment(target, interference).runExperiment();
     }
