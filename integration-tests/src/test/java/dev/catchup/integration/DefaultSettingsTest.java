@@ -73,14 +73,15 @@ class DefaultSettingsTest extends RealStoreTestBase {
   @Test
   void reportsOnlySkipsThatALoggedWriteFollows() throws Exception {
     RocksDB.loadLibrary();
-    String copy = "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}";
+    String copy =
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}"
+            .formatted(storeDirectory);
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB database = RocksDB.open(options, storeDirectory.toString());
         WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
         FlushOptions flushOptions = new FlushOptions();
         Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
-        AgentGroup agents =
-            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
       byte[] document = "{\"title\": \"a\"}".getBytes(UTF_8);
       for (int shard = 0; shard < 3; shard++) {
         for (String key : List.of("a", "b", "c")) {
@@ -117,12 +118,12 @@ class DefaultSettingsTest extends RealStoreTestBase {
   void refusesKeyLayoutThatFitsNoKeyUntilTheViewHasMatched() throws Exception {
     RocksDB.loadLibrary();
     String copy =
-        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}', uses_wal: true}";
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}', uses_wal: true}"
+            .formatted(storeDirectory);
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB database = RocksDB.open(options, storeDirectory.toString());
         Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
-        AgentGroup agents =
-            pipeline.configureAgents(agentDirectory, copy.formatted(storeDirectory))) {
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
       String document = "{\"title\": \"a\"}";
       pipeline.commitDocument(SHARD, "key", document);
       database.put("doc/0/key".getBytes(UTF_8), document.getBytes(UTF_8));

@@ -17,7 +17,6 @@ record LocalPostgres(Path projectDirectory, Path directory, int port, List<Strin
   /** The files are in memory, so {@code commit_delay} stands for the time of a flush. */
   private static final String SETTINGS =
       """
-      port = %d
       listen_addresses = '127.0.0.1'
       unix_socket_directories = ''
       wal_level = logical
@@ -37,7 +36,7 @@ record LocalPostgres(Path projectDirectory, Path directory, int port, List<Strin
     runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
     Files.writeString(
         directory.resolve("data/postgresql.conf"),
-        SETTINGS.formatted(port),
+        SETTINGS + "port = " + port + "\n",
         StandardOpenOption.APPEND);
     runProgram("pg_ctl", "start", "-l", directory.resolve("log").toString());
   }
