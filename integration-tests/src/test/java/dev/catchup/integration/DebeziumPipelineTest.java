@@ -3,28 +3,17 @@ package dev.catchup.integration;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.kafka.TestAuditor;
-import dev.catchup.connector.kafka.TestCluster;
-import dev.catchup.connector.postgresql.TestServer;
 import dev.catchup.connector.postgresql.TypeTable;
 import dev.catchup.connector.postgresql.TypeTable.TypedColumn;
-import java.net.URI;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** PostgreSQL, Debezium, Kafka Connect and Debezium's JDBC sink, with a column of every type. */
-class DebeziumPipelineTest {
+/** A pipeline with a column of every type. It shares its servers with the inherited cases. */
+class DebeziumPipelineTest extends ReportedSinkCases {
   private static final int FIRST_DAMAGED_ID = 1000;
 
   /** The sink cannot write these columns; it would need PostGIS for the first. */
@@ -37,6 +26,12 @@ class DebeziumPipelineTest {
           "c_bytea_array",
           "c_enum_array");
 
+  /** Debezium omits the types that it does not know, so only the sink would have these columns. */
+  private static final Pattern UNSENT_COLUMNS =
+      Pattern.compile(
+          "c_(jsonpath|line|lseg|box|path|polygon|circle|tsquery|pg_lsn|pg_snapshot|xid8|tid|regtype"
+              + "|int4multirange|composite|box_array)");
+
   /** The sink stops at these values, or stores others in their place. */
   private static final Map<String, String> UNWRITABLE_VALUES =
       Map.of(
@@ -47,33 +42,6 @@ class DebeziumPipelineTest {
           "c_timestamp", ".*infinity|294276.*",
           "c_timestamp_millis", ".*infinity",
           "c_date", ".*infinity");
-
-  private static TestCluster kafka;
-  private static TestServer postgres;
-  private static ConnectWorker worker;
-  private static Admin admin;
-
-  @TempDir private Path directory;
-
-  /** The source table, and the prefix of every other name in a test. */
-  private String name;
-
-  @BeforeAll
-  static void startServers(@TempDir Path serverDirectory) throws Exception {
-    kafka = new TestCluster(serverDirectory, 1);
-    worker = new ConnectWorker(serverDirectory, kafka.getBootstrapServers());
-    postgres = TestServer.startPrimary();
-    postgres.executeSql(TypeTable.CREATE_TYPES, "CREATE PUBLICATION everything FOR ALL TABLES");
-    admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()));
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    admin.close(Duration.ZERO);
-    worker.close();
-    postgres.close();
-    kafka.close();
-  }
 
   @Test
   void acceptsEdgeValuesAndNamesDamageToEachColumn() throws Exception {
@@ -166,6 +134,7 @@ class DebeziumPipelineTest {
         .filter(
             column ->
                 !UNWRITABLE_COLUMNS.contains(column.name())
+                    && !UNSENT_COLUMNS.matcher(column.name()).matches()
                     && !excludedNames.contains(column.name()))
         .map(
             column ->
@@ -179,92 +148,5 @@ class DebeziumPipelineTest {
                                     UNWRITABLE_VALUES.getOrDefault(column.name(), "(?!)")))
                         .toList()))
         .toList();
-  }
-
-  private String getTopic() {
-    return name + ".public." + name;
-  }
-
-  /** Returns once the rows of the source table are in the sink, and verified. */
-  private TestAuditor startPipeline(
-      String sourceProperties, String sinkProperties, String sourceOptions) throws Exception {
-    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
-    worker.createConnector(
-        name + "-source",
-        """
-        connector.class=io.debezium.connector.postgresql.PostgresConnector
-        database.hostname=127.0.0.1
-        database.port=%s
-        database.user=postgres
-        database.password=unused
-        database.dbname=postgres
-        plugin.name=pgoutput
-        publication.name=everything
-        table.include.list=public.%2$s
-        slot.name=%2$s
-        topic.prefix=%2$s
-        """
-                .formatted(URI.create("//" + postgres.getAddress()).getPort(), name)
-            + sourceProperties);
-    worker.createConnector(
-        name,
-        """
-        connector.class=io.debezium.connector.jdbc.JdbcSinkConnector
-        connection.url=%s&stringtype=unspecified
-        connection.username=postgres
-        connection.password=unused
-        topics=%s
-        collection.name.format=%s_sink
-        insert.mode=upsert
-        primary.key.mode=record_key
-        delete.enabled=true
-        """
-                .formatted(postgres.getUrl(), getTopic(), name)
-            + sinkProperties);
-    waitForSinkRows();
-    String topicOptions =
-        "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
-    TestAuditor auditor =
-        new TestAuditor(
-            directory,
-            "{connector: kafka, options: {format: debezium, %s %s}}"
-                .formatted(sourceOptions, topicOptions),
-            "{sink: {watermark: contiguous}}",
-            """
-            [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
-              watermark_source: {connector: kafka, options: {group: connect-%2$s, %s}}}]
-            """
-                .formatted(postgres.getUrl(), name, topicOptions));
-    try {
-      waitUntilCaughtUp(auditor);
-      return auditor;
-    } catch (Exception | AssertionError e) {
-      auditor.close();
-      throw e;
-    }
-  }
-
-  private void waitForSinkRows() {
-    String query =
-        "SELECT (SELECT count(*) FROM %s) - (SELECT count(*) FROM %1$s_sink)".formatted(name);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .ignoreExceptionsInstanceOf(SQLException.class)
-        .failFast(worker::assertNoFailedTask)
-        .until(() -> postgres.queryLong(query) == 0);
-  }
-
-  private void waitUntilCaughtUp(TestAuditor auditor) throws Exception {
-    waitForSinkRows();
-    TopicPartition partition = new TopicPartition(getTopic(), 0);
-    long head =
-        admin
-                .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .partitionResult(partition)
-                .get()
-                .offset()
-            - 1;
-    auditor.waitForStatus(
-        "sink", 0, "CAUGHT_UP", verdict -> verdict.get("verified_position").asLong() >= head);
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.protocol;
 import com.google.common.hash.Hashing;
 import dev.catchup.protocol.v1.SourceSchemaProto;
 import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.SourceSchema.Presence;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a source's schema to and from its message. */
@@ -30,7 +31,9 @@ public final class SchemaCodec {
           .addMembersBuilder()
           .setName(member.name())
           .setType(member.type())
-          .setHasInitialValue(member.hasInitialValue());
+          .setHasInitialValue(member.hasInitialValue())
+          .setIsAdded(member.presence() == Presence.ADDED)
+          .setIsRemoved(member.presence() == Presence.REMOVED);
     }
     return message.build();
   }
@@ -43,9 +46,19 @@ public final class SchemaCodec {
             .map(
                 member ->
                     new SourceSchema.Member(
-                        member.getName(), member.getType(), member.getHasInitialValue()))
+                        member.getName(),
+                        member.getType(),
+                        member.getHasInitialValue(),
+                        decodePresence(member)))
             .toList(),
         message.getKeyNamesList(),
         message.getInitialValues());
+  }
+
+  private static Presence decodePresence(SourceSchemaProto.Member member) {
+    if (member.getIsRemoved()) {
+      return Presence.REMOVED;
+    }
+    return member.getIsAdded() ? Presence.ADDED : Presence.ALWAYS;
   }
 }

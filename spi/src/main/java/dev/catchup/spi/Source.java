@@ -49,6 +49,18 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Reads the other forms in which an intact copy may hold the entry at {@code position}. The agent
+   * asks for a few of the records that differ. A view that holds one of these forms is a {@code
+   * configuration_mismatch}, and gets no finding.
+   *
+   * @param hasJsonColumns whether the copies are tables, which can tell JSON from its text
+   */
+  default List<AlternativeDocument> readAlternativeDocuments(
+      int shard, long position, boolean hasJsonColumns) throws IOException {
+    return List.of();
+  }
+
+  /**
    * Converts a key that an operator typed to the bytes that {@link SourceSink#appendEntry} receives
    * for it, such as a UUID to lower case. May contact the store for the types of the key.
    *

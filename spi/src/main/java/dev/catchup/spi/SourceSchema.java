@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The columns of a source that is a table. Source agents pass it to the readers of copies, which
- * could not otherwise tell the source's data from their own.
+ * The columns of a source that is a table, or a log of rows. Source agents pass it to the readers
+ * of copies, which could not otherwise tell the source's data from their own.
  *
  * @param storeId equal to the ID that a copy's connector derives only if it reads the same table
  * @param position the source has had these columns since this position at the latest
- * @param keyNames the key's columns, in the order of their values in a key
+ * @param keyNames the key's columns, in the order of their values in a key; empty for a log
  * @param initialValues the JSON object that each document has as {@link #INITIAL_VALUES_MEMBER};
  *     empty if it has none
  */
@@ -30,14 +30,32 @@ public record SourceSchema(
   /**
    * One column.
    *
-   * @param type as in SQL, such as {@code character(6)}
+   * @param type as in SQL, such as {@code character(6)}; empty if it is not known
    * @param hasInitialValue whether {@code initialValues} has this member
    */
-  public record Member(String name, String type, boolean hasInitialValue) {}
+  public record Member(String name, String type, boolean hasInitialValue, Presence presence) {
+    public Member(String name, String type, boolean hasInitialValue) {
+      this(name, type, hasInitialValue, Presence.ALWAYS);
+    }
+  }
+
+  /** Which records have a column. A log keeps the records from before a schema change. */
+  public enum Presence {
+    ALWAYS,
+    /** The earliest records lack it, so its initial value is only an assumption. */
+    ADDED,
+    /** The latest records lack it. */
+    REMOVED
+  }
 
   public SourceSchema {
     members = List.copyOf(members);
     keyNames = List.copyOf(keyNames);
+  }
+
+  /** Returns whether the columns are those of a log's records, which shows no DDL. */
+  public boolean isLog() {
+    return keyNames.isEmpty();
   }
 
   public Optional<Member> findMember(String name) {

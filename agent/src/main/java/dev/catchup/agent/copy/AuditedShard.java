@@ -193,6 +193,13 @@ public final class AuditedShard {
             this, sourceAgents.get(sourceAgentIndex % sourceAgents.size()), snapshot, isFlooded));
   }
 
+  /** Returns the source agents if the last read found the copy misconfigured, and else none. */
+  synchronized List<AgentConfig> listAgentsIfMisconfigured() {
+    return readProblem != null && readProblem.reason() == Reason.CONFIGURATION_MISMATCH
+        ? sourceAgents
+        : List.of();
+  }
+
   /** Returns empty, and ends the round, if its snapshot is no longer pinned. */
   public synchronized Optional<Answer> answerQuery(Query query, int recordBudget) {
     Optional<Answer> answer = session.answerQuery(query, recordBudget);

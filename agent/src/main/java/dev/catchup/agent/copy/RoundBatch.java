@@ -98,6 +98,24 @@ final class RoundBatch {
     return batches;
   }
 
+  /** Returns the source's schema if {@code shard} is misconfigured under another one. */
+  static Optional<SourceSchema> fetchSchema(
+      SourceAgentClient client, AuditRequest header, AuditedShard shard) {
+    for (AgentConfig agent : shard.listAgentsIfMisconfigured()) {
+      AuditRequest.Builder request = header.toBuilder();
+      request.addMessagesBuilder().setShard(shard.getNumber());
+      try {
+        AuditResponse response = client.exchangeMessages(agent, request.build(), CALL_TIMEOUT);
+        return Optional.of(response)
+            .filter(AuditResponse::hasSourceSchema)
+            .map(present -> SchemaCodec.decodeSchema(present.getSourceSchema()));
+      } catch (StatusRuntimeException _) {
+        // The next agent may answer, and the mismatch stays reported meanwhile.
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Returns the source's schema if the rounds ended because the copy was read under another. */
   Optional<SourceSchema> findSourceSchema() {
     return Optional.ofNullable(sourceSchema);

@@ -271,6 +271,7 @@ final class StoreAuditor implements AutoCloseable {
     if (readTime.storageCheckedNanos().isEmpty()) {
       shards.values().forEach(AuditedShard::skipRoundIfRestored);
     }
+    refreshSchemaIfMisconfigured();
     long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
         shards.values().stream()
@@ -294,6 +295,19 @@ final class StoreAuditor implements AutoCloseable {
     // A slow read overlaps the rounds of the one before, so that their times do not add up.
     for (Thread batchThread : awaitedThreads) {
       batchThread.join(Duration.ofNanos(deadlineNanos - readNanos - System.nanoTime()));
+    }
+  }
+
+  /** Such a copy opens no round, although a later schema of the source may end the mismatch. */
+  private void refreshSchemaIfMisconfigured() {
+    long fingerprint = reader.computeSchemaFingerprint();
+    if (fingerprint != 0) {
+      AuditRequest header = requestHeader.toBuilder().setSchemaFingerprint(fingerprint).build();
+      shards
+          .values()
+          .forEach(
+              shard ->
+                  RoundBatch.fetchSchema(client, header, shard).ifPresent(reader::receiveSchema));
     }
   }
 

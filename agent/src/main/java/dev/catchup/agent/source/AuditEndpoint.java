@@ -86,8 +86,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       return replyToMessage(request, message, arrivalNanos);
     }
     long fingerprint = request.getSchemaFingerprint();
+    boolean isSchemaRequest = message.getBodyCase() == CopyMessageProto.BodyCase.BODY_NOT_SET;
     SourceMessage reply =
-        shard.getSchema().findOtherSchema(fingerprint).isPresent()
+        isSchemaRequest || shard.getSchema().findOtherSchema(fingerprint).isPresent()
             ? new SourceMessage.Restart()
             : replyToMessage(request, message, arrivalNanos);
     // The schema can change while the round waits for the head.
@@ -138,11 +139,22 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
     try {
-      return switch (AuditCodec.decodeCopyMessage(message)) {
-        case Snapshot snapshot ->
-            shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
-        case Answer answer -> shard.acceptAnswer(key, answer);
-      };
+      SourceMessage reply =
+          switch (AuditCodec.decodeCopyMessage(message)) {
+            case Snapshot snapshot ->
+                shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
+            case Answer answer -> shard.acceptAnswer(key, answer);
+          };
+      Optional<Problem> formProblem =
+          reply instanceof SourceMessage.Evaluation evaluation
+              ? view.alternatives()
+                  .findProblem(message.getShard(), shard, evaluation.keys().states())
+              : Optional.empty();
+      if (formProblem.isPresent()) {
+        shard.discardSession(key);
+        return new Refusal(formProblem.get());
+      }
+      return reply;
     } catch (RuntimeException e) {
       // A failed invariant costs one view-shard one round, and leaves no doubtful state behind.
       LOGGER.error("The round of view {}, shard {} failed", key.view(), message.getShard(), e);

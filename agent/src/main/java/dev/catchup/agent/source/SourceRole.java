@@ -29,7 +29,8 @@ public final class SourceRole {
       ViewPolicy policy,
       long projectionFingerprint,
       SourcePaths sourcePaths,
-      CopyAssumptions assumptions) {}
+      CopyAssumptions assumptions,
+      AlternativeCheck alternatives) {}
 
   private final Transport transport;
   private final ThrottleEndpoint throttles;
@@ -87,7 +88,12 @@ public final class SourceRole {
               policy,
               fingerprint,
               new SourcePaths(view.projection()),
-              replica.createAssumptions(listCopies(cluster, view), policy.projection())));
+              replica.createAssumptions(listCopies(cluster, view), policy.projection()),
+              new AlternativeCheck(
+                  cluster.source().source(),
+                  view.projection(),
+                  policy.projection(),
+                  cluster.hashSeed())));
     }
     viewsByName = views;
   }

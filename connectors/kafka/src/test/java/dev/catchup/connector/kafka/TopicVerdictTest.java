@@ -291,6 +291,32 @@ class TopicVerdictTest {
     }
   }
 
+  /** The key {@code plain} matches in both forms, so the view has had a match. */
+  @Test
+  void namesOptionForSinkThatStoresEncodedValues() throws Exception {
+    createTopic(1, Map.of());
+    String value =
+        """
+        {"schema": {"type": "struct", "fields": [{"field": "title", "type": "%s"}]},
+          "payload": {"title": "AQI="}}""";
+    for (Map.Entry<String, String> row : Map.of("plain", "string", "encoded", "bytes").entrySet()) {
+      producer
+          .send(new ProducerRecord<>(topic, row.getKey(), value.formatted(row.getValue())))
+          .get();
+      TITLES_BY_KEY.put(row.getKey(), "AQI=");
+    }
+    commitOffset(0, 2);
+    startAuditor("", "format: debezium,", "");
+    auditor.waitForUnknown("sink", "set the source's option decode_logical_types to false");
+    Thread.sleep(DETECTION_TIME.multipliedBy(2));
+    TITLES_BY_KEY.put("encoded", "\\x0102");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+    auditor.assertNoFinding("sink", Duration.ZERO);
+
+    TITLES_BY_KEY.put("encoded", "damaged");
+    auditor.waitForFinding("sink", "corrupt", "encoded");
+  }
+
   private void createTopic(int partitionCount, Map<String, String> config) throws Exception {
     admin
         .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(config)))

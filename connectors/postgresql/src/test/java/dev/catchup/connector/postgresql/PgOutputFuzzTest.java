@@ -28,6 +28,7 @@ class PgOutputFuzzTest {
                   1,
                   "id",
                   "id",
+                  "id",
                   "text",
                   "textout",
                   "",

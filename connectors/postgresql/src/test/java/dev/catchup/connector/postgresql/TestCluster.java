@@ -129,6 +129,12 @@ final class TestCluster implements AutoCloseable {
     monitor.applyConfig(config);
   }
 
+  /** Takes effect for the nodes that start afterwards. */
+  void replaceInConfig(String oldText, String newText) throws IOException {
+    String text = Files.readString(configFile).replace(oldText, newText);
+    config = ConfigLoader.load(Files.writeString(configFile, text));
+  }
+
   void startAgent(String name) throws IOException {
     agentsByName.put(name, Agent.start(config, name));
   }

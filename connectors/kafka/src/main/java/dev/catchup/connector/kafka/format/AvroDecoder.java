@@ -162,7 +162,11 @@ final class AvroDecoder {
       fields = NODES.arrayNode();
       fieldsByRecord.put(record, fields);
       for (Schema.Field field : record.getFields()) {
-        fields.add(convertSchema(field.schema(), fieldsByRecord).put("field", field.name()));
+        ObjectNode converted = convertSchema(field.schema(), fieldsByRecord);
+        fields.add(converted.put("field", field.name()));
+        if (field.hasDefaultValue()) {
+          converted.set("default", convertDatum(GenericData.get().getDefaultValue(field)));
+        }
       }
     }
     return fields;

@@ -2,6 +2,7 @@ package dev.catchup.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class Change {
   /** Whether the event says that the key had no previous version. */
   final boolean isInsert;
 
+  /** Empty unless the record is a row with fixed columns. */
+  final List<TopicColumns.RowColumn> columns;
+
   private Change(
       Kind kind,
       byte[] key,
@@ -50,7 +54,8 @@ public final class Change {
       String reason,
       long sourceLsn,
       Set<String> omittedColumns,
-      boolean isInsert) {
+      boolean isInsert,
+      List<TopicColumns.RowColumn> columns) {
     this.kind = kind;
     this.key = key;
     this.document = document;
@@ -58,26 +63,29 @@ public final class Change {
     this.sourceLsn = sourceLsn;
     this.omittedColumns = omittedColumns;
     this.isInsert = isInsert;
+    this.columns = columns;
   }
 
   /** A null {@code document} is a delete. */
   public static Change createChange(byte[] key, byte @Nullable [] document) {
     return document == null
-        ? new Change(Kind.DELETE, key, new byte[0], "", NO_LSN, Set.of(), false)
+        ? new Change(Kind.DELETE, key, new byte[0], "", NO_LSN, Set.of(), false, List.of())
         : createWrite(key, document, Set.of(), false);
   }
 
   static Change createWrite(
       byte[] key, byte[] document, Set<String> omittedColumns, boolean isInsert) {
-    return new Change(Kind.WRITE, key, document, "", NO_LSN, omittedColumns, isInsert);
+    return new Change(Kind.WRITE, key, document, "", NO_LSN, omittedColumns, isInsert, List.of());
   }
 
   static Change createTruncation() {
-    return new Change(Kind.TRUNCATION, new byte[0], new byte[0], "", NO_LSN, Set.of(), false);
+    return new Change(
+        Kind.TRUNCATION, new byte[0], new byte[0], "", NO_LSN, Set.of(), false, List.of());
   }
 
   static Change createUndecodable(byte[] key, String reason) {
-    return new Change(Kind.UNDECODABLE, key, new byte[0], reason, NO_LSN, Set.of(), false);
+    return new Change(
+        Kind.UNDECODABLE, key, new byte[0], reason, NO_LSN, Set.of(), false, List.of());
   }
 
   /** Returns an undecodable change for a row whose {@code omittedColumns} have no known value. */
@@ -87,10 +95,14 @@ public final class Change {
                 + " values; set REPLICA IDENTITY FULL on the table, or list them in excluded_columns")
             .formatted(new TreeSet<>(omittedColumns));
     return new Change(
-        Kind.UNDECODABLE, key, new byte[0], text, sourceLsn, omittedColumns, isInsert);
+        Kind.UNDECODABLE, key, new byte[0], text, sourceLsn, omittedColumns, isInsert, columns);
+  }
+
+  Change withColumns(List<TopicColumns.RowColumn> newColumns) {
+    return new Change(kind, key, document, reason, sourceLsn, omittedColumns, isInsert, newColumns);
   }
 
   Change withSourceLsn(long lsn) {
-    return new Change(kind, key, document, reason, lsn, omittedColumns, isInsert);
+    return new Change(kind, key, document, reason, lsn, omittedColumns, isInsert, columns);
   }
 }

@@ -1,8 +1,12 @@
 package dev.catchup.connector.kafka.format;
 
+import dev.catchup.connector.kafka.format.TopicColumns.RowColumn;
+import dev.catchup.connector.kafka.format.ValueDecoder.Scope;
 import dev.catchup.spi.Options;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,10 +29,26 @@ final class ConnectFormat implements RecordFormat {
   ConnectFormat(Options options, boolean hasEnvelopes) {
     this.hasEnvelopes = hasEnvelopes;
     parser = new MessageParser(SchemaRegistry.parseOptions(options));
-    values = new ValueDecoder(ValueDecoder.isEnabled(options));
+    values = new ValueDecoder(ValueDecoder.isEnabled(options) ? Scope.ALL : Scope.NONE);
     keys = new KeyDecoder(options, parser, values);
     excludedColumns = Set.copyOf(options.getStringList("excluded_columns"));
     placeholder = new ToastPlaceholder(options);
+  }
+
+  private ConnectFormat(ConnectFormat format, Scope scope) {
+    hasEnvelopes = format.hasEnvelopes;
+    parser = format.parser;
+    values = new ValueDecoder(scope);
+    keys = format.keys;
+    excludedColumns = format.excludedColumns;
+    placeholder = format.placeholder;
+  }
+
+  @Override
+  public @Nullable RecordFormat findEncodedFormat(boolean decodesJsonColumns) {
+    return values.decodesAllTypes()
+        ? new ConnectFormat(this, decodesJsonColumns ? Scope.JSON_COLUMNS : Scope.NONE)
+        : null;
   }
 
   @Override
@@ -107,6 +127,18 @@ final class ConnectFormat implements RecordFormat {
     };
   }
 
+  /** Without a schema, only Debezium is known to write every column of each row. */
+  private List<RowColumn> listColumns(Message row, Map<String, Message> columns) {
+    List<RowColumn> rowColumns = new ArrayList<>(columns.size());
+    if (hasEnvelopes || row.schema().isObject()) {
+      columns.forEach(
+          (name, value) ->
+              rowColumns.add(
+                  new RowColumn(name, values.findSqlType(value), values.formatDefault(value))));
+    }
+    return rowColumns;
+  }
+
   private Change decodeRow(byte[] id, Message row, boolean isInsert) {
     if (!row.payload().isObject()) {
       return Change.createUndecodable(id, "the value holds no row");
@@ -124,7 +156,8 @@ final class ConnectFormat implements RecordFormat {
         }
       }
       return Change.createWrite(
-          id, MessageParser.JSON.writeValueAsBytes(document), omittedColumns, isInsert);
+              id, MessageParser.JSON.writeValueAsBytes(document), omittedColumns, isInsert)
+          .withColumns(listColumns(row, columns));
     } catch (UndecodableException e) {
       return Change.createUndecodable(id, e.getReason());
     } catch (JacksonException _) {

@@ -115,7 +115,8 @@ public final class PartitionDecoder {
       row.set(column, value);
     }
     return Change.createChange(change.key, MessageParser.JSON.writeValueAsBytes(row))
-        .withSourceLsn(change.sourceLsn);
+        .withSourceLsn(change.sourceLsn)
+        .withColumns(change.columns);
   }
 
   private long findValueOffset(RecordFetcher source, String column, ColumnIndex index, long keyHash)

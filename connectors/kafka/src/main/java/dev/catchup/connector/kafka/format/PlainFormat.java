@@ -13,7 +13,8 @@ final class PlainFormat implements RecordFormat {
 
   PlainFormat(Options options, UnaryOperator<byte[]> documentEncoder) {
     this.documentEncoder = documentEncoder;
-    KeyDecoder decoder = new KeyDecoder(options, new MessageParser(null), new ValueDecoder(true));
+    KeyDecoder decoder =
+        new KeyDecoder(options, new MessageParser(null), new ValueDecoder(ValueDecoder.Scope.ALL));
     keyDecoder = decoder.hasDeclaredColumns() ? decoder : null;
   }
 

@@ -44,6 +44,11 @@ public interface RecordFormat {
     return false;
   }
 
+  /** Returns this format with values in the converter's encoding; null if they already are. */
+  default @Nullable RecordFormat findEncodedFormat(boolean decodesJsonColumns) {
+    return null;
+  }
+
   /** Returns null if keys keep their bytes. */
   default @Nullable KeyDecoder getKeyDecoder() {
     return null;

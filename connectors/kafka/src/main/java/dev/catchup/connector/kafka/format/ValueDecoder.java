@@ -28,6 +28,7 @@ import tools.jackson.databind.util.RawValue;
 final class ValueDecoder {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final String DEBEZIUM_DATA = "io.debezium.data.";
+  private static final String JSON_TYPE_NAME = DEBEZIUM_DATA + "Json";
 
   private static final JsonMapper VALIDATOR =
       JsonMapper.builder(
@@ -38,10 +39,54 @@ final class ValueDecoder {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
-  private final boolean isEnabled;
+  /** The types that a sink's column may hold in another form than that of its own type. */
+  private static final Map<String, String> SQL_TYPES_BY_NAME =
+      Map.ofEntries(
+          Map.entry(JSON_TYPE_NAME, "jsonb"),
+          Map.entry(DEBEZIUM_DATA + "Uuid", "uuid"),
+          Map.entry("io.debezium.time.Date", "date"),
+          Map.entry("io.debezium.time.ZonedTimestamp", "timestamp with time zone"),
+          Map.entry("io.debezium.time.Timestamp", "timestamp without time zone"),
+          Map.entry("io.debezium.time.MicroTimestamp", "timestamp without time zone"),
+          Map.entry("io.debezium.time.NanoTimestamp", "timestamp without time zone"),
+          Map.entry("io.debezium.time.IsoTimestamp", "timestamp without time zone"),
+          Map.entry("org.apache.kafka.connect.data.Date", "date"),
+          Map.entry("org.apache.kafka.connect.data.Timestamp", "timestamp without time zone"));
 
-  ValueDecoder(boolean isEnabled) {
-    this.isEnabled = isEnabled;
+  /** Which values are decoded; all others keep the converter's encoding. */
+  enum Scope {
+    ALL,
+    JSON_COLUMNS,
+    NONE
+  }
+
+  private final Scope scope;
+
+  ValueDecoder(Scope scope) {
+    this.scope = scope;
+  }
+
+  boolean decodesAllTypes() {
+    return scope == Scope.ALL;
+  }
+
+  /** See {@link dev.catchup.spi.SourceSchema.Member#type}. */
+  String findSqlType(Message value) {
+    return decodesAllTypes() ? SQL_TYPES_BY_NAME.getOrDefault(value.getTypeName(), "") : "";
+  }
+
+  /** Returns the JSON of the default in the schema of {@code value}; empty if it has none. */
+  String formatDefault(Message value) {
+    JsonNode payload = value.schema().path("default");
+    if (payload.isMissingNode() || payload.isNull()) {
+      return "";
+    }
+    try {
+      return MessageParser.JSON.writeValueAsString(
+          decodeValue("default", new Message(value.schema(), payload)));
+    } catch (UndecodableException _) {
+      return "";
+    }
   }
 
   static boolean isEnabled(Options options) {
@@ -54,7 +99,10 @@ final class ValueDecoder {
 
   JsonNode decodeValue(String columnName, Message value) throws UndecodableException {
     try {
-      return isEnabled ? decodeValue(value) : value.payload();
+      boolean isDecoded =
+          decodesAllTypes()
+              || (scope == Scope.JSON_COLUMNS && value.getTypeName().equals(JSON_TYPE_NAME));
+      return isDecoded ? decodeValue(value) : value.payload();
     } catch (JacksonException
         | ArithmeticException
         | DateTimeException
@@ -85,7 +133,7 @@ final class ValueDecoder {
               : NumberText.decodeDecimal(payload, value.getParameter("scale").asInt());
       case DEBEZIUM_DATA + "VariableScaleDecimal" ->
           NumberText.decodeDecimal(payload.required("value"), payload.required("scale").intValue());
-      case DEBEZIUM_DATA + "Json" -> decodeJson(payload);
+      case JSON_TYPE_NAME -> decodeJson(payload);
       case DEBEZIUM_DATA + "Bits" ->
           NODES.stringNode(
               formatBits(payload.binaryValue(), value.getParameter("length").asInt(0)));

@@ -20,16 +20,27 @@ final class EntryWriter {
   private final RecordFormat format;
   private final PartitionDecoder decoder;
   private final TableTruncations truncations;
+  private final ColumnTracker columns;
   private EventOrder lastTruncation = EventOrder.START;
   private EventOrder lastEvent = EventOrder.START;
   private boolean isLastTruncationForeign;
   private boolean hasUnorderedTruncation;
 
-  EntryWriter(int shard, RecordFormat format, RecordFetcher fetcher, TableTruncations truncations) {
+  EntryWriter(
+      int shard,
+      RecordFormat format,
+      RecordFetcher fetcher,
+      TableTruncations truncations,
+      ColumnTracker columns) {
+    this.columns = columns;
     this.shard = shard;
     this.format = format;
     this.truncations = truncations;
     decoder = new PartitionDecoder(format, fetcher, shard);
+  }
+
+  ColumnTracker getColumns() {
+    return columns;
   }
 
   EventOrder getLastTruncation() {
@@ -104,7 +115,7 @@ final class EntryWriter {
     } else if (change.kind == Change.Kind.UNDECODABLE) {
       sink.appendUndecodableEntry(shard, offset, change.key, change.reason, timeMillis);
     } else {
-      sink.appendEntry(shard, offset, change.key, change.document, timeMillis);
+      sink.appendEntry(shard, offset, change.key, columns.acceptWrite(change), timeMillis);
     }
   }
 

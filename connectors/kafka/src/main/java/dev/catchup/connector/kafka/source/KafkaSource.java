@@ -2,29 +2,52 @@ package dev.catchup.connector.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.KeyDecoder;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.format.TopicColumns;
+import dev.catchup.spi.AlternativeDocument;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A topic whose partition N is shard N. */
+/**
+ * A topic whose partition N is shard N.
+ *
+ * @param columns as a reader last stated them, so that a single record gets the same document as
+ *     its entry
+ */
 public record KafkaSource(
-    KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets)
+    KafkaSettings settings,
+    RecordFormat format,
+    int shardCount,
+    BrokerBudgets budgets,
+    AtomicReference<TopicColumns> columns)
     implements Source {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
+
+  /** Each subset of this many added columns is an alternative document. */
+  private static final int MAX_NULL_COLUMN_COUNT = 6;
+
+  public KafkaSource(
+      KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets) {
+    this(settings, format, shardCount, budgets, new AtomicReference<>(TopicColumns.NONE));
+  }
 
   @Override
   public SourceReader openReader(
@@ -35,7 +58,7 @@ public record KafkaSource(
 
   @Override
   public Source divideReadBudget(int agentCount) {
-    return new KafkaSource(settings, format, shardCount, budgets.divideAmong(agentCount));
+    return new KafkaSource(settings, format, shardCount, budgets.divideAmong(agentCount), columns);
   }
 
   @Override
@@ -47,17 +70,69 @@ public record KafkaSource(
             "partition %s-%d no longer holds offset %d"
                 .formatted(settings.getTopic(), shard, position));
       }
-      Change change =
-          new PartitionDecoder(format, fetcher, shard)
-              .decodeRecord(position, record.key(), record.value());
+      Change change = decodeRecord(format, fetcher, record);
       if (!Arrays.equals(change.key, key) || change.kind == Change.Kind.DELETE) {
         return Optional.empty();
       }
       if (change.kind == Change.Kind.UNDECODABLE) {
         throw new IOException("cannot decode the record: " + change.reason);
       }
-      return Optional.of(change.document);
+      return Optional.of(columns.get().createDocument(change));
     }
+  }
+
+  @Override
+  public List<AlternativeDocument> readAlternativeDocuments(
+      int shard, long position, boolean hasJsonColumns) throws IOException {
+    RecordFormat encodedFormat = format.findEncodedFormat(hasJsonColumns);
+    if (encodedFormat == null) {
+      return List.of();
+    }
+    try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
+      ConsumerRecord<byte[], byte[]> record = fetcher.findRecord(shard, position);
+      Change encoded = record == null ? null : decodeRecord(encodedFormat, fetcher, record);
+      if (record == null || encoded == null || encoded.kind != Change.Kind.WRITE) {
+        return List.of();
+      }
+      TopicColumns known = columns.get();
+      List<AlternativeDocument> alternatives = new ArrayList<>();
+      alternatives.add(
+          new AlternativeDocument(
+              known.createDocument(encoded),
+              "the copy stores values in the converter's encoding, such as a date as a number of"
+                  + " days; set the source's option decode_logical_types to false"));
+      Change decoded = decodeRecord(format, fetcher, record);
+      List<String> names = known.listAssumedNames(decoded);
+      if (decoded.kind == Change.Kind.WRITE && !names.isEmpty()) {
+        Sets.powerSet(Set.copyOf(names.subList(0, Math.min(names.size(), MAX_NULL_COLUMN_COUNT))))
+            .stream()
+            .filter(subset -> !subset.isEmpty())
+            .forEach(
+                subset ->
+                    alternatives.add(createNullAlternative(known.createDocument(decoded), subset)));
+      }
+      return alternatives;
+    }
+  }
+
+  /** A default that was set after ADD COLUMN has left NULL in the existing rows. */
+  private static AlternativeDocument createNullAlternative(byte[] document, Set<String> names) {
+    byte[] alternative = document;
+    for (String name : names) {
+      alternative = TopicColumns.prependMember(alternative, name, "null");
+    }
+    return new AlternativeDocument(
+        alternative,
+        ("the latest event predates the columns %s, in which the copy has NULL instead of the"
+                + " default; write such rows again, or list the columns in excluded_columns")
+            .formatted(new TreeSet<>(names)));
+  }
+
+  private static Change decodeRecord(
+      RecordFormat format, RecordFetcher fetcher, ConsumerRecord<byte[], byte[]> record)
+      throws IOException {
+    return new PartitionDecoder(format, fetcher, record.partition())
+        .decodeRecord(record.offset(), record.key(), record.value());
   }
 
   @Override

@@ -116,7 +116,9 @@ final class PartitionLog {
   void resumeFrom(ResumePoint point) {
     ResumeToken token =
         ResumeToken.parseToken(point.token(), !format.hasTruncations()).orElse(null);
-    if (token == null || !point.historyId().startsWith(topicId)) {
+    if (token == null
+        || !point.historyId().startsWith(topicId)
+        || !writer.getColumns().restoreColumns(token.columns())) {
       return;
     }
     historyId = point.historyId();
@@ -251,7 +253,8 @@ final class PartitionLog {
             lastEpoch,
             System.currentTimeMillis() - ageMillis,
             writer.getLastTruncation(),
-            writer.getLastEvent());
+            writer.getLastEvent(),
+            writer.getColumns().stateColumns(partition.partition(), sink));
     OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
     if (transaction != null) {
       sink.markOpenTransaction(partition.partition(), transaction);
@@ -328,6 +331,7 @@ final class PartitionLog {
     moveToOffset(head.startOffset());
     lastEpoch = NO_EPOCH;
     writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
+    writer.getColumns().clearColumns();
     compaction.recordRebuildStart(head);
     backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());
     if (head.startOffset() > 0 && policy.isCompacted()) {

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
  * The state of a partition's reader at a synchronization.
  *
  * @param leaderEpoch the epoch of the batch before {@code nextOffset}, or {@link Head#NO_EPOCH}
+ * @param columns see {@link ColumnTracker#stateColumns}
  * @param timeMillis the wall-clock time at which the reader was at the head
  */
 record ResumeToken(
@@ -20,9 +21,12 @@ record ResumeToken(
     int leaderEpoch,
     long timeMillis,
     EventOrder lastTruncation,
-    EventOrder lastEvent) {
+    EventOrder lastEvent,
+    String columns) {
   private static final Pattern FORMAT =
-      Pattern.compile("v2:(\\d{1,18}):(-1|\\d{1,9}):(\\d{1,18})" + ":(-?\\d{1,19})".repeat(4));
+      Pattern.compile(
+          "v3:(\\d{1,18}):(-1|\\d{1,9}):(\\d{1,18})" + ":(-?\\d{1,19})".repeat(4) + ":(.*)",
+          Pattern.DOTALL);
 
   /**
    * Accepts version 1 only if {@code acceptsVersion1}; it predates the decoding of logical types.
@@ -31,13 +35,13 @@ record ResumeToken(
     Matcher matcher =
         FORMAT.matcher(
             acceptsVersion1 && text.startsWith("v1:")
-                ? "v2" + text.substring(2) + ":-1".repeat(4)
+                ? "v3" + text.substring(2) + ":-1".repeat(4) + ":[]"
                 : text);
     if (!matcher.matches()) {
       return Optional.empty();
     }
     long[] numbers =
-        IntStream.rangeClosed(1, matcher.groupCount())
+        IntStream.range(1, matcher.groupCount())
             .mapToLong(group -> new BigInteger(matcher.group(group)).longValue())
             .toArray();
     return Optional.of(
@@ -46,7 +50,8 @@ record ResumeToken(
             (int) numbers[1],
             numbers[2],
             new EventOrder(numbers[3], numbers[4]),
-            new EventOrder(numbers[5], numbers[6])));
+            new EventOrder(numbers[5], numbers[6]),
+            matcher.group(matcher.groupCount())));
   }
 
   String formatToken() {
@@ -59,6 +64,6 @@ record ResumeToken(
             lastEvent.sourceLsn(),
             lastEvent.timeMillis())
         .mapToObj(Long::toString)
-        .collect(Collectors.joining(":", "v2:", ""));
+        .collect(Collectors.joining(":", "v3:", ":" + columns));
   }
 }

@@ -62,7 +62,12 @@ final class TopicReader implements AutoCloseable {
                         topicId.toString(),
                         consumer,
                         format,
-                        new EntryWriter(shard, format, recordFetcher, truncations)))
+                        new EntryWriter(
+                            shard,
+                            format,
+                            recordFetcher,
+                            truncations,
+                            new ColumnTracker(source.shardCount() == 1, source.columns()::set))))
             .toList();
     fetcher =
         new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());

@@ -5,14 +5,14 @@ import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.table.ValueConversion;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
-import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,30 +45,13 @@ final class CopySelector implements TableSchema.Selector {
     return source != null && source.storeId().equals(storeId);
   }
 
-  /**
-   * Returns a source column that the copy should have by now, and lacks because it has not been
-   * migrated. Its rows would match one that the source added with a default, since a missing column
-   * hashes like its initial value, and would all differ in one that the source renamed.
-   *
-   * @param watermark empty if the copy has none
-   */
-  Optional<String> findMissingColumn(OptionalLong watermark) {
-    if (source == null
-        || !fields.isEmpty()
-        || watermark.orElse(Positions.MAX) < source.position()) {
-      return Optional.empty();
-    }
-    SourceSchema known = source;
-    Set<String> ownTypes =
-        allColumns.stream()
-            .filter(column -> !column.isGenerated() && known.findMember(column.name()).isEmpty())
-            .map(Column::type)
-            .collect(Collectors.toSet());
-    return source.members().stream()
-        .filter(member -> !getColumnNames().contains(member.name()))
-        .filter(member -> member.hasInitialValue() || ownTypes.contains(member.type()))
-        .map(SourceSchema.Member::name)
-        .findFirst();
+  /** See {@link ColumnCheck#findProblem}. */
+  Optional<String> findColumnProblem(
+      TableSchema schema, OptionalLong watermark, RowHasher.JsonRowHasher hasher) {
+    return source == null
+        ? Optional.empty()
+        : new ColumnCheck(source, schema, allColumns, !fields.isEmpty())
+            .findProblem(watermark, hasher);
   }
 
   @Override
@@ -92,7 +75,7 @@ final class CopySelector implements TableSchema.Selector {
   /** Returns the copy's key columns, in the order of the source's. */
   private List<String> chooseKey(TableSchema schema) throws IOException {
     List<String> keyNames = schema.listKeyNames();
-    if (source == null) {
+    if (source == null || source.isLog()) {
       return keyNames;
     }
     if (Set.copyOf(keyNames).equals(Set.copyOf(source.keyNames()))) {
@@ -118,7 +101,7 @@ final class CopySelector implements TableSchema.Selector {
       return fields.stream()
           .anyMatch(field -> field.name().equals(name) || field.name().startsWith(name + "."));
     }
-    return source == null ? !column.isGenerated() : source.findMember(name).isPresent();
+    return source == null ? !column.isGenerated() : findMember(source, name).isPresent();
   }
 
   /** A declared field other than a key may come from a source column with another name. */
@@ -127,10 +110,27 @@ final class CopySelector implements TableSchema.Selector {
     if (source == null || (keyIndex < 0 && !fields.isEmpty())) {
       return column;
     }
-    return source
-        .findMember(keyIndex < 0 ? column.name() : source.keyNames().get(keyIndex))
-        .map(member -> ValueConversion.chooseConversion(column.type(), member.type()))
-        .map(column::withConversion)
+    boolean isNamedKey = keyIndex >= 0 && !source.isLog();
+    return findMember(source, isNamedKey ? source.keyNames().get(keyIndex) : column.name())
+        .map(
+            member ->
+                column.withSourceForm(
+                    fields.isEmpty() && member.name().equalsIgnoreCase(column.name())
+                        ? member.name()
+                        : column.name(),
+                    ValueConversion.chooseConversion(column.type(), member.type())))
         .orElse(column);
+  }
+
+  /** A sink that does not quote identifiers writes a member to the column in lower case. */
+  private Optional<SourceSchema.Member> findMember(SourceSchema schema, String columnName) {
+    return schema
+        .findMember(columnName)
+        .or(
+            () ->
+                schema.members().stream()
+                    .filter(member -> member.name().toLowerCase(Locale.ROOT).equals(columnName))
+                    .filter(member -> !getColumnNames().contains(member.name()))
+                    .findFirst());
   }
 }

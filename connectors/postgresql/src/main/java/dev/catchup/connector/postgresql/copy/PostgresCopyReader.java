@@ -223,12 +223,10 @@ final class PostgresCopyReader implements CopyReader {
           case INFERRED -> OptionalLong.empty();
         };
     watermark.ifPresent(position -> sink.setWatermark(shard, position));
-    Optional<String> missingColumn = selector.findMissingColumn(watermark);
-    if (missingColumn.isPresent()) {
-      sink.markMisconfigured(
-          shard,
-          "%s lacks the source's column '%s'; add or rename it, or list the view's fields"
-              .formatted(follower.getSchema().name(), missingColumn.get()));
+    Optional<String> problem =
+        selector.findColumnProblem(follower.getSchema(), watermark, rowHasher);
+    if (problem.isPresent()) {
+      sink.markMisconfigured(shard, problem.get());
     } else if (subscription.isProgressHidden()) {
       sink.markUnavailable(
           shard,

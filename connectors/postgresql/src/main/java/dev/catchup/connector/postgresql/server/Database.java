@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Options;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,18 +26,21 @@ public final class Database {
   static final String APPLICATION_NAME = "catchup";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final int MAX_FETCH_BYTE_COUNT = 16 << 20;
   private static final int SHORT_SOCKET_TIMEOUT_MILLIS = 5000;
   private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
 
   /**
-   * The first group gives each value one text form on every server. The timeouts make the server
-   * release the locks, the snapshot and the slot of an agent that is paused or unreachable.
+   * The first group gives each value one text form on every server. A standby refuses the
+   * serializable level. The timeouts make the server release the locks, the snapshot and the slot
+   * of an agent that is paused or unreachable.
    */
   private static final String SESSION_SETTINGS =
       """
       SET TimeZone = 'UTC'; SET DateStyle = 'ISO, YMD'; SET IntervalStyle = 'iso_8601';
       SET extra_float_digits = 3; SET bytea_output = 'hex'; SET lc_monetary = 'C';
+      SET quote_all_identifiers = off; SET default_transaction_isolation = 'read committed';
       SET row_security = off; SET default_transaction_read_only = on; SET jit = off;
       SET max_parallel_workers_per_gather = 0; SET statement_timeout = '60s';
       SET lock_timeout = '2s'; SET idle_in_transaction_session_timeout = '60s';
@@ -140,14 +144,20 @@ public final class Database {
 
   /** Joins the lines of the server's detail and hint, because a reason is shown on one line. */
   public static IOException convertException(SQLException exception) {
-    return new IOException(
-        String.valueOf(exception.getMessage()).replaceAll("\\R\\s*", "; "), exception);
+    String message = String.valueOf(exception.getMessage()).replaceAll("\\R\\s*", "; ");
+    return INSUFFICIENT_PRIVILEGE.equals(exception.getSQLState())
+        ? new ConfigurationMismatchException(
+            message
+                + "; the role needs REPLICATION, SELECT on the table, and BYPASSRLS if it has policies")
+        : new IOException(message, exception);
   }
 
   private Connection connect(Properties connectionProperties, String settings) throws SQLException {
     Connection connection = openDriverConnection(connectionProperties);
     try {
-      executeStatement(connection, settings);
+      boolean hasTransactionTimeout = connection.getMetaData().getDatabaseMajorVersion() >= 17;
+      executeStatement(
+          connection, settings + (hasTransactionTimeout ? "; SET transaction_timeout = 0" : ""));
       return connection;
     } catch (SQLException e) {
       abortConnection(connection);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One column of a table.
  *
  * @param number its {@code attnum}, which a rename keeps
+ * @param memberName its name in a document; for a copy, that of the source's column
  * @param type as in SQL, with its modifier; for a domain, its base type
  * @param outputFunction the type's text output function
  * @param elementOutputFunction that of the elements; empty unless this is a comma-delimited array
@@ -17,6 +18,7 @@ public record Column(
     int number,
     String name,
     String quotedName,
+    String memberName,
     String type,
     String outputFunction,
     String elementOutputFunction,
@@ -25,11 +27,12 @@ public record Column(
     boolean isPublished,
     ValueConversion conversion) {
 
-  public Column withConversion(ValueConversion newConversion) {
+  public Column withSourceForm(String newMemberName, ValueConversion newConversion) {
     return new Column(
         number,
         name,
         quotedName,
+        newMemberName,
         type,
         outputFunction,
         elementOutputFunction,
@@ -49,6 +52,7 @@ public record Column(
         .putString(elementOutputFunction)
         .putNullable(initialValue, (value, sink) -> sink.putString(value))
         .putString(conversion.toString())
+        .putString(memberName)
         .getAsLong();
   }
 

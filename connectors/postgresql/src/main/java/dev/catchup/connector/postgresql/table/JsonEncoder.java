@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -31,6 +32,9 @@ public final class JsonEncoder {
       JsonFactory.builder()
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(400).build())
           .build();
+
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d{1,6})?");
 
   private enum Format {
     BOOLEAN,
@@ -79,9 +83,11 @@ public final class JsonEncoder {
   }
 
   private void writeMember(Column column, byte @Nullable [] value) {
-    generator.writeName(column.name());
+    generator.writeName(column.memberName());
     if (value == null) {
       generator.writeNull();
+    } else if (column.conversion() instanceof ValueConversion.Parsing(TypeFamily family)) {
+      writeParsedText(family, value);
     } else if (column.elementOutputFunction().isEmpty()) {
       writeScalar(chooseFormat(column), column.conversion().convertValue(value));
     } else if (value[0] == '{') {
@@ -102,6 +108,18 @@ public final class JsonEncoder {
       case "hstore_out" -> Format.HSTORE;
       default -> Format.STRING;
     };
+  }
+
+  /** Text that is no value of {@code family} stays a string, and so differs from the source. */
+  private void writeParsedText(TypeFamily family, byte[] value) {
+    String text = new String(value, UTF_8);
+    switch (family) {
+      case JSON -> writeJson(value);
+      case NUMBER ->
+          writeRawValueOrString(value, isJsonNumber(value) && NUMBER.matcher(text).matches());
+      default ->
+          writeScalar(text.matches("t|true|f|false") ? Format.BOOLEAN : Format.STRING, value);
+    }
   }
 
   private void writeScalar(Format format, byte[] text) {
@@ -125,16 +143,19 @@ public final class JsonEncoder {
 
   private void writeJson(byte[] text) {
     try (JsonParser parser = VALIDATING_FACTORY.createParser(ObjectReadContext.empty(), text)) {
-      if (parser.nextToken() == JsonToken.VALUE_NULL) {
-        generator.writeRawValue(JsonNull.MARKER);
-        return;
-      }
+      boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
+      int rootValueCount = 0;
       for (JsonToken token = parser.currentToken(); token != null; token = parser.nextToken()) {
+        rootValueCount += parser.streamReadContext().inRoot() ? 1 : 0;
         if (token == JsonToken.VALUE_NUMBER_FLOAT) {
           BigDecimal _ = parser.getDecimalValue(); // The type json accepts any exponent.
         }
       }
-      writeRawValueOrString(text, true);
+      if (isNull && rootValueCount == 1) {
+        generator.writeRawValue(JsonNull.MARKER);
+      } else {
+        writeRawValueOrString(text, rootValueCount == 1);
+      }
     } catch (JacksonException | NumberFormatException _) {
       writeRawValueOrString(text, false);
     }
@@ -161,7 +182,9 @@ public final class JsonEncoder {
 
   /** Excludes NaN and the infinities, which end in a letter. */
   private static boolean isJsonNumber(byte[] text) {
-    return text.length <= MAX_NUMBER_LENGTH && Character.isDigit(text[text.length - 1]);
+    return text.length > 0
+        && text.length <= MAX_NUMBER_LENGTH
+        && Character.isDigit(text[text.length - 1]);
   }
 
   /** Converts the server's array literal, such as <code>{{1,NULL},{"a b",c}}</code>. */

@@ -109,6 +109,7 @@ public final class SchemaReader {
                 result.getInt(1),
                 result.getString(2),
                 result.getString(3),
+                result.getString(2),
                 result.getString(4),
                 result.getString(5),
                 result.getString(6),

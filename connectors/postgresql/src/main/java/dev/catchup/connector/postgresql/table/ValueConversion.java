@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 
@@ -15,22 +16,40 @@ public sealed interface ValueConversion {
   /** Returns the text forms in which a copy may store {@code sourceValue}. */
   List<String> listStoredForms(String sourceValue);
 
+  /** Leaves the text as it is. */
+  sealed interface SameText extends ValueConversion {
+    @Override
+    default byte[] convertValue(byte[] value) {
+      return value;
+    }
+
+    @Override
+    default List<String> listStoredForms(String sourceValue) {
+      return List.of(sourceValue);
+    }
+  }
+
   /** Both types are as in SQL. */
   static ValueConversion chooseConversion(String copyType, String sourceType) {
-    if (copyType.equals(sourceType) || !isString(copyType)) {
+    TypeFamily copy = TypeFamily.classifyType(copyType);
+    TypeFamily source = TypeFamily.classifyType(sourceType);
+    if (EnumSet.of(copy, source)
+        .equals(EnumSet.of(TypeFamily.TIMESTAMP, TypeFamily.ZONED_TIMESTAMP))) {
+      return new UtcOffset(source == TypeFamily.ZONED_TIMESTAMP);
+    }
+    if (copyType.equals(sourceType) || copy != TypeFamily.STRING) {
       return IDENTITY;
+    }
+    if (source == TypeFamily.JSON || source == TypeFamily.NUMBER || source == TypeFamily.BOOLEAN) {
+      return new Parsing(source);
     }
     if (sourceType.equals("uuid")) {
       return new LowerCase();
     }
     int length = parsePaddedLength(sourceType);
-    return length > 0 || (isString(sourceType) && parsePaddedLength(copyType) > 0)
+    return length > 0 || (source == TypeFamily.STRING && parsePaddedLength(copyType) > 0)
         ? new Padding(length)
         : IDENTITY;
-  }
-
-  private static boolean isString(String type) {
-    return type.equals("text") || (type.startsWith("character") && !type.endsWith("]"));
   }
 
   /** Returns 0 unless {@code type} is {@code character(n)}. */
@@ -38,15 +57,23 @@ public sealed interface ValueConversion {
     return type.matches("character\\(\\d+\\)") ? Integer.parseInt(type.replaceAll("\\D", "")) : 0;
   }
 
-  record Identity() implements ValueConversion {
-    @Override
-    public byte[] convertValue(byte[] value) {
-      return value;
-    }
+  record Identity() implements SameText {}
 
+  /** For a string that holds the text of a value of {@code family}; the encoder parses it. */
+  record Parsing(TypeFamily family) implements SameText {}
+
+  /** Takes a timestamp without a time zone to be in UTC, on either side. */
+  record UtcOffset(boolean isAdded) implements ValueConversion {
     @Override
     public List<String> listStoredForms(String sourceValue) {
       return List.of(sourceValue);
+    }
+
+    @Override
+    public byte[] convertValue(byte[] value) {
+      String text = new String(value, UTF_8);
+      return (isAdded ? text.replaceFirst("(\\d)( BC)?$", "$1+00$2") : text.replace("+00", ""))
+          .getBytes(UTF_8);
     }
   }
 

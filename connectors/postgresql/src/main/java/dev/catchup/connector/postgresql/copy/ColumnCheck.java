@@ -1,0 +1,107 @@
+package dev.catchup.connector.postgresql.copy;
+
+import dev.catchup.connector.postgresql.table.Column;
+import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.Row;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.table.TypeFamily;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.SourceSchema.Member;
+import dev.catchup.spi.SourceSchema.Presence;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Finds a difference between the source's columns and the copy's under which intact rows could
+ * differ, or damaged ones match.
+ *
+ * @param copy the compared columns
+ * @param allColumns every column of the copy
+ * @param hasFields whether the view lists its fields, whose names need not be the source's
+ */
+record ColumnCheck(
+    SourceSchema source, TableSchema copy, List<Column> allColumns, boolean hasFields) {
+
+  /** Returns the cause and the remedy; {@code watermark} is empty if the copy has none. */
+  Optional<String> findProblem(OptionalLong watermark, RowHasher.JsonRowHasher hasher) {
+    for (Member member : source.members()) {
+      Column column =
+          copy.columns().stream()
+              .filter(each -> each.memberName().equals(member.name()))
+              .findFirst()
+              .orElse(null);
+      if (member.presence() == Presence.REMOVED && (column != null || !hasFields)) {
+        return describeProblem(
+            "cannot be compared in the column '"
+                + member.name()
+                + "', which the source's latest events lack",
+            "");
+      }
+      if (column == null && !hasFields && isRequired(member, watermark)) {
+        return describeProblem(
+            "lacks the source's column '" + member.name() + "'", "add or rename it, or ");
+      }
+      if (column != null
+          && member.presence() == Presence.ADDED
+          && hasOwnInitialValue(column, hasher)) {
+        return describeProblem(
+            "gave its existing rows a value in the added column '"
+                + member.name()
+                + "' that the source does not state",
+            "");
+      }
+      if (column != null
+          && !hasFields
+          && !TypeFamily.classifyType(column.type())
+              .canHoldValuesOf(TypeFamily.classifyType(member.type()))) {
+        String encoding =
+            source.isLog()
+                ? "set decode_logical_types to false if it holds the converter's encoding, or "
+                : "change it, or ";
+        return describeProblem(
+            "has the type %s in the column '%s', but the source has %s"
+                .formatted(column.type(), column.name(), member.type()),
+            encoding);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A missing column hashes like its initial value, so the rows would match one that the source
+   * added with a default. They would all differ in one that it renamed or, unseen by a log,
+   * dropped.
+   */
+  private boolean isRequired(Member member, OptionalLong watermark) {
+    if (source.isLog()) {
+      return member.hasInitialValue() || member.presence() == Presence.ALWAYS;
+    }
+    boolean mayBeRenamed =
+        allColumns.stream()
+            .filter(column -> !column.isGenerated() && source.findMember(column.name()).isEmpty())
+            .anyMatch(column -> column.type().equals(member.type()));
+    return watermark.orElse(Positions.MAX) >= source.position()
+        && (member.hasInitialValue() || mayBeRenamed);
+  }
+
+  /** The hash omits a member that has the source's initial value. */
+  private boolean hasOwnInitialValue(Column column, RowHasher.JsonRowHasher hasher) {
+    if (column.initialValue() == null || hasFields) {
+      return column.initialValue() != null;
+    }
+    Row initialRow = new Row(copy.withColumns(List.of(column), List.of(), source.initialValues()));
+    byte[] document = new JsonEncoder().encodeRow(initialRow);
+    return !hasher.hashFields(document, 0, document.length).hashesByName().isEmpty();
+  }
+
+  private Optional<String> describeProblem(String cause, String remedy) {
+    return Optional.of("%s %s; %s%s".formatted(copy.name(), cause, remedy, getExclusionRemedy()));
+  }
+
+  private String getExclusionRemedy() {
+    return source.isLog() ? "list it in the source's excluded_columns" : "list the view's fields";
+  }
+}

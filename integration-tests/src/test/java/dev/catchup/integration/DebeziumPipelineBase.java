@@ -1,0 +1,152 @@
+package dev.catchup.integration;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.connector.kafka.TestAuditor;
+import dev.catchup.connector.kafka.TestCluster;
+import dev.catchup.connector.postgresql.TestServer;
+import dev.catchup.connector.postgresql.TypeTable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** PostgreSQL, Debezium, Kafka Connect and Debezium's JDBC sink. */
+abstract class DebeziumPipelineBase {
+  private static TestCluster kafka;
+  static TestServer postgres;
+  private static ConnectWorker worker;
+  private static Admin admin;
+
+  @TempDir private Path directory;
+
+  /** The source table, and the prefix of every other name in a test. */
+  String name;
+
+  @BeforeAll
+  static void startServers(@TempDir Path serverDirectory) throws Exception {
+    kafka = new TestCluster(serverDirectory, 1);
+    worker = new ConnectWorker(serverDirectory, kafka.getBootstrapServers());
+    postgres = TestServer.startPrimary();
+    postgres.executeSql(TypeTable.CREATE_TYPES, "CREATE PUBLICATION everything FOR ALL TABLES");
+    admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()));
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    admin.close(Duration.ZERO);
+    worker.close();
+    postgres.close();
+    kafka.close();
+  }
+
+  String getTopic() {
+    return name + ".public." + name;
+  }
+
+  /** Returns once the rows of the source table are in the sink, and verified. */
+  TestAuditor startPipeline(String sourceProperties, String sinkProperties, String sourceOptions)
+      throws Exception {
+    startConnectors(sourceProperties, sinkProperties);
+    TestAuditor auditor = startAuditor(sourceOptions);
+    try {
+      waitUntilCaughtUp(auditor);
+      return auditor;
+    } catch (Exception | AssertionError e) {
+      auditor.close();
+      throw e;
+    }
+  }
+
+  /** Returns once the rows of the source table are in the sink. */
+  void startConnectors(String sourceProperties, String sinkProperties) throws Exception {
+    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
+    worker.createConnector(
+        name + "-source",
+        """
+        connector.class=io.debezium.connector.postgresql.PostgresConnector
+        database.hostname=127.0.0.1
+        database.port=%s
+        database.user=postgres
+        database.password=unused
+        database.dbname=postgres
+        plugin.name=pgoutput
+        publication.name=everything
+        table.include.list=public.%2$s
+        slot.name=%2$s
+        topic.prefix=%2$s
+        """
+                .formatted(URI.create("//" + postgres.getAddress()).getPort(), name)
+            + sourceProperties);
+    worker.createConnector(
+        name,
+        """
+        connector.class=io.debezium.connector.jdbc.JdbcSinkConnector
+        connection.url=%s&stringtype=unspecified
+        connection.username=postgres
+        connection.password=unused
+        topics=%s
+        collection.name.format=%s_sink
+        insert.mode=upsert
+        primary.key.mode=record_key
+        delete.enabled=true
+        """
+                .formatted(postgres.getUrl(), getTopic(), name)
+            + sinkProperties);
+    waitForSinkRows();
+  }
+
+  TestAuditor startAuditor(String sourceOptions) throws IOException {
+    String topicOptions =
+        "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
+    return new TestAuditor(
+        directory,
+        "{connector: kafka, options: {format: debezium, %s %s}}"
+            .formatted(sourceOptions, topicOptions),
+        "{sink: {watermark: contiguous}}",
+        """
+            [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
+              watermark_source: {connector: kafka, options: {group: connect-%2$s, %s}}}]
+            """
+            .formatted(postgres.getUrl(), name, topicOptions));
+  }
+
+  void waitForSinkRows() {
+    String query =
+        "SELECT (SELECT count(*) FROM %s) - (SELECT count(*) FROM %1$s_sink)".formatted(name);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .failFast(worker::assertNoFailedTask)
+        .until(() -> postgres.queryLong(query) == 0);
+  }
+
+  void waitUntilCaughtUp(TestAuditor auditor) throws Exception {
+    waitForSinkRows();
+    waitUntilVerified(auditor);
+  }
+
+  /** Waits until the sink is verified through all that the topic holds. */
+  void waitUntilVerified(TestAuditor auditor) throws Exception {
+    TopicPartition partition = new TopicPartition(getTopic(), 0);
+    long head =
+        admin
+                .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
+                .get()
+                .offset()
+            - 1;
+    auditor.waitForStatus(
+        "sink", 0, "CAUGHT_UP", verdict -> verdict.get("verified_position").asLong() >= head);
+  }
+}
