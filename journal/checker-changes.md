@@ -72,7 +72,7 @@ The checker was run before and after its changes on the records of earlier runs.
 
 ## Only the seven exceptions
 
-Both checkers were changed with the gap table. The author of the change wrote this table; no second model has reviewed it.
+Both checkers were changed with the gap table. The author of the change wrote this table; [a second review](#second-review-of-the-gap-tables-checks) follows.
 
 | Checker | Change | Strictness |
 |---|---|---|
@@ -95,7 +95,35 @@ compaction removes a tombstone that a later insert supersedes like any other ver
 That is lag. A tombstone that is its key's last entry is still never excused.
 
 Two more runs had redundant outages, on a machine with a load of about 100 on 32 cores. `postgresql` seed 4 passed, and `plant.py` caught
-all 21 falsifications that it offered. **`kafka-compacted` seed 3 failed** with 16 `false_overdue_record`, which remain open. One source agent
+all 21 falsifications that it offered. **`kafka-compacted` seed 3 failed** with 16 `false_overdue_record`. One source agent
 had not recovered from an old disk when the other got one, which left a hole. A slowed applier, at 12 writes/s, then passed
 it, and two keys stayed overdue for 3 s longer than the rule allows. The rule lets the inference trail by 100 log entries, which
-were about 30 writes there, and the first inferred value needs more. Either the inference must be quicker or the rule must count writes; neither was changed.
+were about 30 writes there, and the first inferred value needs more.
+
+## Second review of the gap table's checks
+
+A model-run review by a model that wrote none of the code, of the changes since `6105ff6`. It read both checkers, the simulation's
+clocks and `FindingChecker`, and the diffs of `SourceSnapshotTest` and `SinkVerdictTest`. The other replaced tests were reviewed by name only.
+No rule names an eighth exception, but several apply one without proof of its conditions.
+
+| Check | Finding | Outcome |
+|---|---|---|
+| Independent, overdue records | Any key that had ever had a gap could be overdue at any time, and so could any key that was written before a hole | Tightened. The key's first gap must be `gap_timeout` old and its last one recent, or its row must have been outdated before the hole ended |
+| Independent, notes | No rule followed a note through a merge | New rule `notes_not_inherited`, with a falsification. The product had [that defect](independent-check.md#results-with-the-gap-table) |
+| Independent, inference | The watermark may trail by 100 entries | Kept. The design states no bound, and this is about 2 s of one shard's load. It delays only the start of a gap |
+| Both, tombstones | A tombstone that a later insert supersedes is excused | Kept, although the design says that a removed tombstone never is. Otherwise lag alone becomes `MISSING`, which P2 forbids. The excuse ends when the watermark passes the insert |
+| Testbed, compaction | An entry is excused by its age, which is the topic's policy | **Wider than the design, and not tightened.** It needs a read of each replica. The independent check and the simulation require an observed removal |
+| Independent, holes | An old disk counts as an empty one, for exceptions 4 and 7. On a compacted log a common outage is a hole without proof that an entry was removed. Behind a hole, every key of PostgreSQL is undecidable | **Wider than the design, and not tightened.** The record lacks the age of the disk and what each agent read |
+| Simulation | A key beyond the table's limit, or in a view that never matched, has no clock | Kept: the design's cases of an exhausted resource and of `configuration_mismatch` |
+| `SinkVerdictTest` | Many later writes replace one, and the view declares `watermark: inferred` | Right under the present contract; the findings are the same |
+| `SourceSnapshotTest` | It no longer asserts the kinds and positions of unconfirmed gaps after a snapshot, and its sink now stores a watermark | **Weaker, and not restored.** An unconfirmed gap takes the position that the present source agent knows, which can be the snapshot's. Findings keep theirs |
+
+The review also changed three rules that were wrong. No other model has checked these changes. `plant.py` caught all 23 falsifications that it offered afterwards.
+
+- **Seed 3.** Its record was not kept, so the cause was reproduced in `UnclaimedCopyTest`. An applier passes a compacted entry and keeps a version
+  that no agent saw. The design makes such content `record_overdue`, without a timeout, until the inferred watermark passes the history floor. A key
+  that holds a known version is not listed, so the product is right. Delaying the status would only have listed the same keys as undecidable. For
+  these keys alone, the rule now allows 100 writes of the copy after the hole, since a compacted entry causes no write.
+- **P1** required the copy and the source to agree at one instant. An audit reads the head after the copy, and an entry committed in between can make a key
+  correct. The rule now also accepts one state of the copy that is correct against the log through the verdict's own source position.
+- **`finding_without_claim`** judged a closing finding by its key's next gap, as in `bb5bee5`. It now includes the gaps that ended in the last 15 s.

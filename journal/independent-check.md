@@ -3,7 +3,7 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
 
-**The last check, at `e402dbd`, is not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
+The [latest runs](#results-with-the-gap-table) are too few for a whole pass, and the last has open violations. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
 documented limit that falls short of P2 or P4, and three had [violations](#results-at-e402dbd): the open
 [defects 18 to 20](#defects-found), and a probable error of the checker. None broke P1 or P3's rules for verdicts, or had a false
 finding. The later change to Raft's start (`ac42da5`) is not covered, and the runs on several machines were not repeated.
@@ -90,6 +90,36 @@ and three followed sentences that were added to the guarantees because of it (13
 | 18 | P2: a skipped insert stayed `gap_unconfirmed` at an age of 133 s, and was never a finding (148 s). The sink was stopped, the key was rewritten, and then both source agents lost their disks | 713 | **Open.** Presumably the cost of the fix for 17. "Behind the history" in the guarantees allows it; the checker does not for PostgreSQL |
 | 19 | P4: after all nodes returned with old disks, 18 replies omitted an open finding without `no_quorum` (1.6 s). The rebuild ended while the subscriber was catching up | 713 | **Open.** In substance the limit `loss_of_most_disks`. The checker requires 10 s of lag at the rebuild's end, and the lag had just fallen from 65 s to 9 s |
 | 20 | A range of 59 rows was repaired while the copy agent restarted, and stayed open for 34 s, until an unconfirmed gap outside it ended | 715 | **Open.** The guarantees state this only for a source agent's failover, a copy behind the history or a compacted log |
+
+## Results with the gap table
+
+Three runs with dense faults, one at a time, on 32 cores with a load of 30 to 330. [Four earlier ones](checker-changes.md#only-the-seven-exceptions)
+tested the checker's new rules. The numbers 601 and 602 had been used before, 602 with the same plan.
+
+| Seed | Commit | Source | Outages | Faults | Gaps / listed | Longest detection | Violations |
+|---|---|---|---|---|---|---|---|
+| 601 | `9e09ddf` | Compacted Kafka | `redundant` | 153 | 863 / 777 | 50.3 s | **12 `verified_too_high`, 11 `finding_without_claim`**. None after [two rules were corrected](checker-changes.md#second-review-of-the-gap-tables-checks) |
+| 602 | `d25196b`, with the two fixes below | PostgreSQL | `mixed` | 157 | 799 / 661 | 28.3 s | None |
+| 903 | `8cbd148` | Compacted Kafka | `disk-loss` | 153 | 945 / 822 | 42.8 s | **150 `healthy_with_gap`, 1 `not_closed`; both open** |
+
+In seed 601 one verdict was one position above the checker's bound. The copy lacked a row, and the source archived that row 0.17 s after the
+verdict's evidence began, at the verdict's own source position. The other 11 replies listed one true finding for up to 3 s after its repair.
+
+Seed 903 has two causes, and neither was fixed:
+
+- **The product.** After all monitors returned with old disks, one `MISSING` verdict listed a finding that had been repaired 178 s earlier, beside
+  four others. Probably the rebuild ends in the batch that commits the new findings, and the restored one can merge only in the next.
+- **Probably the checker.** A hot key's gap was lost with every disk, and the log had been seen to lack the version at the stalled watermark. The new
+  table took that for lag, and said `LAGGING` with a true verified position for 14 s. Exceptions 7 and 4 together allow that, but
+  `is_lagging_excused` counts from the gap's start and not from the loss.
+
+Reading and fuzzing found two defects, each reproduced in a test first:
+
+- A merged finding passed its notes to the 16 lowest findings that might have its keys. With more findings open, those that had the keys got none.
+  Now the nearest ones inherit, and up to 128 inside the range (`FindingRuleTest`).
+- A table's backup had no checksum. One changed byte of its history ID moved a finding to the watermark (`TableBackupFuzzTest`).
+
+10,000 mutations of a transferred checkpoint found nothing (`SavedShardFuzzTest`).
 
 ## Results at `e402dbd`
 
