@@ -1,14 +1,14 @@
 package dev.catchup.monitor;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Round;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.spi.KeyId;
 import java.util.List;
 

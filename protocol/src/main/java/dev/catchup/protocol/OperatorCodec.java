@@ -6,7 +6,7 @@ import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
-import dev.catchup.core.verdict.Throttle;
+import dev.catchup.core.inventory.Throttle;
 import dev.catchup.protocol.v1.KeyInspectionProto;
 import dev.catchup.protocol.v1.RecordKeyProto;
 import dev.catchup.protocol.v1.SourceRecordProto;

@@ -96,7 +96,7 @@ public final class ReportCodec {
             .setAccountedDistance(result.progress().head() - gaps.accountedPosition())
             .setListedDistance(result.progress().head() - gaps.listedPosition())
             .setIsComplete(gaps.isComplete())
-            .setIsSettled(gaps.isSettled())
+            .setHasResolvedInitialGaps(gaps.hasResolvedInitialGaps())
             .setTransientGapCount(gaps.transientGapCount());
     gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
     gaps.addedCountsOfEmptyGroups().forEach(proto::putAddedCountsOfEmptyGroups);
@@ -122,7 +122,7 @@ public final class ReportCodec {
             proto.getProgress().getHead() - proto.getAccountedDistance(),
             proto.getProgress().getHead() - proto.getListedDistance(),
             proto.getIsComplete(),
-            proto.getIsSettled(),
+            proto.getHasResolvedInitialGaps(),
             proto.getTransientGapCount()),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
   }

@@ -1,7 +1,7 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.support.ThrottleEndpoint;
-import dev.catchup.core.verdict.Throttle;
+import dev.catchup.core.inventory.Throttle;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.util.Map;

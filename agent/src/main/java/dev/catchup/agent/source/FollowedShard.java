@@ -113,7 +113,7 @@ public final class FollowedShard {
     isCheckpointRequested = true;
   }
 
-  /** Adopts a checkpoint. The shard judges no copy until its reader has reached a new head. */
+  /** Adopts a checkpoint. The shard evaluates no copy until its reader has reached a new head. */
   synchronized void restoreState(SavedShard saved) {
     beginHistory(saved.state());
     restoredPoint = saved.resumePoint();

@@ -42,7 +42,7 @@ final class ShardProjections {
     }
   }
 
-  /** Returns whether the shard has a state that cannot yet judge the projection at an index. */
+  /** Returns whether the shard has a state that cannot yet evaluate the projection at an index. */
   static boolean lacksProjection(FollowedShard shard, int index, long projectionId) {
     synchronized (shard) {
       return shard

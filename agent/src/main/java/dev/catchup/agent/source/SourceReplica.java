@@ -175,7 +175,7 @@ final class SourceReplica implements AutoCloseable {
     return exchange;
   }
 
-  /** Returns why a shard cannot judge the projection with an index and a fingerprint yet. */
+  /** Returns why a shard cannot evaluate the projection with an index and a fingerprint yet. */
   Optional<Problem> findProjectionProblem(int shard, int projection, long projectionId) {
     return Optional.ofNullable(shards.get(shard))
         .filter(followed -> ShardProjections.lacksProjection(followed, projection, projectionId))
@@ -213,7 +213,7 @@ final class SourceReplica implements AutoCloseable {
     return keyHasher.hashKey(key, 0, key.length);
   }
 
-  /** Returns what keeps the replica from judging any shard. */
+  /** Returns what keeps the replica from evaluating any shard. */
   @Nullable Problem getProblem() {
     Problem problem = layout.historyFile().getProblem();
     return problem != null ? problem : checkpointDirectory.findProblem();

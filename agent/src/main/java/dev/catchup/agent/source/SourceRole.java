@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the source replica of an agent in line with the configuration. */
 public final class SourceRole {
-  /** What judges the copies of one view. */
+  /** What evaluates the copies of one view. */
   record AuditedView(
       SourceReplica replica,
       ViewPolicy policy,

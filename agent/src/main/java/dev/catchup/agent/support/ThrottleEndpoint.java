@@ -1,6 +1,6 @@
 package dev.catchup.agent.support;
 
-import dev.catchup.core.verdict.Throttle;
+import dev.catchup.core.inventory.Throttle;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.v1.ThrottleServiceGrpc;
 import dev.catchup.protocol.v1.ThrottlesRequest;

@@ -210,7 +210,7 @@ public final class CopyIndex {
       long slot = records.findMovedSlot(high, low, undoLog.getSlot(entry));
       long position = getPosition(slot);
       long fingerprint = getFingerprint(slot);
-      settleSlot(slot);
+      commitSlot(slot);
       if (position != oldPosition || fingerprint != oldFingerprint) {
         digests.replaceRecord(high, low, oldPosition, oldFingerprint, position, fingerprint);
       }
@@ -313,7 +313,7 @@ public final class CopyIndex {
     rows.readCheckpoint(input);
     for (long slot = records.findNextSlot(0); slot != NO_SLOT; slot = records.findNextSlot(slot)) {
       if (isChanged(slot)) {
-        settleSlot(slot); // A removal moves another key into this slot.
+        commitSlot(slot); // A removal moves another key into this slot.
       } else {
         slot++;
       }
@@ -383,12 +383,12 @@ public final class CopyIndex {
     records.setColumn(slot, POSITION, storedPosition << 1 | 1);
     records.setColumn(slot, FINGERPRINT, fingerprint);
     if (!hasSnapshot) {
-      settleSlot(slot);
+      commitSlot(slot);
     }
   }
 
   /** Takes a key out of the undo log. An absent record stays in the table only until then. */
-  private void settleSlot(long slot) {
+  private void commitSlot(long slot) {
     if (getFingerprint(slot) == ABSENT) {
       records.removeSlot(slot);
     } else {
@@ -398,7 +398,7 @@ public final class CopyIndex {
 
   private void abandonSnapshot() {
     for (int entry = 0; entry < undoLog.getSize(); entry++) {
-      settleSlot(records.findSlot(undoLog.getKeyHigh(entry), undoLog.getKeyLow(entry)));
+      commitSlot(records.findSlot(undoLog.getKeyHigh(entry), undoLog.getKeyLow(entry)));
     }
     hasSnapshot = false;
     undoLog.clear();

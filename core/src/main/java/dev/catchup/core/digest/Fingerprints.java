@@ -12,7 +12,9 @@ public final class Fingerprints {
   /** The view holds no row for the key. */
   public static final long ABSENT = 0;
 
-  /** The source document could not be projected, so no stored record can be judged against it. */
+  /**
+   * The source document could not be projected, so no stored record can be evaluated against it.
+   */
   public static final long UNDECODABLE = 0x100;
 
   private static final long ROW_COUNT_MASK = 0xff;

@@ -1,10 +1,10 @@
 package dev.catchup.core.explain;
 
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.EvidenceProblem;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import java.util.Objects;

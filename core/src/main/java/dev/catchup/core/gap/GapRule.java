@@ -64,13 +64,13 @@ record GapRule(
       case CORRECT -> gap != null && gap.hasGroup() ? gap : null;
       case INCORRECT -> {
         boolean isNew = gap == null || hasMovedForward(gap, state, facts);
-        boolean isExcusable =
+        boolean mayBeCompacted =
             (gap == null || isNew || gap.stage() == Stage.PROVISIONAL)
                 && !wasVerified(state, facts);
-        if (isExcusable && state.hasTrait(LOG_REMOVED)) {
+        if (mayBeCompacted && state.hasTrait(LOG_REMOVED)) {
           yield null;
         }
-        boolean isProvisional = isExcusable && state.hasTrait(LOG_UNCHECKED);
+        boolean isProvisional = mayBeCompacted && state.hasTrait(LOG_UNCHECKED);
         yield gap == null || isNew
             ? openGap(state, facts, isProvisional, previous == null)
             : ageGap(gap, state, facts, isProvisional);

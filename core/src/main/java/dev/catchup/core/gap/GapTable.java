@@ -51,7 +51,7 @@ public final class GapTable {
 
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
-  private boolean isSettled;
+  private boolean hasResolvedInitialGaps;
   private boolean needsSecondRead;
   private long transientGapCount;
   private long confirmationCount;
@@ -411,14 +411,15 @@ public final class GapTable {
     boolean isComplete =
         evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();
     boolean hasSeenEveryGap = evaluation.keys().isProven() || overflowGroup.isPresent();
-    isSettled |= !rule.mayConfirm() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
+    hasResolvedInitialGaps |=
+        !rule.mayConfirm() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
     return new GapSummary(
         names.nameGroups(listed, key -> rows.findRow(key) != null),
         groups.listAddedCountsOfEmptyGroups(),
         scan.getAccountedPosition(),
         scan.computeListedPosition(evaluation),
         isComplete,
-        isSettled,
+        hasResolvedInitialGaps,
         transientGapCount);
   }
 

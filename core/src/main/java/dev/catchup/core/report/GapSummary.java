@@ -13,8 +13,8 @@ import java.util.Map;
  * @param listedPosition every key is now correct through this position, or is in one of {@code
  *     groups}; {@code Positions.NONE} if not known
  * @param isComplete whether the table has every key that is not correct through the watermark
- * @param isSettled whether each gap that the table found at first is confirmed or has ended. Until
- *     then, a gap that once was a finding may be unlisted
+ * @param hasResolvedInitialGaps whether each gap that the table found at first is confirmed or has
+ *     ended. Until then, a gap that once was a finding may be unlisted
  * @param transientGapCount the gaps of this table that ended before they were confirmed
  */
 public record GapSummary(
@@ -23,7 +23,7 @@ public record GapSummary(
     long accountedPosition,
     long listedPosition,
     boolean isComplete,
-    boolean isSettled,
+    boolean hasResolvedInitialGaps,
     long transientGapCount) {
   /** An unconfirmed gap that is no older than this is taken for an entry in flight. */
   public static final long GRACE_MILLIS = 2_000;
@@ -40,7 +40,7 @@ public record GapSummary(
         accountedPosition,
         listedPosition,
         isComplete,
-        isSettled,
+        hasResolvedInitialGaps,
         transientGapCount);
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * after the monitor's request arrived, and is rounded up.
  *
  * @param result the latest result, which is kept during a failure; null if there is none yet
- * @param resultAgeMillis the age of the storage snapshot that {@code result} judges
+ * @param resultAgeMillis the age of the storage snapshot that {@code result} evaluates
  * @param sourceAgent the name of the source agent that computed {@code result}; empty if none
  * @param failure why no newer result can be had; takes precedence over a finding
  * @param failureAgeMillis how long the failure has lasted

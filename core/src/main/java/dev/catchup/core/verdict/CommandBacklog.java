@@ -1,5 +1,8 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.inventory.ViewShard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

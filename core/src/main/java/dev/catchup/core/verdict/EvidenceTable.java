@@ -2,6 +2,8 @@ package dev.catchup.core.verdict;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
@@ -18,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
 final class EvidenceTable {
-  private static final Observation NO_OBSERVATION =
-      new Observation(-1, 0, false, true, null, null, null, null);
+  private static final LatestReport NO_REPORT =
+      new LatestReport(-1, 0, false, true, null, null, null, null);
 
-  private final Map<ViewShard, Observation> observations = new HashMap<>();
+  private final Map<ViewShard, LatestReport> latestReports = new HashMap<>();
   private final Map<ViewShard, TableBackup> backups = new HashMap<>();
   private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
 
@@ -32,7 +34,7 @@ final class EvidenceTable {
       ViewShardReport report,
       long requestNanos,
       long responseNanos) {
-    Observation previous = observations.getOrDefault(viewShard, NO_OBSERVATION);
+    LatestReport previous = latestReports.getOrDefault(viewShard, NO_REPORT);
     if (previous.epoch() == epoch && requestNanos - previous.requestNanos() < 0) {
       return;
     }
@@ -53,9 +55,9 @@ final class EvidenceTable {
                     ? OptionalLong.empty()
                     : OptionalLong.of(subtractAge(requestNanos, report.storageCheckedAgeMillis())));
     Problem failure = report.failure();
-    observations.put(
+    latestReports.put(
         viewShard,
-        new Observation(
+        new LatestReport(
             epoch,
             requestNanos,
             result != null,
@@ -84,17 +86,17 @@ final class EvidenceTable {
   }
 
   void removeViewShard(ViewShard viewShard) {
-    observations.remove(viewShard);
+    latestReports.remove(viewShard);
     backups.remove(viewShard);
   }
 
-  @Nullable Observation getObservation(ViewShard viewShard) {
-    return observations.get(viewShard);
+  @Nullable LatestReport getLatestReport(ViewShard viewShard) {
+    return latestReports.get(viewShard);
   }
 
   /** Returns the last evidence, unless it came from an earlier owner. */
   @Nullable Evidence getOwnerEvidence(ViewShard viewShard, Assignment assignment) {
-    Evidence evidence = observations.getOrDefault(viewShard, NO_OBSERVATION).evidence();
+    Evidence evidence = latestReports.getOrDefault(viewShard, NO_REPORT).evidence();
     return evidence != null && evidence.epoch() == assignment.epoch() ? evidence : null;
   }
 
@@ -108,8 +110,7 @@ final class EvidenceTable {
       TableBackup backup = backups.get(viewShard);
       boolean isNeeded =
           getOwnerEvidence(viewShard, entry.getValue()) != null
-              && (hasCallFailed
-                  || !observations.getOrDefault(viewShard, NO_OBSERVATION).hasResult());
+              && (hasCallFailed || !latestReports.getOrDefault(viewShard, NO_REPORT).hasResult());
       if (backup != null && isNeeded && backup.fitsAfter(byteCount)) {
         selected.put(viewShard, backup);
         byteCount += backup.getBytes().length;

@@ -1,5 +1,10 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import java.util.ArrayList;
@@ -149,7 +154,7 @@ final class FindingPlanner {
   private boolean canFinishRebuild(ViewShard viewShard, Evidence evidence) {
     RebuildTable rebuilds = replicated.get().getRebuilds();
     return rebuilds.isPending(viewShard)
-        && evidence.result().gaps().isSettled()
+        && evidence.result().gaps().hasResolvedInitialGaps()
         && evidence.earliestNanos() - rebuilds.getStartNanos() > 0
         && inventoryReconciler.isInventoryEqual();
   }

@@ -1,5 +1,9 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;

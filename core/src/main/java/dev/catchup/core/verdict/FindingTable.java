@@ -1,5 +1,12 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Command;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Round;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,5 +1,7 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.ViewShard;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;

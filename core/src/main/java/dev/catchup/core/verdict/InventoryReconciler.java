@@ -1,5 +1,9 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.ViewShard;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

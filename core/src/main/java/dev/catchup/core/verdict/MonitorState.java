@@ -1,5 +1,15 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Settings;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
@@ -165,8 +175,8 @@ public final class MonitorState {
   public Map<ViewShard, SourceRead> listSourceReads() {
     Map<ViewShard, SourceRead> reads = new HashMap<>();
     for (ViewShard viewShard : listExpectedViewShards().keySet()) {
-      Observation observation = evidenceTable.getObservation(viewShard);
-      Evidence evidence = observation == null ? null : observation.evidence();
+      LatestReport latestReport = evidenceTable.getLatestReport(viewShard);
+      Evidence evidence = latestReport == null ? null : latestReport.evidence();
       SourceRead read =
           evidence == null ? recovery.findSourceRead(viewShard) : SourceRead.of(evidence);
       if (read != null) {

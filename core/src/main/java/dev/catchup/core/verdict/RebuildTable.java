@@ -1,5 +1,8 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;

@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import java.util.Map;
 import java.util.OptionalLong;

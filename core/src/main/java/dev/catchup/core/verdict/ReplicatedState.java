@@ -1,5 +1,12 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import java.util.TreeMap;
 
 /**

@@ -1,5 +1,7 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Command;
+import dev.catchup.core.inventory.Throttle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

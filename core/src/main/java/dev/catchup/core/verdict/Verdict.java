@@ -1,5 +1,9 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;

@@ -2,6 +2,10 @@ package dev.catchup.core.verdict;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Settings;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
@@ -56,21 +60,21 @@ final class VerdictEvaluator {
    */
   Verdict evaluate(ViewShard viewShard, Assignment assignment, long expectedSinceNanos) {
     List<Finding> findings = List.copyOf(findingTable.getOpenFindings(viewShard));
-    Observation observation = evidenceTable.getObservation(viewShard);
-    Evidence evidence = observation == null ? null : observation.evidence();
+    LatestReport latestReport = evidenceTable.getLatestReport(viewShard);
+    Evidence evidence = latestReport == null ? null : latestReport.evidence();
     boolean isFromOwner = evidence != null && evidence.epoch() == assignment.epoch();
     List<GapGroup> gaps =
         evidence != null && isFromOwner ? listOtherGroups(evidence.result(), findings) : List.of();
 
     Failure failure = recovery.findFailure(time);
     if (failure == null) {
-      failure = findEvidenceFailure(viewShard, assignment, observation, expectedSinceNanos);
+      failure = findEvidenceFailure(viewShard, assignment, latestReport, expectedSinceNanos);
     }
     Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
-    if (failure == null && observation != null && evidence != null) {
+    if (failure == null && latestReport != null && evidence != null) {
       Failure gapFailure = findGapFailure(evidence, gaps);
-      Failure auditFailure = findAuditFailure(viewShard, observation, evidence.result(), findings);
+      Failure auditFailure = findAuditFailure(viewShard, latestReport, evidence.result(), findings);
       evidenceFailure = auditFailure != null ? auditFailure : gapFailure;
       if (!findings.isEmpty()) {
         status = Status.MISSING;
@@ -91,9 +95,9 @@ final class VerdictEvaluator {
       // Empty disks also look like a new cluster, so the owner must confirm that nothing is lost.
       boolean hasNoFindings =
           isNewCluster
-              && observation != null
-              && observation.epoch() == assignment.epoch()
-              && !observation.mayHaveFindings();
+              && latestReport != null
+              && latestReport.epoch() == assignment.epoch()
+              && !latestReport.mayHaveFindings();
       if (!hasNoFindings || failure == null) {
         failure = rebuildTable.createFailure(failure);
         evidenceFailure = failure;
@@ -121,7 +125,7 @@ final class VerdictEvaluator {
   private @Nullable Failure findEvidenceFailure(
       ViewShard viewShard,
       Assignment assignment,
-      @Nullable Observation observation,
+      @Nullable LatestReport latestReport,
       long expectedSinceNanos) {
     Failure pause = throttleTable.findPause(viewShard.view());
     if (pause != null) {
@@ -138,17 +142,17 @@ final class VerdictEvaluator {
     if (callFailure != null) {
       return callFailure;
     }
-    if (observation == null || observation.epoch() != assignment.epoch()) {
+    if (latestReport == null || latestReport.epoch() != assignment.epoch()) {
       return createFailure(
           Reason.NEVER_REPORTED,
           "copy agent " + owner + " has not reported this view-shard",
           expectedSinceNanos);
     }
-    if (observation.failure() != null) {
-      return observation.failure();
+    if (latestReport.failure() != null) {
+      return latestReport.failure();
     }
-    Evidence evidence = observation.evidence();
-    if (evidence == null || !observation.hasResult()) {
+    Evidence evidence = latestReport.evidence();
+    if (evidence == null || !latestReport.hasResult()) {
       return createFailure(
           Reason.REBUILDING,
           "copy agent " + owner + " has no result yet",
@@ -187,9 +191,9 @@ final class VerdictEvaluator {
 
   /** Returns why current evidence may not account for the keys outside its gaps. */
   private @Nullable Failure findAuditFailure(
-      ViewShard viewShard, Observation observation, AuditResult result, List<Finding> findings) {
-    if (observation.scrubFailure() != null) {
-      return observation.scrubFailure();
+      ViewShard viewShard, LatestReport latestReport, AuditResult result, List<Finding> findings) {
+    if (latestReport.scrubFailure() != null) {
+      return latestReport.scrubFailure();
     }
     if (!settings.maxLagByView().containsKey(viewShard.view())) {
       return createFailure(
@@ -197,9 +201,9 @@ final class VerdictEvaluator {
           "view "
               + viewShard.view()
               + " is in the inventory, but not in this monitor's configuration",
-          observation.requestNanos());
+          latestReport.requestNanos());
     }
-    Failure failure = observation.resultFailure();
+    Failure failure = latestReport.resultFailure();
     // A corrupt record leaves no verified position, yet a complete result accounts for every key.
     boolean isExplained =
         failure != null
@@ -245,7 +249,7 @@ final class VerdictEvaluator {
   private static boolean mayBeInFlight(GapGroup gap, AuditResult result) {
     return gap.status() == GapStatus.UNCONFIRMED
         && gap.ageMillis() <= GapSummary.GRACE_MILLIS
-        && result.gaps().isSettled();
+        && result.gaps().hasResolvedInitialGaps();
   }
 
   private @Nullable Measurement findRestoredMeasurement(ViewShard viewShard) {

@@ -56,15 +56,15 @@ class GapConfirmationTest {
   void settlesOnceTheGapsOfTheTablesFirstRoundAreConfirmed() throws IOException {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.skipWrite(5, 77);
-    assertThat(fixture.runRound().gaps().isSettled()).isTrue();
+    assertThat(fixture.runRound().gaps().hasResolvedInitialGaps()).isTrue();
 
     fixture.restartCopyAgent(null);
-    assertThat(fixture.runRounds(40).gaps().isSettled()).isFalse();
+    assertThat(fixture.runRounds(40).gaps().hasResolvedInitialGaps()).isFalse();
     fixture.skipWrite(6, 77);
-    assertThat(fixture.runRounds(5).gaps().isSettled()).isFalse();
+    assertThat(fixture.runRounds(5).gaps().hasResolvedInitialGaps()).isFalse();
 
     AuditResult result = fixture.runRound();
-    assertThat(result.gaps().isSettled()).isTrue();
+    assertThat(result.gaps().hasResolvedInitialGaps()).isTrue();
     assertThat(result.gaps().groups())
         .extracting(GapGroup::isConfirmed)
         .containsExactly(true, false);

@@ -2,6 +2,12 @@ package dev.catchup.core.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;

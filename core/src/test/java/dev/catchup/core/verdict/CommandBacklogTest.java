@@ -2,6 +2,9 @@ package dev.catchup.core.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.inventory.ViewShard;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,8 @@ import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Round;

@@ -9,6 +9,13 @@ import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;

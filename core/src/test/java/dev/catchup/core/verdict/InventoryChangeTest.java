@@ -2,6 +2,7 @@ package dev.catchup.core.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.inventory.ViewShard;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -1,5 +1,9 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.inventory.Settings;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -136,7 +140,7 @@ final class MonitorFixture {
     private Map<Long, Long> emptyGroups = Map.of();
     private long firstPosition;
     private Problem problem;
-    private boolean isSettled = true;
+    private boolean hasResolvedInitialGaps = true;
 
     ResultBuilder(Round round, List<GapGroup> gaps) {
       this.round = round;
@@ -183,8 +187,8 @@ final class MonitorFixture {
       return this;
     }
 
-    ResultBuilder withSettled(boolean value) {
-      isSettled = value;
+    ResultBuilder withResolvedInitialGaps(boolean value) {
+      hasResolvedInitialGaps = value;
       return this;
     }
 
@@ -202,7 +206,7 @@ final class MonitorFixture {
               accountedPosition,
               findLowestPosition(Stream.of()),
               isComplete,
-              isSettled,
+              hasResolvedInitialGaps,
               0),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }

@@ -9,6 +9,8 @@ import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -63,7 +65,8 @@ class RebuildTest {
     monitor.state.reserveFindingIds(7);
     monitor.commitBatches();
 
-    monitor.commitResult(buildResult(1, 1, createGroup(0, 41, 41, false, 0)).withSettled(false));
+    monitor.commitResult(
+        buildResult(1, 1, createGroup(0, 41, 41, false, 0)).withResolvedInitialGaps(false));
     assertWithheld(monitor);
     monitor.recordResult(buildResult(1, 2, createGap(1, 41)));
     assertWithheld(monitor);

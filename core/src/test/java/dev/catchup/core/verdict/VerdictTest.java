@@ -10,6 +10,8 @@ import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
@@ -77,7 +79,8 @@ class VerdictTest {
 
   @Test
   void givesNoGraceToTheFirstGapsOfANewTable() {
-    monitor.commitResult(buildResult(2, 1, createGroup(1, 41, 41, false, 0)).withSettled(false));
+    monitor.commitResult(
+        buildResult(2, 1, createGroup(1, 41, 41, false, 0)).withResolvedInitialGaps(false));
     assertUnknown(Reason.GAP_UNCONFIRMED);
   }
 

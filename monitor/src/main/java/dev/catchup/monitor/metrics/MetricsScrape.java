@@ -3,9 +3,9 @@ package dev.catchup.monitor.metrics;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;

@@ -1,23 +1,23 @@
 package dev.catchup.monitor.operator;
 
 import dev.catchup.core.explain.KeyInspection;
-import dev.catchup.core.explain.RecordJudge;
+import dev.catchup.core.explain.RecordEvaluator;
 import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.RecordLocator;
 import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.explain.ViewAnswer;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.FindGapRequest;
@@ -92,7 +92,8 @@ final class Explainer {
       List<Explanation.View> answers = new ArrayList<>();
       for (PendingView view : pending.get(index)) {
         ViewAnswer answer =
-            new RecordJudge(record, view.verdict()).judgeRecord(awaitInspection(view.inspection()));
+            new RecordEvaluator(record, view.verdict())
+                .evaluateRecord(awaitInspection(view.inspection()));
         answers.add(
             new Explanation.View(view.verdict().viewShard().view(), view.verdict(), answer));
       }

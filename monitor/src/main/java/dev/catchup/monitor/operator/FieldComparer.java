@@ -2,10 +2,10 @@ package dev.catchup.monitor.operator;
 
 import com.google.protobuf.ByteString;
 import dev.catchup.core.explain.FieldComparison;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.protocol.FieldsCodec;
 import dev.catchup.protocol.v1.CopyRecordServiceGrpc;

@@ -1,8 +1,8 @@
 package dev.catchup.monitor.operator;
 
-import dev.catchup.core.verdict.Annotation;
-import dev.catchup.core.verdict.ClosedFinding;
-import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.verdict.MonitorState;
 import java.util.Optional;
 import java.util.function.Predicate;

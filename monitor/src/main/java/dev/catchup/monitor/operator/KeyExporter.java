@@ -2,12 +2,12 @@ package dev.catchup.monitor.operator;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.v1.AffectedKeyProto;
 import dev.catchup.protocol.v1.FindKeysRequest;

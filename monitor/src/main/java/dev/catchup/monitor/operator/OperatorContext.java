@@ -1,9 +1,9 @@
 package dev.catchup.monitor.operator;
 
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.Transport;

@@ -1,6 +1,6 @@
 package dev.catchup.monitor.operator;
 
-import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;

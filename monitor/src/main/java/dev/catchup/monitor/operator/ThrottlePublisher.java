@@ -1,8 +1,8 @@
 package dev.catchup.monitor.operator;
 
 import dev.catchup.config.AgentConfig;
+import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.verdict.MonitorState;
-import dev.catchup.core.verdict.Throttle;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.v1.ThrottleServiceGrpc;
 import dev.catchup.protocol.v1.ThrottlesRequest;

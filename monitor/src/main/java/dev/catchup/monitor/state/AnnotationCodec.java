@@ -1,6 +1,6 @@
 package dev.catchup.monitor.state;
 
-import dev.catchup.core.verdict.Annotation;
+import dev.catchup.core.finding.Annotation;
 import dev.catchup.protocol.v1.AnnotationProto;
 import dev.catchup.protocol.v1.NoteProto;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package dev.catchup.monitor.state;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.SourceRead;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.v1.EvidenceCheckpointProto;
 import dev.catchup.protocol.v1.SourceReadProto;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.catchup.monitor.state;
 
-import dev.catchup.core.verdict.Batch;
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.verdict.MonitorState;
-import dev.catchup.core.verdict.Settings;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.catchup.monitor.state;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
-import dev.catchup.core.verdict.Batch;
-import dev.catchup.core.verdict.Command;
 import dev.catchup.core.verdict.MonitorState;
-import dev.catchup.core.verdict.Settings;
-import dev.catchup.core.verdict.Snapshot;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;

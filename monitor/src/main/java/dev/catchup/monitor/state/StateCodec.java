@@ -1,17 +1,17 @@
 package dev.catchup.monitor.state;
 
 import com.google.common.collect.Maps;
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Round;
-import dev.catchup.core.verdict.Assignment;
-import dev.catchup.core.verdict.Batch;
-import dev.catchup.core.verdict.ClosedFinding;
-import dev.catchup.core.verdict.Command;
-import dev.catchup.core.verdict.Finding;
-import dev.catchup.core.verdict.Resolution;
-import dev.catchup.core.verdict.Snapshot;
-import dev.catchup.core.verdict.Throttle;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.ReportCodec;

@@ -1,10 +1,10 @@
 package dev.catchup.monitor.summary;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

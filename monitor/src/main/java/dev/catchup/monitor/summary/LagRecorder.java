@@ -1,11 +1,11 @@
 package dev.catchup.monitor.summary;
 
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.state.SharedState;
 import java.util.List;
 import java.util.Map;

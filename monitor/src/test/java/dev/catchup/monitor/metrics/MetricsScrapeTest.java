@@ -3,14 +3,14 @@ package dev.catchup.monitor.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.TestVerdicts;
 import dev.catchup.monitor.nodes.ClusterHealth;
 import dev.catchup.monitor.summary.IncidentGrouper;

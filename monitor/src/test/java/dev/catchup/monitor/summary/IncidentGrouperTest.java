@@ -4,12 +4,12 @@ import static dev.catchup.monitor.TestVerdicts.createMissing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package dev.catchup.simulation.check;
 
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;

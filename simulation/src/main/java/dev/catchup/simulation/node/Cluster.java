@@ -1,6 +1,6 @@
 package dev.catchup.simulation.node;
 
-import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.simulation.engine.Network;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;

@@ -1,11 +1,11 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Round;
-import dev.catchup.core.verdict.Batch;
-import dev.catchup.core.verdict.Command;
-import dev.catchup.core.verdict.Finding;
-import dev.catchup.core.verdict.Resolution;
 import dev.catchup.simulation.check.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;

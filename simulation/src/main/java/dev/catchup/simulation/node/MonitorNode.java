@@ -1,13 +1,13 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.report.TableBackup;
-import dev.catchup.core.verdict.Assignment;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
-import dev.catchup.core.verdict.Settings;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.ViewShardReportProto;

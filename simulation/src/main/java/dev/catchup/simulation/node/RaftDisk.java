@@ -1,6 +1,6 @@
 package dev.catchup.simulation.node;
 
-import dev.catchup.core.verdict.Snapshot;
+import dev.catchup.core.command.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.command.Batch;
 import dev.catchup.core.recovery.LogPosition;
-import dev.catchup.core.verdict.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

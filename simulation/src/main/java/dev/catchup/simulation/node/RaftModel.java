@@ -1,12 +1,12 @@
 package dev.catchup.simulation.node;
 
+import dev.catchup.core.command.Batch;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.recovery.RecoveryFloor;
 import dev.catchup.core.recovery.RecoveryRule;
 import dev.catchup.core.recovery.ReplicaStatus;
-import dev.catchup.core.verdict.Batch;
 import dev.catchup.simulation.engine.Node;
 import java.util.HashMap;
 import java.util.List;

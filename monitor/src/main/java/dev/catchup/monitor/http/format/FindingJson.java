@@ -1,8 +1,8 @@
 package dev.catchup.monitor.http.format;
 
-import dev.catchup.core.verdict.Annotation;
-import dev.catchup.core.verdict.ClosedFinding;
-import dev.catchup.core.verdict.Finding;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.operator.FindingEntry;
 import dev.catchup.monitor.operator.KeyExporter;

@@ -1,16 +1,16 @@
 package dev.catchup.monitor.http.format;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
-import dev.catchup.core.verdict.Assignment;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
-import dev.catchup.core.verdict.Throttle;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.http.support.Json;
 import dev.catchup.spi.Positions;
 import java.util.List;

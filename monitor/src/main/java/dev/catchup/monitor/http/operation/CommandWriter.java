@@ -8,7 +8,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.RequestHeaders;
 import dev.catchup.config.MonitorConfig;
-import dev.catchup.core.verdict.Command;
+import dev.catchup.core.command.Command;
 import dev.catchup.monitor.http.support.ApiException;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.state.SharedState;

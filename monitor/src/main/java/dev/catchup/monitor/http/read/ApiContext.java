@@ -2,9 +2,9 @@ package dev.catchup.monitor.http.read;
 
 import com.linecorp.armeria.common.HttpResponse;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.core.verdict.ViewShard;
 import dev.catchup.monitor.http.support.ApiException;
 import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.raft.ReplicatedLog;

@@ -8,7 +8,7 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.config.Scalars;
-import dev.catchup.core.verdict.ViewShard;
+import dev.catchup.core.inventory.ViewShard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

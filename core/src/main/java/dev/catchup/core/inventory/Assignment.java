@@ -1,4 +1,4 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.inventory;
 
 /**
  * An entry of the inventory.

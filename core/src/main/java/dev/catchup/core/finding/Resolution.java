@@ -1,4 +1,4 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.finding;
 
 /** Why a finding is no longer open. */
 public enum Resolution {

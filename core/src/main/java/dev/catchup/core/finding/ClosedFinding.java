@@ -1,4 +1,4 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.finding;
 
 /**
  * An entry of the finding history.

@@ -1,5 +1,9 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.command;
 
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Round;
 import java.util.List;
@@ -27,7 +31,7 @@ public sealed interface Command {
   /** Starts a rebuild of all view-shards, because entries after {@code position} may be lost. */
   record RecordLoss(LogPosition position) implements Command {}
 
-  /** States that the findings of a view-shard reflect a settled result. */
+  /** States that the findings of a view-shard reflect a result without unresolved initial gaps. */
   record FinishRebuild(ViewShard viewShard) implements Command {}
 
   /**

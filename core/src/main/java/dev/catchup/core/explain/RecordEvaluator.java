@@ -1,11 +1,11 @@
 package dev.catchup.core.explain;
 
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.verdict.Finding;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Combines a source agent's knowledge of one record with the monitor's verdict. The verdict decides
  * whether the evidence is current, and only a committed finding makes a record MISSING.
  */
-public record RecordJudge(SourceRecord record, Verdict verdict) {
+public record RecordEvaluator(SourceRecord record, Verdict verdict) {
   /**
    * Returns the answer for the verdict's view.
    *
    * @param inspection from the verdict's source agent; null if the record has no key, or the
    *     verdict no current evidence
    */
-  public ViewAnswer judgeRecord(@Nullable KeyInspection inspection) {
+  public ViewAnswer evaluateRecord(@Nullable KeyInspection inspection) {
     Finding finding = findFinding(inspection).orElse(null);
     if (!verdict.hasCurrentEvidence()) {
       return ViewAnswer.createUnknown(verdict).withFinding(finding);
@@ -36,12 +36,12 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     }
     // For an undecidable key, the source agent knows the cause.
     if (gap != null && gap.status() != GapStatus.UNDECIDABLE) {
-      return judgeUncommittedGap(gap);
+      return evaluateUncommittedGap(gap);
     }
     if (!verdict.canProveKeys()) {
       return ViewAnswer.createUnknown(verdict);
     }
-    return inspection == null ? judgePosition() : judgeInspection(inspection);
+    return inspection == null ? evaluatePosition() : evaluateInspection(inspection);
   }
 
   private Optional<Finding> findFinding(@Nullable KeyInspection inspection) {
@@ -55,7 +55,7 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
         .findFirst();
   }
 
-  private static ViewAnswer judgeUncommittedGap(GapGroup gap) {
+  private static ViewAnswer evaluateUncommittedGap(GapGroup gap) {
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
     if (isMissedWrite
         && gap.status() == GapStatus.UNCONFIRMED
@@ -78,7 +78,7 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
         gap.ageMillis());
   }
 
-  private ViewAnswer judgeInspection(KeyInspection inspection) {
+  private ViewAnswer evaluateInspection(KeyInspection inspection) {
     if (inspection.problem() != null) {
       return ViewAnswer.createUnknown(inspection.problem(), -1);
     }
@@ -93,8 +93,8 @@ public record RecordJudge(SourceRecord record, Verdict verdict) {
     return ViewAnswer.createCorrect(inspection.state());
   }
 
-  /** Judges a position at which no key is known. */
-  private ViewAnswer judgePosition() {
+  /** Evaluates a position at which no key is known. */
+  private ViewAnswer evaluatePosition() {
     if (record.state() == SourceState.NEVER_COMMITTED) {
       return ViewAnswer.createCorrect(RecordState.NEVER_COMMITTED);
     }

@@ -1,4 +1,4 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.inventory;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

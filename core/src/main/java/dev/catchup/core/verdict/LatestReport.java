@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param scrubFailure dated from the first consecutive report that had it
  * @param resultFailure the problem that the result states or implies, dated in the same way
  */
-record Observation(
+record LatestReport(
     long epoch,
     long requestNanos,
     boolean hasResult,

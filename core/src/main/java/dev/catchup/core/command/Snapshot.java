@@ -1,5 +1,11 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.command;
 
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.Assignment;
+import dev.catchup.core.inventory.Throttle;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Round;
 import java.util.List;

@@ -1,5 +1,6 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.finding;
 
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Round;
 

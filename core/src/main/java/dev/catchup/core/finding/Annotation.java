@@ -1,4 +1,4 @@
-package dev.catchup.core.verdict;
+package dev.catchup.core.finding;
 
 import java.util.List;
 import java.util.stream.Stream;
