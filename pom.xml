@@ -34,15 +34,15 @@
     <module>monitor</module>
     <module>cli</module>
     <module>distribution</module>
-    <module>integration-tests</module>
-    <module>simulation</module>
-    <module>testbed/ports</module>
-    <module>testbed/common</module>
-    <module>testbed/copy-host</module>
-    <module>testbed/checker</module>
-    <module>testbed/runner</module>
-    <module>testbed/end-to-end</module>
-    <module>benchmarks</module>
+    <module>testing/integration-tests</module>
+    <module>testing/simulation</module>
+    <module>testing/testbed/ports</module>
+    <module>testing/testbed/common</module>
+    <module>testing/testbed/copy-host</module>
+    <module>testing/testbed/checker</module>
+    <module>testing/testbed/runner</module>
+    <module>testing/testbed/end-to-end</module>
+    <module>testing/benchmarks</module>
   </modules>
 
   <properties>

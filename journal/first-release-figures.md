@@ -190,7 +190,7 @@ from rates up to 1,200 times lower.
 
 ## Separate machines
 
-These runs use the testbed's [multi-machine mode](../docs/testbed.md) on AMD EPYC virtual machines
+These runs use the testbed's [multi-machine mode](../docs/development/testbed.md) on AMD EPYC virtual machines
 with 4 GiB per core. Their network is a tunnel that uses the machines' own cores, and processor speed differs
 by up to a factor of 2 between machines. Except for P5, each row or column is one run.
 

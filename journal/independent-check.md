@@ -1,7 +1,7 @@
 # Independent check
 
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
-nor the testbed's checker. The harness is [`independent-check/`](../independent-check/README.md).
+nor the testbed's checker. The harness is [`independent-check/`](../testing/independent-check/README.md).
 
 The [latest runs](#results-with-the-gap-table) are too few for a whole pass, and the last has open violations. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
 documented limit that falls short of P2 or P4, and three had [violations](#results-at-e402dbd): the open

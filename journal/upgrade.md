@@ -4,7 +4,7 @@
 the two versions refuse each other's audits. Fixtures show that the old files open. They do not show what a running
 cluster does while half of it is new.
 
-**Method.** The [independent check](../independent-check/README.md#upgrades) starts three monitors, two source agents and a
+**Method.** The [independent check](../testing/independent-check/README.md#upgrades) starts three monitors, two source agents and a
 copy agent on the release, and upgrades them under load and dense faults. The review was model-run, by a model that wrote none of
 the product. A pass is 15 seeds, three to a machine with 8 cores: PostgreSQL, Kafka and compacted Kafka, each with monitors first, agents
 first, a random order, and a restored backup. All copies are PostgreSQL tables.

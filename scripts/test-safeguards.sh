@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Compiles each patch of simulation/mutations over the product, and expects a seed to violate the
-# invariant that its first line names. See docs/simulation.md. CATCHUP_JAVA_OPTIONS adds JVM options.
+# Compiles each patch of testing/simulation/mutations over the product, and expects a seed to violate the
+# invariant that its first line names. See docs/development/simulation.md. CATCHUP_JAVA_OPTIONS adds JVM options.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -25,7 +25,7 @@ compile_patch() {
   mkdir -p "$directory/$(dirname "$source_file")"
   cp "$source_file" "$directory/$source_file"
   git -C "$directory" apply --unidiff-zero "$patch_file" &&
-    "$JAVA_HOME/bin/javac" -proc:none -cp 'simulation/target/lib/*' -d "$directory/classes" \
+    "$JAVA_HOME/bin/javac" -proc:none -cp 'testing/simulation/target/lib/*' -d "$directory/classes" \
       "$directory/$source_file"
 }
 
@@ -42,7 +42,7 @@ find_violation() {
 }
 
 exit_code=0
-for patch_file in simulation/mutations/*.patch; do
+for patch_file in testing/simulation/mutations/*.patch; do
   name=$(basename "$patch_file" .patch)
   invariant=$(sed -n '1s/^Violates: //p' "$patch_file")
   if compile_patch "$patch_file" "$work_directory/$name" &&

@@ -57,7 +57,7 @@ run_maven --threads "$job_count" -Plint install -DskipTests -DskipITs
 list_modules | xargs -P "$job_count" -n 1 bash -c 'test_module "$0"'
 
 # The scenarios have time limits, so they get the machine to themselves.
-run_maven --projects testbed/runner,testbed/end-to-end failsafe:integration-test failsafe:verify
+run_maven --projects testing/testbed/runner,testing/testbed/end-to-end failsafe:integration-test failsafe:verify
 
 for example in examples/*/run.sh; do
   "$example" --check

@@ -35,9 +35,12 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
-        <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
     </fileSet>
   </fileSets>
   <dependencySets>

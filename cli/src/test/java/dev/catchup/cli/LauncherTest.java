@@ -38,7 +38,7 @@ class LauncherTest {
     sourceFile = writeScript(project.resolve("core/src/main/java/Digest.java"), "");
     writeScript(
         project.resolve("mvnw"),
-        "echo \"$*\" >>builds.txt; sleep 1; mkdir -p {cli,testbed/runner}/target/lib");
+        "echo \"$*\" >>builds.txt; sleep 1; mkdir -p {cli,testing/testbed/runner}/target/lib");
     createJdk("jdk17", "17.0.15", "exit 99");
     createJdk(
         "jdk25",
@@ -86,8 +86,10 @@ class LauncherTest {
     assertThat(awaitResult(startLauncher("demo")).output().lines())
         .contains("-Dcatchup.home=" + project, "-Djava.io.tmpdir=" + directory)
         .endsWith(
-            project + "/testbed/runner/target/lib/*", "dev.catchup.testbed.runner.Main", "demo");
-    assertThat(readBuilds()).singleElement().asString().contains("cli,testbed/runner");
+            project + "/testing/testbed/runner/target/lib/*",
+            "dev.catchup.testbed.runner.Main",
+            "demo");
+    assertThat(readBuilds()).singleElement().asString().contains("cli,testing/testbed/runner");
   }
 
   @Test

@@ -1,0 +1,34 @@
+package dev.catchup.testbed.checker;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The checker's part of the testbed report.
+ *
+ * @param violations the first few violations of each rule, at most one per view-shard
+ * @param violationCounts the number of all violations, by "check/rule"
+ * @param sampleCount the number of verdicts checked
+ * @param detectionSeconds the time from damage until a client read its finding, by fault class
+ */
+public record CheckResult(
+    boolean passed,
+    List<Violation> violations,
+    Map<String, Long> violationCounts,
+    int viewShardCount,
+    long sampleCount,
+    double freshVerdictFraction,
+    Map<String, Distribution> detectionSeconds,
+    Faults faults) {
+
+  /** Nearest-rank percentiles; all are 0 if {@code count} is 0. */
+  public record Distribution(int count, double p50, double p99, double max) {}
+
+  /**
+   * What became of the faults that damage data.
+   *
+   * @param outcomeCounts the number of faults by outcome; see docs/development/checker.md
+   * @param neverFired the first faults that were requested and changed nothing in a store
+   */
+  public record Faults(Map<String, Long> outcomeCounts, List<String> neverFired) {}
+}

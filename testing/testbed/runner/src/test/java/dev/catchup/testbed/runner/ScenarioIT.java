@@ -1,0 +1,160 @@
+package dev.catchup.testbed.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.testbed.runner.network.PortAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the packaged testbed against the packaged product. */
+@Execution(ExecutionMode.CONCURRENT)
+class ScenarioIT {
+  private static final Path PROJECT_DIRECTORY = Path.of("../../..").toAbsolutePath().normalize();
+
+  /** One run's share of the machine, for which the testbed chooses its light JVM settings. */
+  private static final int CORE_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  @TempDir private Path directory;
+
+  @Test
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
+  void passesThreeAnswers() throws IOException, InterruptedException {
+    int exitCode = runScenario(PROJECT_DIRECTORY.resolve("testing/scenarios/three-answers.yaml"));
+
+    assertThat(exitCode).as(readOutput()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(directory.resolve("report.json"));
+    assertThat(report.path("passed").asBoolean()).isTrue();
+    assertThat(report.path("view_shard_count").asInt()).isEqualTo(160);
+    assertThat(report.at("/detection_seconds/skip_contiguous/count").asInt()).isEqualTo(1);
+    assertThat(report.at("/detection_seconds/engine_damage/count").asInt()).isEqualTo(1);
+    assertThat(report.path("auditor_cpu_seconds").asDouble()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node-faults",
+        "auditor-disks",
+        "network-faults",
+        "data-faults",
+        "source-replicas",
+        "single-nodes",
+        "floods",
+        "bit-flips",
+        "compaction",
+        "source-failures"
+      })
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
+  void passesScenario(String name) throws IOException, InterruptedException {
+    int exitCode = runScenario(PROJECT_DIRECTORY.resolve("testing/scenarios/" + name + ".yaml"));
+
+    assertThat(exitCode).as(readOutput()).isZero();
+  }
+
+  @Test
+  @Timeout(60)
+  void rejectsUnknownField() throws IOException, InterruptedException {
+    Path scenarioFile =
+        Files.writeString(directory.resolve("invalid.yaml"), "duration: 1s\nshards: 4\n");
+
+    assertThat(runScenario(scenarioFile)).isEqualTo(Main.ERROR_EXIT_CODE);
+    assertThat(readOutput()).contains("invalid.yaml:2: scenario: unknown field 'shards'");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void passesOnSeveralMachines() throws IOException, InterruptedException {
+    Path scenarioFile =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            duration: 10s
+            topology: {shards: 4, source_nodes: 1, copy_hosts: 1, monitors: 1}
+            workload: {initial_records: 400, writes_per_second: 100}
+            faults:
+              - {at: 1s, kind: skip_entry, view: search, shard: 1, pick: cold}
+              - {at: 8s, kind: kill, target: "copy_host:0"}
+            """);
+    List<Process> machines = new ArrayList<>();
+    try (PortAllocator ports = new PortAllocator()) {
+      String firstPort = "--first-port=" + allocateRange(ports, 16);
+      String hosts = "--hosts=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1";
+      for (int index = 1; index < 4; index++) {
+        machines.add(startRunner(scenarioFile, hosts, firstPort, "--host-index=" + index));
+      }
+
+      int exitCode = runScenario(scenarioFile, hosts, firstPort, "--host-index=0");
+
+      assertThat(exitCode).as(readOutput()).isZero();
+      for (Process machine : machines) {
+        assertThat(machine.waitFor()).isZero();
+      }
+    } finally {
+      machines.forEach(Process::destroy);
+    }
+    JsonNode report = JsonMapper.shared().readTree(directory.resolve("report.json"));
+    assertThat(report.at("/detection_seconds/skip_contiguous/count").asInt()).isEqualTo(1);
+    assertThat(report.at("/usage_total/monitor/cpu_seconds").asDouble()).isPositive();
+  }
+
+  /** Returns the first of {@code portCount} consecutive ports. */
+  private static int allocateRange(PortAllocator ports, int portCount) throws IOException {
+    int firstPort = ports.allocatePort();
+    for (int lastPort = firstPort; lastPort - firstPort + 1 < portCount; ) {
+      int port = ports.allocatePort();
+      firstPort = port == lastPort + 1 ? firstPort : port;
+      lastPort = port;
+    }
+    return firstPort;
+  }
+
+  private int runScenario(Path scenarioFile, String... options)
+      throws IOException, InterruptedException {
+    Process runner = startRunner(scenarioFile, options);
+    try {
+      return runner.waitFor();
+    } finally {
+      runner.destroy();
+    }
+  }
+
+  private Process startRunner(Path scenarioFile, String... options) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "@" + PROJECT_DIRECTORY.resolve("cli/jvm.options"),
+                "-XX:ActiveProcessorCount=" + CORE_COUNT,
+                // As for the nodes: optimizing compilation would take a tenth of two cores.
+                "-XX:TieredStopAtLevel=1",
+                "-Dcatchup.home=" + PROJECT_DIRECTORY,
+                "-cp",
+                "target/lib/*",
+                Main.class.getName(),
+                "testbed",
+                "run",
+                scenarioFile.toString(),
+                "--report",
+                directory.resolve("report.json").toString()));
+    arguments.addAll(List.of(options));
+    return TestJvms.createBuilder(arguments)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("output.log").toFile()))
+        .start();
+  }
+
+  private String readOutput() throws IOException {
+    return Files.readString(directory.resolve("output.log"));
+  }
+}
