@@ -242,13 +242,11 @@ final class StoreAuditor implements AutoCloseable {
       long startNanos = System.nanoTime();
       ReadTime readTime = reader.readChanges();
       if (readFailure != null) {
-        closePredecessor();
-        readTime = reader.readChanges(); // The scan may have taken longer than a verdict lives.
+        readTime = takeOver();
         LOGGER.info(
             "Read view {} in {} ms",
             identity.view(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        readFailure = null;
       }
       reorderingGuard.recordWindow(reader.getReorderingWindow());
       if (reorderingGuard.getFailure() == null) {
@@ -352,11 +350,22 @@ final class StoreAuditor implements AutoCloseable {
     reader.closeReader();
   }
 
+  /** Ends a scan. The predecessor's shards do not show this auditor's rebuild meanwhile. */
+  private ReadTime takeOver() throws IOException {
+    closePredecessor();
+    try {
+      ReadTime readTime = reader.readChanges(); // The scan may have outlasted max_verdict_age.
+      readFailure = null;
+      return readTime;
+    } finally {
+      predecessor = null;
+    }
+  }
+
   private void closePredecessor() {
     StoreAuditor active = predecessor;
     if (active != null) {
       active.close();
-      predecessor = null;
     }
   }
 
