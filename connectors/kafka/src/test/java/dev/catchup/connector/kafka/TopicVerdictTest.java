@@ -295,14 +295,13 @@ class TopicVerdictTest {
   @Test
   void namesOptionForSinkThatStoresEncodedValues() throws Exception {
     createTopic(1, Map.of());
-    String value =
-        """
-        {"schema": {"type": "struct", "fields": [{"field": "title", "type": "%s"}]},
-          "payload": {"title": "AQI="}}""";
     for (Map.Entry<String, String> row : Map.of("plain", "string", "encoded", "bytes").entrySet()) {
-      producer
-          .send(new ProducerRecord<>(topic, row.getKey(), value.formatted(row.getValue())))
-          .get();
+      String value =
+          """
+          {"schema": {"type": "struct", "fields": [{"field": "title", "type": "%s"}]},
+            "payload": {"title": "AQI="}}"""
+              .formatted(row.getValue());
+      producer.send(new ProducerRecord<>(topic, row.getKey(), value)).get();
       TITLES_BY_KEY.put(row.getKey(), "AQI=");
     }
     commitOffset(0, 2);
