@@ -236,3 +236,17 @@ called a left-over row `CAUGHT_UP` on unusable evidence, and that a new PostgreS
 
 An interrupted check found `never_committed` for a committed key after a source agent's crash (`e90904a`), omitted findings
 after the monitors and the copy agent lost their disks (`a84a3d4`), and the first form of defect 4.
+
+## 23 seeds at `719e616`
+
+Seeds 316 to 319, 330, 332, 333, 335 and 400 to 414 ran with the [upgrade fixes](upgrade.md), each on at least two cores. Thirteen had no violation. None
+broke P1, P3 or P4. No cause below was fixed or confirmed in that review, and only the seeds from 400 were checked again with the later rules, which cleared 403.
+
+| Rule | Seeds | Example |
+|---|---|---|
+| `false_overdue_record` | 317, 318, 335, 411 | Keys of a lagging copy, after both source agents had lost their disks |
+| `finding_without_claim` | 317, 403, 411, 413 | A row that was reverted to a version older than the history is `corrupt` in a copy without a claim |
+| `gap_not_reported` | 410, 413 | A row that was deleted 5 s after a kill of all agents is only overdue; a skip before a stall, under an inferred watermark |
+| `not_closed` | 410 | A repaired row, in the same copy |
+| `wrong_position` | 319 | After the loss of the inferred watermark, an altered row is `unexpected` at the position that it claims |
+| `healthy_with_gap`, `false_undecidable_key` | 402, 332 | On a compacted topic, for 1 s and 7 s |

@@ -77,3 +77,33 @@ still had 38,890 `no_quorum` samples, 40 to 50 s into the load; the baseline's t
 
 The baseline's `verified_too_high` was `listing` shard 2189 at 39 s: `CAUGHT_UP` at 2140, where the truth was 2139. The run's
 files were not kept, so it is not known whether the product or the checker erred, or whether a later commit fixed it.
+
+## The gap table on 15 machines
+
+`catchup testbed run scenarios/ledgerfield.yaml --hosts ... --host-index N`, at full length and with TLS, in a model-run review.
+Set A has 8 cores for the coordinator and each broker, and 4 for the others. Set B has 8 for all, but lost up to 11% of its
+processor time to its hosts, and was no faster. Both are AMD EPYC virtual machines, whose traffic passes through a tunnel on their own cores.
+Every run named all 3,030 faults and gave no wrong verdict, and all but the last reached 100,000 writes/s. Times are p50 / p99 / max in seconds.
+
+| Set, commit | Fresh (99.9% passes) | Engine damage | Skip, `contiguous` | Skip, `max_applied` | CPU seconds: source agents, copy agents, monitors |
+|---|---|---|---|---|---|
+| A, `0746aff` | 99.223% | 3.3 / 8.6 / 11.8 | 3.3 / 8.2 / 19.0 | 47.5 / 52.0 / 55.0 | 807, 684, 721 |
+| A, the release `6105ff6` | 99.716% | 2.8 / 6.6 / 8.8 | 2.8 / 6.3 / 8.6 | 47.7 / 51.6 / 53.8 | 710, 657, 573 |
+| A, `719e616` and the [upgrade fixes](upgrade.md) | **99.928%** | 2.6 / 5.3 / 6.8 | 2.5 / 5.7 / 6.4 | 47.1 / 49.7 / 50.4 | 797, 704, 774 |
+| B, `9e09ddf` | 99.844% | 3.0 / 6.4 / 7.8 | 3.0 / 6.2 / 8.9 | 47.2 / 49.9 / 51.4 | 860, 764, 786 |
+| B, as the third, not waiting for second reads | 99.674% | 3.0 / 6.1 / 7.4 | 3.0 / 6.4 / 8.6 | 47.3 / 49.7 / 51.3 | 892, 762, 750 |
+| B, `1d5ac66`, at only 92,516 writes/s | 92.204% | 5.0 / 13.2 / 20.8 | 5.0 / 13.3 / 29.8 | 48.7 / 55.0 / 61.0 | 765, 657, 746 |
+
+No run of the gap table had a `no_quorum` sample, of 14.6 million each. **Only one of its five runs passed.** The verdicts that were not fresh were
+nearly all known, but older than 5 s, in bursts of a few seconds. The cause is not isolated. On set A the new version
+takes 14 to 17% more processor time than the release, and its ages have a longer tail: a p90 of 2.4 to 2.7 s against 2.1 to 2.4 s.
+
+In the last run the brokers themselves fell behind (a write p99 of 38 s, against 2 s before on the same machines), and one gap was named after
+61 s. Whether the machines or a commit since `719e616` caused that is not known; there was no time for a second run.
+
+**Wrong guess.** A store's thread waits for the rounds of a second read, which can delay the next regular round of its other
+shards. Without that wait the p90 stayed at 2.7 s, so the change was dropped.
+
+`ledgerfield-failures.yaml` ran once on set A, with that change. It reached 98,062 writes/s, named all 3,030 faults with no wrong verdict, and
+failed with 99.861% fresh verdicts. Seven of its 23 million samples were `no_quorum`, from the killed monitor as it returned.
+Engine damage took 3.2 / 11.5 / 23.4 s, and skips 3.2 / 10.9 / 18.4 s and 47.6 / 62.0 / 66.6 s, outages included.

@@ -57,3 +57,20 @@ A competing process took 30% of each core from the end of start-up. **Both scena
 
 The last row tested the guess that the number of findings was the remaining cause. The monitors sent 21 MB instead of
 384 MB, but used the same CPU time, on a busier machine. It was not kept. The rest of the profile is flat.
+
+## One core
+
+On the gap table (`0746aff`), each of the eleven scenarios ran twice on half the cores that it needs: under `taskset -c 0` throughout,
+and started on two cores but confined to one when the load began. A restart then takes 30 to 100 s.
+
+| Result | Scenarios |
+|---|---|
+| At most freshness or the load's rate missed | `three-answers`, `network-faults`, `auditor-disks`, `source-failures`, `source-replicas` |
+| Also late to name a gap or to close a finding | `data-faults`, `bit-flips`, `compaction` |
+| **A wrong answer**, since fixed | `single-nodes` |
+| Not checked: the testbed's own faults timed out in both runs | `node-faults`, `floods` |
+
+Five further runs were aborted by the testbed. In `single-nodes`, the only monitor started on an empty disk while the copy agent was down. That
+looks like a new cluster, so it said `copy_agent_unreachable` and listed no finding, where P4 demands `no_quorum`. It now names the
+failed link only once the owner has answered and has no saved or confirmed gap. Three further runs had no such violation. The price is that a new
+cluster whose copy agent is unreachable says `no_quorum`, with the cause in the detail.

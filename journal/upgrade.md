@@ -15,7 +15,7 @@ independent-check/run.sh /tmp/run-201 --seed 201 --source kafka --upgrade agents
   --kafka-classpath "$PWD/testbed/runner/target/lib/*"
 ```
 
-| Runs of 15 with this violation | Seeds 100 to 114, at `0746aff` | Seeds 200 to 214, with the fixes |
+| Runs of 15 with this violation | Seeds 100 to 114, at `0746aff` | Seeds 200 to 214, at `719e616` with the fixes |
 |---|---|---|
 | A finding forgotten, or closed as `repaired` too early | 0 | 0 |
 | A verified position too high, or a false finding | 0 | 0 |
@@ -58,3 +58,5 @@ Nearly all cases were in copies without a watermark. The second needs the leader
 - A finding that the release itself merged passes no note on.
 - A port that closes during a graceful shutdown does not prove the process down. The first pass reported
   `answer_without_quorum` while a stopping monitor still served Raft.
+
+Six more seeds (500 to 505) at `1d5ac66` kept all 76 findings and their notes. Four of them closed repaired findings late, and none had another violation.
