@@ -116,3 +116,47 @@ The queries are not worth cutting, and none of them writes or flushes WAL. The s
 **Wrong guess.** We had rejected polling because each call decodes again from `restart_lsn`, yet it took about half the sender's CPU here.
 It is still not built. One long write transaction pins `restart_lsn`, and each call would then decode all WAL since, while holding a
 snapshot. Polling would need to fall back to streaming on the same slot. Its effect on latency was not measured.
+
+## One quiet machine, and paced bulk reads
+
+**Problem.** A prototype harness on one dedicated machine decided what the runs above could not. At commit 6105ff6, two agents raised
+PostgreSQL's p99 by 9.1% (6.4 to 11.4), and Kafka's by 5.3% (3.2 to 7.5). While an agent started, the rises were 57% (44 to 90) at
+about 80 MB/s and 30% (11 to 51) at 360 MB/s. An imitated scan at 8 MB/s cost PostgreSQL 2.8% (0.3 to 6.8), hence the default budget
+of 8 MiB/s per server. For Kafka that default was extrapolated, not measured.
+
+### Pacing
+
+| Choice | Why | Rejected, without a measurement |
+|---|---|---|
+| Kafka charges only the backlog: offsets older than two minutes when a head first shows them | A follower is never slowed, and a rebuild gains on the head at any write rate | A limit on all bytes never catches up above the budget. A fixed end offset makes the writes during a rebuild one unpaced burst |
+| Each agent has an equal, static part of a broker's budget | No coordination | Electing one agent per shard to rebuild. A single agent that rebuilds now leaves the others' parts unused |
+| An advisory lock admits one PostgreSQL snapshot; the next agent then takes the peer transfer | One scan with the whole budget. A waiting agent has no slot | Two scans at half the rate take each other's blocks, because sequential scans share a start point |
+| Scrubs take turns, and no longer start anyway after 30 s | Paced passes are long, and would always overlap | |
+| A snapshot runs unpaced while the fraction read is below the fraction of half the WAL limit that its slot retains | Otherwise a large table loses its slot in every attempt | Streaming the feed during the scan needs another merge |
+
+The first version took an unlimited `max_slot_wal_keep_size` (-1) for the limit, so the last rule never applied; its test found that.
+A paced sequential scan reads about 2.4 MiB per transaction instead of 32, and each transaction evicts a new ring buffer. By estimate,
+a snapshot thus evicts a tenth of the table's size from `shared_buffers`. The scrub keeps its long steps, and pauses between them.
+The price is time: about 2 minutes per GiB until the first verdict, and a source's scrub covers about 300,000 rows in 60 s, not 1M.
+
+### Every run of the new `testbed latency`
+
+The statistic and the rule for the controls were committed first: see `docs/development/testbed.md`. One run per source was planned, and
+there were no others, except rehearsals at a low rate on an overloaded machine. Figures are the change of p99 in percent.
+
+| Source | Blocks, steady and start | Steal time | Control | Positive control | Steady | Start | Outcome |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL, commit 3f4d31b8, 540 s | 26, 18 | 78 s | 13.1 (-24.0 to 60.0) | 24.9 (-57.0 to 253.5) | 27.9 (-23.3 to 125.6) | 128.7 (40.1 to 325.9) | `OVER_LIMIT` |
+| Kafka, commit 395bca05, shortened beforehand to 420 s | 20, 14 | 2.7 s | -1.1 (-2.5 to 0.9) | 4.5 (3.1 to 6.3) | 4.2 (1.0 to 7.9) | 9.2 (5.7 to 13.6) | `OVER_LIMIT` |
+
+**PostgreSQL's run failed both controls.** The p99 of its off windows ranged from 1.2 to 83 ms. Steal time is the likely cause, but
+the load generator was not ruled out. The run also had a defect, since fixed: the runner pinned itself before it sized the nodes, so
+the auditor's JVMs had the options of a small machine. Its start figure is a reason to measure again, not a size.
+
+**Wrong guess.** We expected the budget to bring a Kafka start under 5%. It cost 9%, against the prototype's 30% under a different
+load and with one starting agent. The steady state alone takes 4%. The next suspect is the fetch size: a paced reader still fetches
+16 MiB at once, and then pauses. The auditor was at work: 99.99% of verdicts were known, 162 view-shards were `MISSING`, and 13 of 14
+start windows ended in a paced read.
+
+**Not done.** Reading a standby, one WAL sender for both agents, Kafka's other read paths, and the cost to copies. The testbed's
+arrivals are evenly spaced, and its start windows cover only seconds 2 to 4.5 after the agents are ready.
