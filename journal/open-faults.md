@@ -1,0 +1,16 @@
+# Open faults
+
+Answers that are known to be wrong or late, and that no exception of `docs/guarantees.md` covers. Remove a row with its fix.
+
+| Case | What catchup does | Record |
+|---|---|---|
+| A row is lost seconds after all agents were killed | Says `record_overdue`, and opens no finding | [Independent check](independent-check.md) |
+| A copy without a watermark holds a version older than the history | Opens a `corrupt` finding, although the record is only old | The same |
+| A sink with an inferred watermark skips a row before a stall | One run reported nothing for 130 s; not analyzed | The same |
+| A finding inherited from `6105ff6` is repaired | Lists it up to 130 s too long, in 16 of 21 runs | [Upgrade](upgrade.md) |
+| Simulation seed 3500397 | Misses P2's deadline | `scripts/simulate.sh` |
+| Five cases in which the simulation's checker accepts two answers | At least one, the key of a trimmed log, could be decided | [Simulation](simulation.md) |
+| A Lucene `watermark_source` advances before the commit; a misspelt RocksDB `watermark_key` | Believes the watermark; reports lag | [Reports on indexes](public-reports-indexes.md) |
+| A column with a volatile default is added; a subscriber drops a column first | Opens findings | [Reports on replication](public-reports-replication.md) |
+
+The two reviews list further cases, and the refusals that remain.
