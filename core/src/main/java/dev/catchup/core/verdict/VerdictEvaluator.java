@@ -92,13 +92,14 @@ final class VerdictEvaluator {
     if (time.noQuorumSinceNanos().isEmpty()
         && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      // Empty disks also look like a new cluster, so the owner must confirm that nothing is lost.
+      // Empty disks also look like a new cluster, and the owner's disk may be lost too. Only a
+      // mismatch takes precedence, because no audit can complete until it is corrected.
       boolean hasNoFindings =
           isNewCluster
               && latestReport != null
               && latestReport.epoch() == assignment.epoch()
               && !latestReport.mayHaveFindings();
-      if (!hasNoFindings || failure == null) {
+      if (!hasNoFindings || !isMismatch(failure)) {
         failure = rebuildTable.createFailure(failure);
         evidenceFailure = failure;
       }

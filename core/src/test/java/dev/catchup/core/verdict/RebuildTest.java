@@ -43,19 +43,23 @@ class RebuildTest {
   }
 
   @Test
-  void showsTheFailedLinkOnlyIfTheOwnerHasNoFindingsEither() {
+  void showsOnlyAMismatchAndOnlyIfTheOwnerHasNoFindingsEither() {
     MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
     monitor.commitBatches();
 
     monitor.state.recordCallFailure(OWNER, "connection refused", 0);
     assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(true));
+    monitor.recordReport(OWNER, createFailureReport(Reason.CONFIGURATION_MISMATCH, true));
     assertWithheld(monitor);
     monitor.recordResult(buildResult(1, 1, createGap(1, 41)));
     assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(false));
+    monitor.recordReport(OWNER, createFailureReport(Reason.REBUILDING, false));
+    assertWithheld(monitor);
+    monitor.recordReport(OWNER, createFailureReport(Reason.SOURCE_UNREACHABLE, false));
+    assertWithheld(monitor);
+    monitor.recordReport(OWNER, createFailureReport(Reason.CONFIGURATION_MISMATCH, false));
 
-    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.SOURCE_UNREACHABLE);
+    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.CONFIGURATION_MISMATCH);
     assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD);
   }
 
@@ -116,8 +120,8 @@ class RebuildTest {
     assertThat(monitor.state.listIncompleteViewShards()).isEmpty();
   }
 
-  private static ViewShardReport createFailureReport(boolean hasSavedGaps) {
-    Problem failure = new Problem(Reason.SOURCE_UNREACHABLE, "connection refused");
+  private static ViewShardReport createFailureReport(Reason reason, boolean hasSavedGaps) {
+    Problem failure = new Problem(reason, "no result");
     return new ViewShardReport("search", 0, null, 0, "", failure, 0, -1, null, null, hasSavedGaps);
   }
 
