@@ -109,7 +109,9 @@ class PacedReadTest extends PipelineTestBase {
 
     cluster.waitForUnknown(VIEW, "% of table t; the source's option " + ReadBudget.OPTION_NAME);
 
-    assertThat(cluster.fetchVerdict(VIEW).path("reason").asString()).isEqualTo("rebuilding");
+    // Until the first audit of a new cluster, only reason_detail names the cause.
+    assertThat(cluster.fetchVerdict(VIEW).path("reason_detail").asString())
+        .startsWith("rebuilding: ");
   }
 
   @Test
