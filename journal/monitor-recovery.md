@@ -121,3 +121,10 @@ failed for 6 s to reach a copy agent which another monitor reaches, because only
 
 The leader changes one member at a time. It adds before it removes, adds only monitors that respond, and
 removes none that the remaining majority needs. `GET /api/v1/cluster` shows the present `members`.
+
+## A new cluster's reason
+
+Showing the failed link instead of `no_quorum` in a cluster that looks new broke P4 twice. Empty monitor disks look new, and
+so does an owner whose gap table is lost or old: in `auditor-disks.yaml`, it answered `rebuilding` and `gap_unconfirmed` with earlier findings
+unlisted. Now only `configuration_mismatch` takes precedence. The scenario failed two of two runs before that, and passed six of six after it.
+The simulation did not find this case.

@@ -8,6 +8,8 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A copy without a watermark holds a version older than the history | Opens a `corrupt` finding, although the record is only old | The same |
 | A sink with an inferred watermark skips a row before a stall | One run reported nothing for 130 s; not analyzed | The same |
 | A finding inherited from `6105ff6` is repaired | Lists it up to 130 s too long, in 16 of 21 runs | [Upgrade](upgrade.md) |
+| `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
+| Every monitor's disk and the owner's gap table are lost, and the view is misconfigured | Says `configuration_mismatch`, not `no_quorum`, although findings are unlisted | `VerdictEvaluator` |
 | Simulation seed 3500397 | Misses P2's deadline | `scripts/simulate.sh` |
 | Five cases in which the simulation's checker accepts two answers | At least one, the key of a trimmed log, could be decided | [Simulation](simulation.md) |
 | A Lucene `watermark_source` advances before the commit; a misspelt RocksDB `watermark_key` | Believes the watermark; reports lag | [Reports on indexes](public-reports-indexes.md) |

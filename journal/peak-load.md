@@ -83,7 +83,7 @@ files were not kept, so it is not known whether the product or the checker erred
 `catchup testbed run scenarios/ledgerfield.yaml --hosts ... --host-index N`, at full length and with TLS, in a model-run review.
 Set A has 8 cores for the coordinator and each broker, and 4 for the others. Set B has 8 for all, but lost up to 11% of its
 processor time to its hosts, and was no faster. Both are AMD EPYC virtual machines, whose traffic passes through a tunnel on their own cores.
-Every run named all 3,030 faults and gave no wrong verdict, and all but the last reached 100,000 writes/s. Times are p50 / p99 / max in seconds.
+Every run named all 3,030 faults and gave no wrong verdict, and all but one reached 100,000 writes/s. Times are p50 / p99 / max in seconds.
 
 | Set, commit | Fresh (99.9% passes) | Engine damage | Skip, `contiguous` | Skip, `max_applied` | CPU seconds: source agents, copy agents, monitors |
 |---|---|---|---|---|---|
@@ -93,13 +93,14 @@ Every run named all 3,030 faults and gave no wrong verdict, and all but the last
 | B, `9e09ddf` | 99.844% | 3.0 / 6.4 / 7.8 | 3.0 / 6.2 / 8.9 | 47.2 / 49.9 / 51.4 | 860, 764, 786 |
 | B, as the third, not waiting for second reads | 99.674% | 3.0 / 6.1 / 7.4 | 3.0 / 6.4 / 8.6 | 47.3 / 49.7 / 51.3 | 892, 762, 750 |
 | B, `1d5ac66`, at only 92,516 writes/s | 92.204% | 5.0 / 13.2 / 20.8 | 5.0 / 13.3 / 29.8 | 48.7 / 55.0 / 61.0 | 765, 657, 746 |
+| New machines sized like A, `2829574` | **99.996%** | 2.3 / 4.8 / 6.1 | 2.3 / 4.5 / 5.6 | 47.0 / 49.4 / 51.0 | 741, 664, 816 |
 
-No run of the gap table had a `no_quorum` sample, of 14.6 million each. **Only one of its five runs passed.** The verdicts that were not fresh were
+The first five runs of the gap table had no `no_quorum` sample, of 14.6 million each; the sixth's were not counted. **Only two of the six passed.** The verdicts that were not fresh were
 nearly all known, but older than 5 s, in bursts of a few seconds. The cause is not isolated. On set A the new version
 takes 14 to 17% more processor time than the release, and its ages have a longer tail: a p90 of 2.4 to 2.7 s against 2.1 to 2.4 s.
 
-In the last run the brokers themselves fell behind (a write p99 of 38 s, against 2 s before on the same machines), and one gap was named after
-61 s. Whether the machines or a commit since `719e616` caused that is not known; there was no time for a second run.
+In the run of `1d5ac66` the brokers themselves fell behind (a write p99 of 38 s, against 2 s before on the same machines), and one gap was named after
+61 s. The next run, with those commits and on new machines, passed, which points to the machines. An attempt before it filled a broker's 8 GB disk.
 
 **Wrong guess.** A store's thread waits for the rounds of a second read, which can delay the next regular round of its other
 shards. Without that wait the p90 stayed at 2.7 s, so the change was dropped.
