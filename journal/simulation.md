@@ -102,7 +102,8 @@ them, so other seeds may still fail.
 
 ## Two truths with the same observations
 
-The checker stops or restarts a clock in these cases too. None is among the seven exceptions.
+The checker used to excuse these cases. None is among the seven exceptions, so it no longer does, and seeds 177, 1071 and 1314
+of the first 1,500 fail `P2_GAP_IS_REPORTED_IN_TIME`. Which case each seed hits is not analyzed.
 
 - **No record has ever matched.** The view is misconfigured, or all of the copy is damaged. The status is
   `configuration_mismatch`.

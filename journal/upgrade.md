@@ -50,7 +50,9 @@ and **the rest is open**. A repaired finding stays listed, in these runs up to 1
 
 Nearly all cases were in copies without a watermark. The second needs the leader to ask the table for a key.
 
-## What the checker assumes in these runs
+## What the checker assumed in these runs
+
+The clock stop and the first installation below went beyond the seven exceptions, and are removed. The upgrades have not run since.
 
 - P2's clock stops from the first node's upgrade to the last one's recovery. Replies before that are the release's own.
 - The upgrade is a first installation for the history and for the inferred watermark. Damage to a copy without a claim

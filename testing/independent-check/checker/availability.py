@@ -131,8 +131,7 @@ class Availability:
         ticks |= self._get_source_path(self._possible) | self._copy_agent_ticks
         if self._plan["views"][view]["watermark"] == "group":
             ticks |= self._get_link(self._possible, COPY_AGENT, SOURCE)
-        # Nodes of different versions do not exchange audits, so the link between them is down.
-        return ticks | get_ticks(self.upgrade_start, self.upgrade_end) if self.upgrades else ticks
+        return ticks
 
 
 def _list_majorities_with(monitor):

@@ -27,10 +27,6 @@ def list_holes(plan, availability, load_start):
     if plan["source"] == "kafka":
         return []
     holes = [Hole(-math.inf, -math.inf, load_start)]
-    # An upgraded agent discards its checkpoints. The first one then keeps the history for the second.
-    if upgrades := [outage for outage in availability.upgrades if outage["process"] in SOURCE_AGENTS]:
-        first = min(upgrades, key=lambda outage: outage["end"])
-        holes.append(Hole(-math.inf, first["start"], availability.get_recovery_time(first)))
     for start, end in availability.list_common_outages(SOURCE_AGENTS):
         if availability.list_disk_losses(SOURCE_AGENTS, start - RECOVERY_SECONDS, end):
             holes.append(Hole(-math.inf, start, end))

@@ -122,9 +122,6 @@ def _may_be_finding(truth, view, history, key, reply):
     time, versions = reply["received"], history.source_log.get_versions(key)
     if truth.plan["views"][view]["watermark"] != "none" or history.first_damage_times.get(key, math.inf) <= time:
         return True
-    # The previous release infers a watermark for every copy, and its findings outlast the upgrade.
-    if truth.first_fault_times[view, key] < truth.availability.upgrade_end:
-        return True
     # The finding of an earlier gap may still be closing.
     starts = [gap.start for gap in history.possible_gaps[key] if gap.end >= reply["sent"] - CLOSE_TIMEOUT_SECONDS]
     held_rows = history.list_rows(key, min([history.get_last_possible_gap(key, time).start, *starts]), time)

@@ -43,9 +43,7 @@ class Truth:
 
     def is_claimed(self, view, gap):
         """Tells whether the gap must become a finding. In a copy that claims nothing, a late record is only overdue."""
-        # The present version has not seen what the copy held before the upgrade.
-        is_known_damage = gap.is_damage and self.first_fault_times[view, gap.key] > self.availability.upgrade_end
-        return is_known_damage or self.plan["views"][view]["watermark"] != "none"
+        return gap.is_damage or self.plan["views"][view]["watermark"] != "none"
 
     def is_before_hole(self, entry, time):
         """Tells whether the source agents may know the entry only from a snapshot, or not at all."""
@@ -55,8 +53,6 @@ class Truth:
 
     def _describe_inference(self, view):
         loss_times = self.availability.list_disk_losses([COPY_AGENT, *MONITORS], 0, math.inf)
-        # The previous release hands over no inferred watermark, so an upgrade is a first installation.
-        loss_times += [outage["start"] for outage in self.availability.upgrades if outage["process"] == COPY_AGENT]
         return Inference(functools.partial(self.availability.is_clock_running, view), loss_times)
 
     def _assert_consistency(self, writes):

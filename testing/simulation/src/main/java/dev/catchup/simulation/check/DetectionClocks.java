@@ -4,7 +4,6 @@ import dev.catchup.core.report.GapSummary;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
 import dev.catchup.simulation.node.Cluster;
-import dev.catchup.simulation.node.HistoryBounds;
 import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.GapOracle;
 import dev.catchup.simulation.store.LogEntry;
@@ -13,7 +12,6 @@ import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class DetectionClocks {
   /** The grace period of 2 s, plus the rounds that it takes to see a gap and its age. */
   private static final long LASTING_GAP_MILLIS = 6_000;
-
-  /** What a copy agent has observed in this time before a crash may be on no disk. */
-  private static final long UNSAVED_MILLIS = 6_000;
 
   private static final class Clock {
     long gapStartMillis = -1;
@@ -53,7 +48,6 @@ final class DetectionClocks {
   private final Clock[] clocks;
   private CopyStore store;
   private @Nullable JudgedRead lastRead;
-  private boolean hasMatched;
   private long inferredWatermark = Positions.BEFORE_FIRST;
 
   DetectionClocks(Cluster cluster, Decidability decidability) {
@@ -96,22 +90,15 @@ final class DetectionClocks {
     }
     GapOracle oracle = store.getOracle();
     long watermark = getWatermark();
-    boolean mayBeMisconfigured =
-        !hasMatched
-            && IntStream.range(0, clocks.length).anyMatch(key -> !store.getRow(key).isAbsent());
     for (int key = 0; key < clocks.length; key++) {
       Clock clock = clocks[key];
       if (clock.gapStartMillis != oracle.getGapStartMillis(key)
-          || isRewrittenBeyondBound(key, watermark)
           || (oracle.isGap(key) && isExcusedByCompaction(key, watermark))) {
         clock.gapStartMillis = oracle.getGapStartMillis(key);
         clock.unseenMillis = Long.MAX_VALUE;
         clock.lateMillis = 0;
         clock.damagedMillis = 0;
-      } else if (millis > 0
-          && !mayBeMisconfigured
-          && oracle.isGap(key)
-          && decidability.isDecidable(key, watermark)) {
+      } else if (millis > 0 && oracle.isGap(key) && decidability.isDecidable(key, watermark)) {
         clock.lateMillis += oracle.getValidUntil(key) < watermark ? millis : 0;
         clock.damagedMillis = isDamaged(key, watermark) ? clock.damagedMillis + millis : 0;
       }
@@ -146,7 +133,6 @@ final class DetectionClocks {
   }
 
   private void forgetObservations() {
-    hasMatched = false;
     Arrays.setAll(clocks, _ -> new Clock());
   }
 
@@ -157,23 +143,9 @@ final class DetectionClocks {
     if (isRestarted || watermark < previous.getJudgedThrough()) {
       clock.verifiedThrough = Positions.NONE;
     }
-    if ((isRestarted && clock.heldSinceMillis > previous.millis() - UNSAVED_MILLIS)
-        || !previous.log().equals(read.log())
+    if (!previous.log().equals(read.log())
         || read.outcome().bounds().getFloor()
             > Math.max(watermark, previous.outcome().bounds().getFloor())) {
-      clock.heldSinceMillis = -1;
-    }
-    // Half of the table is kept for gaps, so a removal may find no room there.
-    if (cluster.parameters.hasLowGapLimit
-        && read.getRead().lostKeys().get(key)
-        && !previous.getRead().lostKeys().get(key)
-        && read.outcome().table().rowCount() > Parameters.LOW_GAP_LIMIT / 2) {
-      clock.heldSinceMillis = -1;
-    }
-    // Wrong content above the watermark may precede the key's insert, so its removal is no loss.
-    if (read.getRead().lostKeys().get(key)
-        && previous.findValidUntil(key) == Positions.NONE
-        && read.findValidUntil(key) >= previous.getJudgedThrough()) {
       clock.heldSinceMillis = -1;
     }
     Row row = read.getRead().rows().get(key);
@@ -184,14 +156,7 @@ final class DetectionClocks {
         decidability.findFloor(read.outcome().bounds())
                 > Math.min(watermark, previous.getJudgedThrough())
             && !row.hasContentOf(previous.getRead().rows().get(key));
-    // Once its delete is dropped, a key looks like one of which a trimmed log says nothing.
-    HistoryBounds bounds = read.outcome().bounds();
-    boolean isOutOfScope =
-        bounds.trimmedThrough() >= 0 && !decidability.isDecidableBy(bounds, key, watermark);
-    if (isCorrect
-        || isOutOfScope
-        || mayHaveAdvanced
-        || (isBeyondBound(key, previous) && !isBeyondBound(key, read))) {
+    if (isCorrect || mayHaveAdvanced) {
       long roundMillis = read.millis() - read.getRead().millis();
       clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
       clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
@@ -201,25 +166,10 @@ final class DetectionClocks {
         missingMillis == 0 ? Long.MAX_VALUE : Math.min(clock.unseenMillis, missingMillis);
     if (isCorrect && decidability.isDecidable(key, watermark)) {
       clock.verifiedThrough = watermark;
-      hasMatched |= !row.isAbsent();
       if (row.isAbsent() || clock.heldSinceMillis < 0) {
         clock.heldSinceMillis = row.isAbsent() ? -1 : read.millis();
       }
     }
-  }
-
-  private static boolean isBeyondBound(int key, JudgedRead read) {
-    return read.outcome().hasOverflow() && !read.outcome().table().listedKeys().contains(key);
-  }
-
-  /** A key for which the table has no room has no age, and is known only by its last entry. */
-  private boolean isRewrittenBeyondBound(int key, long watermark) {
-    return lastRead != null
-        && isBeyondBound(key, lastRead)
-        && cluster
-            .source
-            .getLog()
-            .isWrittenBetween(key, Math.min(watermark, lastRead.getJudgedThrough()), Positions.MAX);
   }
 
   /** Returns whether the gap of {@code key} is one even if the copy claims nothing. */

@@ -56,9 +56,8 @@ final class OpeningChecker {
     Evidence evidence = new Evidence(new BitSet(), new BitSet());
     for (int key = 0; key < parameters.keyCount; key++) {
       long validUntil = judged.findValidUntil(key);
-      // A version from before the start of the history explains nothing to the auditor.
       boolean isDamage =
-          read.rows().get(key).isAbsent() ? read.lostKeys().get(key) : validUntil < floor;
+          read.rows().get(key).isAbsent() ? read.lostKeys().get(key) : validUntil == Positions.NONE;
       boolean isClaimedInAdvance =
           read.head() <= validUntil
               && validUntil < Math.min(read.watermark(), judged.outcome().head());
