@@ -126,5 +126,9 @@ removes none that the remaining majority needs. `GET /api/v1/cluster` shows the 
 
 Showing the failed link instead of `no_quorum` in a cluster that looks new broke P4 twice. Empty monitor disks look new, and
 so does an owner whose gap table is lost or old: in `auditor-disks.yaml`, it answered `rebuilding` and `gap_unconfirmed` with earlier findings
-unlisted. Now only `configuration_mismatch` takes precedence. The scenario failed two of two runs before that, and passed six of six after it.
-The simulation did not find this case.
+unlisted. The scenario failed two of two runs with that rule, and passed six of six
+once only `configuration_mismatch` took precedence. The simulation did not find this case.
+
+That last exception had the same fault, and needed three flags. It is removed: the reason is `no_quorum` until the first audit, and
+`reason_detail` begins with the cause. The list of findings then returns 409 with the mismatch, because a retry cannot help.
+A 200 with a `problem` was rejected: a client of the first release takes every 200 for a complete list.

@@ -9,7 +9,6 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A sink with an inferred watermark skips a row before a stall | One run reported nothing for 130 s; not analyzed | The same |
 | A finding inherited from `6105ff6` is repaired | Lists it up to 130 s too long, in 16 of 21 runs | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
-| Every monitor's disk and the owner's gap table are lost, and the view is misconfigured | Says `configuration_mismatch`, not `no_quorum`, although findings are unlisted | `VerdictEvaluator` |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
 | Simulation seed 3500397 | Misses P2's deadline | `scripts/simulate.sh` |
 | Five cases outside the seven exceptions | Misses P2's deadline; **`SimulationTest` fails** on seeds 177, 1071 and 1314 | [Simulation](simulation.md) |

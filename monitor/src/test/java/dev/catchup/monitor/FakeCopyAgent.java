@@ -11,6 +11,7 @@ import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
 import dev.catchup.core.report.TableBackup;
@@ -46,6 +47,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private Server server;
   private long roundNumber;
   private boolean isReporting = true;
+  private Problem failure;
   private final SetMultimap<Integer, Long> endedGroupIds = HashMultimap.create();
   private List<ViewShardBackup> lastBackups = List.of();
 
@@ -85,6 +87,11 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     isReporting = newIsReporting;
   }
 
+  /** Reports {@code newFailure} instead of results, unless it is null. */
+  synchronized void setFailure(Problem newFailure) {
+    failure = newFailure;
+  }
+
   /** Returns the last non-empty list that a monitor sent. */
   synchronized List<ViewShardBackup> getBackups() {
     return lastBackups;
@@ -120,15 +127,14 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
               new ViewShardReport(
                   VIEW,
                   shard,
-                  result,
+                  failure == null ? result : null,
                   10,
                   "source-0",
-                  null,
+                  failure,
                   0,
                   5_000,
                   null,
-                  new TableBackup(new byte[] {(byte) shard}),
-                  false)));
+                  new TableBackup(new byte[] {(byte) shard}))));
     }
     observer.onNext(response.build());
     observer.onCompleted();

@@ -3,6 +3,8 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -44,6 +46,25 @@ class RecoveryTest extends ClusterFixture {
   }
 
   /** Monitor 2 lags with an intact disk, and the witness has lost its record. */
+  @Test
+  void namesTheMismatchThatPreventsTheFirstAudit() throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    cluster.getAgent().setFailure(new Problem(Reason.CONFIGURATION_MISMATCH, "no such column"));
+    cluster.startMonitors(0);
+
+    waitUntilAsserted(
+        () -> assertThat(cluster.get(0, "/api/v1/findings").statusCode()).isEqualTo(409));
+    assertThat(cluster.get(0, "/api/v1/findings").body().toString())
+        .contains("configuration_mismatch", "no such column");
+    assertThat(cluster.getVerdict(0, 0).get("reason").asString()).isEqualTo("no_quorum");
+    assertThat(cluster.getVerdict(0, 0).get("reason_detail").asString())
+        .startsWith("configuration_mismatch: no such column");
+
+    cluster.getAgent().setFailure(null);
+    waitUntilAsserted(
+        () -> assertThat(cluster.get(0, "/api/v1/findings").statusCode()).isEqualTo(200));
+  }
+
   @Test
   void waitsForEveryMonitorWithoutAWitness() throws Exception {
     startClusterAndSaveDisks(3);

@@ -42,8 +42,7 @@ public final class ReportCodec {
             .setResultAgeMillis(report.resultAgeMillis())
             .setSourceAgent(report.sourceAgent())
             .setFailureAgeMillis(report.failureAgeMillis())
-            .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis())
-            .setHasSavedGaps(report.hasSavedGaps());
+            .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis());
     if (report.result() != null) {
       proto.setResult(encodeAuditResult(report.result()));
     }
@@ -82,8 +81,7 @@ public final class ReportCodec {
         proto.getFailureAgeMillis(),
         proto.getStorageCheckedAgeMillis(),
         proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null,
-        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null,
-        proto.getHasSavedGaps());
+        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null);
   }
 
   public static AuditResultProto encodeAuditResult(AuditResult result) {

@@ -58,7 +58,7 @@ public final class CheckpointFile {
     this.bindingHash = bindingHash;
   }
 
-  public boolean exists() {
+  private boolean exists() {
     return Files.exists(path);
   }
 

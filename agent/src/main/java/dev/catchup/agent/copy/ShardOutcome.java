@@ -122,16 +122,13 @@ public final class ShardOutcome {
    * @param sinceNanos the monitor has any backup that was created before
    */
   public synchronized ViewShardReport createReport(
-      @Nullable Failure storeFailure,
-      ScrubSchedule schedule,
-      OptionalLong sinceNanos,
-      boolean hasSavedGaps) {
+      @Nullable Failure storeFailure, ScrubSchedule schedule, OptionalLong sinceNanos) {
     Failure shown = storeFailure != null ? storeFailure : failure;
     Problem problem = shown == null ? null : shown.problem();
     long failureAgeMillis = shown == null ? 0 : computeAgeMillis(shown.sinceNanos());
     if (latest == null) {
       return new ViewShardReport(
-          view, shard, null, 0, "", problem, failureAgeMillis, -1, null, null, hasSavedGaps);
+          view, shard, null, 0, "", problem, failureAgeMillis, -1, null, null);
     }
     ReadTime readTime = latest.readTime();
     boolean hasNewBackup =
@@ -148,8 +145,7 @@ public final class ShardOutcome {
             ? computeAgeMillis(readTime.storageCheckedNanos().getAsLong())
             : -1,
         schedule.findProblem(readTime),
-        hasNewBackup ? latest.backup() : null,
-        hasSavedGaps);
+        hasNewBackup ? latest.backup() : null);
   }
 
   /** The replaced table knew less, and may have taken a lost record for a late one. */

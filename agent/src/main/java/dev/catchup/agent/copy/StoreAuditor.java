@@ -192,10 +192,7 @@ final class StoreAuditor implements AutoCloseable {
       if (failure != null
           || sinceNanos.isEmpty()
           || shard.getOutcome().hasUpdateSince(sinceNanos.getAsLong())) {
-        reports.add(
-            shard
-                .getOutcome()
-                .createReport(failure, scrubSchedule, sinceNanos, checkpoints.hasSavedGaps()));
+        reports.add(shard.getOutcome().createReport(failure, scrubSchedule, sinceNanos));
       }
     }
     return reports;

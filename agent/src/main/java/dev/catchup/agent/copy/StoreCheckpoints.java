@@ -1,7 +1,6 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
-import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.report.Problem;
 import dev.catchup.spi.CopyReader;
@@ -23,7 +22,6 @@ final class StoreCheckpoints {
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
   private final GapCheckpoint gaps;
-  private final boolean hasSavedGaps;
   private boolean hasLoaded;
 
   StoreCheckpoints(
@@ -34,14 +32,7 @@ final class StoreCheckpoints {
     this.directory = directory;
     String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
     indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
-    CheckpointFile gapFile = directory.openFileByBinding("gaps", binding);
-    gaps = new GapCheckpoint(gapFile, shards);
-    hasSavedGaps = gapFile.exists();
-  }
-
-  /** Returns whether an earlier process left gap tables. Thread-safe. */
-  boolean hasSavedGaps() {
-    return hasSavedGaps;
+    gaps = new GapCheckpoint(directory.openFileByBinding("gaps", binding), shards);
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */

@@ -9,7 +9,8 @@ import dev.catchup.core.report.Round;
  *
  * @param round the result that last changed the finding
  * @param group as of {@code round}
- * @param firstSeenMillis the leader's wall clock when it opened the finding; for display only
+ * @param firstSeenMillis the leader's wall clock when it opened the finding, or the earliest one
+ *     whose records it took over; for display only
  */
 public record Finding(
     long id,

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  *     result} reflects that; -1 if never
  * @param scrubProblem set while the scrub is overdue; a finding takes precedence
  * @param backup null if the monitor already has the latest one
- * @param hasSavedGaps the agent started with a gap table on its disk, which may hold findings
  */
 public record ViewShardReport(
     String view,
@@ -27,8 +26,7 @@ public record ViewShardReport(
     long failureAgeMillis,
     long storageCheckedAgeMillis,
     @Nullable Problem scrubProblem,
-    @Nullable TableBackup backup,
-    boolean hasSavedGaps) {
+    @Nullable TableBackup backup) {
   public ViewShardReport withoutBackup() {
     return new ViewShardReport(
         view,
@@ -40,7 +38,6 @@ public record ViewShardReport(
         failureAgeMillis,
         storageCheckedAgeMillis,
         scrubProblem,
-        null,
-        hasSavedGaps);
+        null);
   }
 }

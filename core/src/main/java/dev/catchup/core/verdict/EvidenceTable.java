@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
 final class EvidenceTable {
   private static final LatestReport NO_REPORT =
-      new LatestReport(-1, 0, false, true, null, null, null, null);
+      new LatestReport(-1, 0, false, null, null, null, null);
 
   private final Map<ViewShard, LatestReport> latestReports = new HashMap<>();
   private final Map<ViewShard, TableBackup> backups = new HashMap<>();
@@ -61,9 +60,6 @@ final class EvidenceTable {
             epoch,
             requestNanos,
             result != null,
-            result == null
-                ? report.hasSavedGaps()
-                : result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed),
             evidence,
             failure == null
                 ? null

@@ -76,11 +76,6 @@ final class FindingPlanner {
         Math.max(plannedFindingId, reservedFindingId));
   }
 
-  /** Returns whether a witness knew of findings when this monitor started. */
-  boolean hasReservedIds() {
-    return reservedFindingId > 0;
-  }
-
   void reserveFindingIds(long lastFindingId) {
     reservedFindingId = Math.max(reservedFindingId, lastFindingId);
     backlog.clear();

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,9 @@ final class FindingRule {
       LongSupplier findingIds,
       long timeMillis) {
     FindingRule rule = new FindingRule(viewShard, result, findings);
-    Map<KeyId, Finding> orphansByKey = rule.indexOrphans(findings);
+    List<Finding> orphans = findings.stream().filter(rule::isOrphan).toList();
+    Map<KeyId, Finding> orphansByKey = new HashMap<>();
+    orphans.forEach(orphan -> orphansByKey.put(orphan.group().firstKey().id(), orphan));
     Map<Long, Command> successions = new HashMap<>();
     List<Command> commands = new ArrayList<>();
     for (GapGroup group : rule.listedGroups.values()) {
@@ -77,7 +80,8 @@ final class FindingRule {
         if (orphan != null && rule.isContinuedBy(orphan, group)) {
           successions.put(orphan.id(), rule.updateFinding(orphan, group));
         } else {
-          commands.add(rule.putFinding(findingIds.getAsLong(), group, null, timeMillis));
+          long firstSeenMillis = rule.findFirstSeenMillis(group, orphans).orElse(timeMillis);
+          commands.add(rule.putFinding(findingIds.getAsLong(), group, null, firstSeenMillis));
         }
       }
     }
@@ -198,14 +202,25 @@ final class FindingRule {
     return new Heirs(heirs, accountedPosition);
   }
 
-  private Map<KeyId, Finding> indexOrphans(Collection<Finding> findings) {
-    Map<KeyId, Finding> orphans = new HashMap<>();
-    for (Finding finding : findings) {
-      if (findListedGroup(finding) == null && !isGroupEmpty(finding)) {
-        orphans.put(finding.group().firstKey().id(), finding);
-      }
-    }
-    return orphans;
+  private boolean isOrphan(Finding finding) {
+    return findListedGroup(finding) == null && !isGroupEmpty(finding);
+  }
+
+  /**
+   * Returns the earliest time of the orphans whose records a new group takes over. It is set when
+   * the finding opens, not at the merge, because clients identify a finding by its ID and that
+   * time.
+   */
+  private OptionalLong findFirstSeenMillis(GapGroup group, List<Finding> orphans) {
+    return orphans.stream()
+        .filter(
+            orphan ->
+                orphan.group().firstKey().id().equals(group.firstKey().id())
+                    || (orphan.historyId().equals(progress.historyId())
+                        && orphan.group().fromPosition() <= group.toPosition()
+                        && orphan.group().toPosition() >= group.fromPosition()))
+        .mapToLong(Finding::firstSeenMillis)
+        .min();
   }
 
   /**

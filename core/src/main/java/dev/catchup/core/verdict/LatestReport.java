@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch of the assignment under which the report was received
  * @param requestNanos when the monitor sent the request
- * @param mayHaveFindings the owner has a confirmed gap, or a saved table and no result from it yet
  * @param evidence from this report if {@code hasResult}; otherwise the last that any report had
  * @param scrubFailure dated from the first consecutive report that had it
  * @param resultFailure the problem that the result states or implies, dated in the same way
@@ -16,7 +15,6 @@ record LatestReport(
     long epoch,
     long requestNanos,
     boolean hasResult,
-    boolean mayHaveFindings,
     @Nullable Evidence evidence,
     @Nullable Failure failure,
     @Nullable Failure scrubFailure,

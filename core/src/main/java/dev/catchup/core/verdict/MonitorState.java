@@ -13,6 +13,7 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
@@ -263,6 +264,14 @@ public final class MonitorState {
         .toList();
   }
 
+  /** Returns the configuration error that keeps the owner from auditing {@code viewShard}. */
+  public Optional<Problem> findMismatch(ViewShard viewShard) {
+    return Optional.ofNullable(evidenceTable.getLatestReport(viewShard))
+        .map(LatestReport::failure)
+        .map(Failure::problem)
+        .filter(problem -> problem.reason() == Reason.CONFIGURATION_MISMATCH);
+  }
+
   public List<Finding> listOpenFindings() {
     return replicated.getFindings().listOpenFindings();
   }
@@ -316,8 +325,6 @@ public final class MonitorState {
   }
 
   private VerdictEvaluator createEvaluator(ReadTime time) {
-    boolean isNewCluster =
-        !findingPlanner.hasReservedIds() && !replicated.getRebuilds().hasEarlierAudit();
-    return new VerdictEvaluator(settings, evidenceTable, replicated, recovery, isNewCluster, time);
+    return new VerdictEvaluator(settings, evidenceTable, replicated, recovery, time);
   }
 }

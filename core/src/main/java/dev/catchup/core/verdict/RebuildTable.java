@@ -24,9 +24,6 @@ final class RebuildTable {
   /** When this monitor learned of the latest loss; not replicated. */
   private long startNanos;
 
-  /** Whether the log shows that an audit completed before the latest loss; not replicated. */
-  private boolean hasEarlierAudit;
-
   RebuildTable(Inventory inventory) {
     this.inventory = inventory;
   }
@@ -34,13 +31,11 @@ final class RebuildTable {
   void restoreSnapshot(Snapshot snapshot, long nowNanos) {
     pendingViewShards.addAll(snapshot.pendingRebuilds());
     lossPosition = snapshot.lossPosition();
-    hasEarlierAudit = true; // A snapshot cannot show the opposite.
     startNanos = nowNanos;
   }
 
   void recordLoss(LogPosition position, long nowNanos) {
     if (lossPosition.isBefore(position)) {
-      hasEarlierAudit |= pendingViewShards.size() < inventory.getAssignments().size();
       lossPosition = position;
       startNanos = nowNanos;
       pendingViewShards.addAll(inventory.getAssignments().keySet());
@@ -100,10 +95,6 @@ final class RebuildTable {
 
   List<ViewShard> listPendingViewShards() {
     return pendingViewShards.stream().sorted().toList();
-  }
-
-  boolean hasEarlierAudit() {
-    return hasEarlierAudit;
   }
 
   LogPosition getLossPosition() {

@@ -33,7 +33,6 @@ final class VerdictEvaluator {
   private final ThrottleTable throttleTable;
   private final RebuildTable rebuildTable;
   private final RecoveryState recovery;
-  private final boolean isNewCluster;
   private final ReadTime time;
 
   VerdictEvaluator(
@@ -41,9 +40,7 @@ final class VerdictEvaluator {
       EvidenceTable evidenceTable,
       ReplicatedState replicated,
       RecoveryState recovery,
-      boolean isNewCluster,
       ReadTime time) {
-    this.isNewCluster = isNewCluster;
     this.recovery = recovery;
     this.settings = settings;
     this.evidenceTable = evidenceTable;
@@ -92,17 +89,8 @@ final class VerdictEvaluator {
     if (time.noQuorumSinceNanos().isEmpty()
         && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      // Empty disks also look like a new cluster, and the owner's disk may be lost too. Only a
-      // mismatch takes precedence, because no audit can complete until it is corrected.
-      boolean hasNoFindings =
-          isNewCluster
-              && latestReport != null
-              && latestReport.epoch() == assignment.epoch()
-              && !latestReport.mayHaveFindings();
-      if (!hasNoFindings || !isMismatch(failure)) {
-        failure = rebuildTable.createFailure(failure);
-        evidenceFailure = failure;
-      }
+      failure = rebuildTable.createFailure(failure);
+      evidenceFailure = failure;
     }
     return new Verdict(
         viewShard,

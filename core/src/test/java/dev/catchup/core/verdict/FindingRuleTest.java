@@ -122,6 +122,20 @@ class FindingRuleTest {
   }
 
   @Test
+  void passesTheFirstSeenTimeOfAMergedRangeToItsSuccessorsOnly() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+    long firstSeenMillis = monitor.state.listOpenFindings().getFirst().firstSeenMillis();
+    monitor.advanceMillis(60_000);
+
+    monitor.commitResult(buildResult(2, 1, createGap(7, 12), createGap(8, 17), createGap(9, 20)));
+
+    assertResolutions(Resolution.MERGED);
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(finding -> finding.firstSeenMillis() - firstSeenMillis)
+        .containsExactly(0L, 0L, 60_001L);
+  }
+
+  @Test
   void closesAFindingOfALostTableOnceItsOnlyKeyIsCorrect() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 59, true, 0)));
     GapGroup otherKey = createGroup(0, 7, 7, false, 0);
@@ -260,17 +274,7 @@ class FindingRuleTest {
     monitor.recordReport(
         OWNER,
         new ViewShardReport(
-            "search",
-            0,
-            buildResult(1, 1).build(),
-            0,
-            "source-0",
-            null,
-            0,
-            0,
-            null,
-            backup,
-            false));
+            "search", 0, buildResult(1, 1).build(), 0, "source-0", null, 0, 0, null, backup));
     monitor.recordResult(buildResult(1, 2));
     assertThat(monitor.state.listBackups(OWNER)).isEmpty();
     monitor.state.recordCallFailure(OWNER, "refused", monitor.nowNanos);

@@ -79,17 +79,7 @@ final class MonitorFixture {
 
   static ViewShardReport createReport(ViewShard viewShard, AuditResult result, long ageMillis) {
     return new ViewShardReport(
-        viewShard.view(),
-        viewShard.shard(),
-        result,
-        ageMillis,
-        "source-0",
-        null,
-        0,
-        0,
-        null,
-        null,
-        false);
+        viewShard.view(), viewShard.shard(), result, ageMillis, "source-0", null, 0, 0, null, null);
   }
 
   void advanceMillis(long millis) {

@@ -43,24 +43,19 @@ class RebuildTest {
   }
 
   @Test
-  void showsOnlyAMismatchAndOnlyIfTheOwnerHasNoFindingsEither() {
+  void namesAMismatchOnlyAsTheCauseBecauseLostDisksLookLikeANewCluster() {
     MonitorFixture monitor = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
     monitor.commitBatches();
 
-    monitor.state.recordCallFailure(OWNER, "connection refused", 0);
+    monitor.recordReport(OWNER, createFailureReport(Reason.SOURCE_UNREACHABLE));
     assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(Reason.CONFIGURATION_MISMATCH, true));
-    assertWithheld(monitor);
-    monitor.recordResult(buildResult(1, 1, createGap(1, 41)));
-    assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(Reason.REBUILDING, false));
-    assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(Reason.SOURCE_UNREACHABLE, false));
-    assertWithheld(monitor);
-    monitor.recordReport(OWNER, createFailureReport(Reason.CONFIGURATION_MISMATCH, false));
+    assertThat(monitor.state.findMismatch(VIEW_SHARD)).isEmpty();
+    monitor.recordReport(OWNER, createFailureReport(Reason.CONFIGURATION_MISMATCH));
 
-    assertThat(monitor.getVerdict().problem().reason()).isEqualTo(Reason.CONFIGURATION_MISMATCH);
-    assertThat(monitor.state.listIncompleteViewShards()).containsExactly(VIEW_SHARD);
+    assertWithheld(monitor);
+    assertThat(monitor.getVerdict().problem().detail())
+        .startsWith("configuration_mismatch: no result");
+    assertThat(monitor.state.findMismatch(VIEW_SHARD)).isPresent();
   }
 
   @Test
@@ -120,9 +115,9 @@ class RebuildTest {
     assertThat(monitor.state.listIncompleteViewShards()).isEmpty();
   }
 
-  private static ViewShardReport createFailureReport(Reason reason, boolean hasSavedGaps) {
+  private static ViewShardReport createFailureReport(Reason reason) {
     Problem failure = new Problem(reason, "no result");
-    return new ViewShardReport("search", 0, null, 0, "", failure, 0, -1, null, null, hasSavedGaps);
+    return new ViewShardReport("search", 0, null, 0, "", failure, 0, -1, null, null);
   }
 
   private static void assertWithheld(MonitorFixture monitor) {

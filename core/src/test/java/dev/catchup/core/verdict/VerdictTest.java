@@ -89,14 +89,13 @@ class VerdictTest {
     AuditResult result = buildResult(1, 1, createGap(1, 41)).build();
     Problem scrubProblem = new Problem(Reason.SCRUB_OVERDUE, "");
     monitor.recordReport(
-        OWNER,
-        new ViewShardReport("search", 0, result, 0, "", null, 0, 0, scrubProblem, null, false));
+        OWNER, new ViewShardReport("search", 0, result, 0, "", null, 0, 0, scrubProblem, null));
     monitor.commitBatches();
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
 
     Problem failure = new Problem(Reason.REBUILDING, "");
     monitor.recordReport(
-        OWNER, new ViewShardReport("search", 0, null, 0, "", failure, 300, -1, null, null, false));
+        OWNER, new ViewShardReport("search", 0, null, 0, "", failure, 300, -1, null, null));
     assertUnknown(Reason.REBUILDING);
     assertThat(monitor.getVerdict().problemAgeMillis()).isEqualTo(300);
     assertThat(monitor.getVerdict().findings()).hasSize(1);

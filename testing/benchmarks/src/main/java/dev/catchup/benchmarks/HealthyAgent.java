@@ -40,7 +40,7 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
         builder.addReports(
             ReportCodec.encodeViewShardReport(
                 new ViewShardReport(
-                    view, shard, result, 500, "source", null, 0, 1000, null, null, false)));
+                    view, shard, result, 500, "source", null, 0, 1000, null, null)));
       }
     }
     response = builder.build();

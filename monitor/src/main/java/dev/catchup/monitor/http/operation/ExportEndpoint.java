@@ -120,7 +120,10 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     if (!operator.state().read(state -> state.hasViewShard(filter))) {
       throw query.createNoMatchError();
     }
-    FindingsEndpoint.describeIncompleteness(operator.state(), filter).ifPresent(problems::add);
+    operator
+        .state()
+        .read(state -> FindingsEndpoint.findIncompleteness(state, filter))
+        .ifPresent(problem -> problems.add(problem.detail()));
     return operator.state().read(MonitorState::listOpenFindings).stream()
         .filter(finding -> filter.test(finding.viewShard()))
         .toList();

@@ -8,6 +8,8 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.http.format.FindingJson;
 import dev.catchup.monitor.http.support.ApiException;
@@ -15,7 +17,6 @@ import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.Page;
 import dev.catchup.monitor.http.support.Query;
 import dev.catchup.monitor.operator.FindingEntry;
-import dev.catchup.monitor.state.SharedState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -53,13 +54,12 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
         api.listExecutor(),
         noQuorumSinceNanos -> {
           ApiException.requireQuorum(noQuorumSinceNanos);
-          String problem =
+          Optional<Problem> problem =
               stateFilter == StateFilter.CLOSED
-                  ? null
-                  : describeIncompleteness(api.state(), filter).orElse(null);
-          if (problem != null && !acceptsPartial) {
-            throw ApiException.createNoQuorumError(
-                problem + "; partial=true lists the known findings");
+                  ? Optional.empty()
+                  : api.state().read(state -> findIncompleteness(state, filter));
+          if (problem.isPresent() && !acceptsPartial) {
+            throw createIncompletenessError(problem.get());
           }
           List<FindingEntry> rows =
               api.state().read(state -> listRows(state, stateFilter)).stream()
@@ -73,7 +73,7 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
               HttpStatus.OK,
               json -> {
                 json.writeNumberProperty("total_count", rows.size());
-                json.writeStringProperty("problem", problem);
+                json.writeStringProperty("problem", problem.map(Problem::detail).orElse(null));
                 Json.writeObjects(
                     json,
                     "findings",
@@ -87,17 +87,34 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
    * Returns why the open findings that pass {@code filter} may be incomplete. Must be called before
    * they are read, because a rebuild may finish in between.
    */
-  public static Optional<String> describeIncompleteness(
-      SharedState state, Predicate<ViewShard> filter) {
-    List<ViewShard> viewShards =
-        state.read(MonitorState::listIncompleteViewShards).stream().filter(filter).toList();
-    return viewShards.stream()
-        .findFirst()
-        .map(
-            first ->
-                ("findings may be unlisted for %d view-shard(s), such as %s shard %d, that have not"
-                        + " been audited since the monitors started with an empty or possibly old log")
-                    .formatted(viewShards.size(), first.view(), first.shard()));
+  public static Optional<Problem> findIncompleteness(
+      MonitorState state, Predicate<ViewShard> filter) {
+    List<ViewShard> viewShards = state.listIncompleteViewShards().stream().filter(filter).toList();
+    if (viewShards.isEmpty()) {
+      return Optional.empty();
+    }
+    ViewShard example =
+        viewShards.stream()
+            .filter(viewShard -> state.findMismatch(viewShard).isPresent())
+            .findFirst()
+            .orElse(viewShards.getFirst());
+    String detail =
+        ("findings may be unlisted for %d view-shard(s), such as %s shard %d, that have not"
+                + " been audited since the monitors started with an empty or possibly old log")
+            .formatted(viewShards.size(), example.view(), example.shard());
+    return Optional.of(
+        state
+            .findMismatch(example)
+            .map(cause -> new Problem(cause.reason(), cause.detail() + "; " + detail))
+            .orElse(new Problem(Reason.NO_QUORUM, detail)));
+  }
+
+  /** A client retries after a 503, which cannot end a configuration mismatch. */
+  private static ApiException createIncompletenessError(Problem problem) {
+    return new ApiException(
+        problem.reason() == Reason.NO_QUORUM ? HttpStatus.SERVICE_UNAVAILABLE : HttpStatus.CONFLICT,
+        problem.detail() + "; partial=true lists the known findings",
+        problem.reason());
   }
 
   /** Selects the view-shards that the configuration now assigns to the parameter {@code host}. */

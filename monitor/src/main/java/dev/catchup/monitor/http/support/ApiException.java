@@ -19,7 +19,7 @@ public final class ApiException extends RuntimeException {
     this(status, message, null);
   }
 
-  private ApiException(HttpStatus status, String message, @Nullable Reason reason) {
+  public ApiException(HttpStatus status, String message, @Nullable Reason reason) {
     super(message, null, false, false);
     this.statusCode = status.code();
     this.reason = reason;
@@ -28,12 +28,9 @@ public final class ApiException extends RuntimeException {
   /** Throws a 503 unless the read barrier has passed. */
   public static void requireQuorum(OptionalLong noQuorumSinceNanos) {
     if (noQuorumSinceNanos.isPresent()) {
-      throw createNoQuorumError(ReadTime.NO_QUORUM.detail());
+      throw new ApiException(
+          HttpStatus.SERVICE_UNAVAILABLE, ReadTime.NO_QUORUM.detail(), Reason.NO_QUORUM);
     }
-  }
-
-  public static ApiException createNoQuorumError(String message) {
-    return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, message, Reason.NO_QUORUM);
   }
 
   /** Replaces the general text of {@link #requireQuorum} with what the monitor waits for. */

@@ -121,9 +121,7 @@ public final class CopyAgentNode extends Node {
   /** The store has no files, so each read counts as a scrub. */
   ViewShardReport createReport(AuditedShard shard) {
     ScrubSchedule schedule = new ScrubSchedule(Duration.ofSeconds(40), 1, readNanos());
-    return shard
-        .getOutcome()
-        .createReport(null, schedule, OptionalLong.empty(), disk.getContent() != null);
+    return shard.getOutcome().createReport(null, schedule, OptionalLong.empty());
   }
 
   @Override
