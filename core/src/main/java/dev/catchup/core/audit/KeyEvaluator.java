@@ -76,7 +76,7 @@ record KeyEvaluator(
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
 
-  /** Returns whether compaction may have kept the entry of an incorrect key from the applier. */
+  /** Returns whether compaction may excuse the entry of an incorrect key; never a tombstone. */
   boolean mayBeCompacted(Deviation key, KeyState state) {
     Duration minAge = context.compactionAge();
     if (minAge == null || !state.hasTrait(Trait.LATER_WRITE) || state.position() > watermark) {
@@ -88,7 +88,19 @@ record KeyEvaluator(
         Math.max(key.heldPosition, 0) <= source.getHistoryFloor()
             && (key.heldPosition < 0 || !key.oldestVersion.isWritten());
     return (!isUnexplainedContent(key) || mayBeDroppedVersion)
-        && isOlderThan(findVersionAsOf(key, watermark), minAge);
+        && isOlderThan(findVersionAsOf(key, watermark), minAge)
+        && !(state.kind() == GapKind.UNEXPECTED && isDeletedAtWatermark(key));
+  }
+
+  /** Asks the first entry above the watermark, because the history may have dropped the delete. */
+  private boolean isDeletedAtWatermark(Deviation key) {
+    SourceVersion version = source.getLatestVersion(key.key, policy.projection());
+    boolean isDeleted = false;
+    while (version.position() > watermark && source.hasPreviousVersion(version)) {
+      isDeleted = source.getHistory().wasDeleted(version.entryIndex());
+      version = source.getReplacedVersion(version.entryIndex(), policy.projection());
+    }
+    return isDeleted || !version.isWritten();
   }
 
   /** Returns whether the state stays the same under any higher watermark, until a write. */

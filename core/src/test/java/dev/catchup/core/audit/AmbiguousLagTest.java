@@ -3,8 +3,11 @@ package dev.catchup.core.audit;
 import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Lag must not become a finding when content repeats or the history lacks a version. */
 class AmbiguousLagTest {
   @Test
-  void treatsCompactedDeleteThatLeftTheHistoryAsLag() {
+  void reportsCompactedDeleteThatLeftTheHistory() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.removedPositions.addAll(List.of(5L, 100L));
@@ -25,7 +28,9 @@ class AmbiguousLagTest {
     fixture.advanceTime(Duration.ofSeconds(20));
     fixture.replaceSession();
 
-    assertThat(fixture.runRounds(60).gaps().groups()).isEmpty();
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 100L));
   }
 
   @ParameterizedTest

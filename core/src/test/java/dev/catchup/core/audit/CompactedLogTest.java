@@ -113,6 +113,20 @@ class CompactedLogTest {
   }
 
   @Test
+  void reportsRecordWhoseTombstoneCompactionRemoved() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.removedPositions.add(100L);
+    fixture.skipWrite(5, null);
+    fixture.commitEntry(fixture.head + 1, 5, 78);
+    fixture.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.UNEXPECTED, 100L));
+  }
+
+  @Test
   void treatsPositionlessVersionThatLeftTheHistoryAsLag() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);

@@ -187,7 +187,7 @@ final class DetectionClocks {
 
   private boolean isExcusedByCompaction(int key, long watermark) {
     SourceLog log = cluster.source.getLog();
-    Optional<LogEntry> removed = log.findEntryAsOf(key, watermark).filter(log::isCompacted);
+    Optional<LogEntry> removed = log.findEntryAsOf(key, watermark).filter(log::isExcusable);
     Clock clock = clocks[key];
     boolean wasSeen = clock.lateMillis > LASTING_GAP_MILLIS;
     return removed.isPresent() && !wasSeen && clock.verifiedThrough < removed.get().position();

@@ -11,6 +11,7 @@ import dev.catchup.testbed.checker.truth.Gap;
 import dev.catchup.testbed.checker.truth.GroundTruth;
 import dev.catchup.testbed.checker.truth.Moment;
 import dev.catchup.testbed.checker.truth.Projection;
+import dev.catchup.testbed.checker.truth.RemovalTimes;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.checker.truth.ViewShardTruth;
 import dev.catchup.testbed.common.events.Node;
@@ -41,6 +42,13 @@ final class GroundTruthTest {
 
   @TempDir Path directory;
   private final List<RunEvent> events = new ArrayList<>(List.of(new RunEvent.LoadStarted(0)));
+  private final List<ShardLogBuilder.Entry> entries =
+      new ArrayList<>(
+          List.of(
+              createEntry(10, "a", READER),
+              createEntry(20, "b", READER),
+              createEntry(30, "a", WRITER)));
+  private final RemovalTimes removals = new RemovalTimes();
   private long time;
 
   @BeforeEach
@@ -78,6 +86,7 @@ final class GroundTruthTest {
 
   @Test
   void treatsSupersededEntryOfCompactedLogAsLag() throws IOException {
+    removals.recordRemoval(10, 0);
     try (StoreJournal journal = openJournal(0, 0)) {
       writeEntries(journal, 1, 20, 20);
       writeEntries(journal, 5, 30, 30);
@@ -92,19 +101,38 @@ final class GroundTruthTest {
   }
 
   @Test
-  void doesNotExcuseEntryThatIsTooYoungForCompaction() throws IOException {
+  void doesNotExcuseEntryThatEveryReplicaHadWhenTheGapWasSeen() throws IOException {
     try (StoreJournal journal = openJournal(0, 0)) {
       writeEntries(journal, 1, 20, 20);
       writeEntries(journal, 70, 30, 30);
     }
 
-    assertThat(deriveTruth(Duration.ofSeconds(10), COMPLETE_ROWS).gaps())
+    assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
+        .extracting(Gap::cause)
+        .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
+    removals.recordRemoval(10, 10 * SECOND);
+    assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
         .extracting(Gap::cause)
         .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
   }
 
   @Test
+  void doesNotExcuseRemovedTombstone() throws IOException {
+    entries.add(1, new ShardLogBuilder.Entry(15, 0, "a", null));
+    removals.recordRemoval(15, 0);
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 20, 10, 20);
+      writeEntries(journal, 70, 30, 30);
+    }
+
+    assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
+        .extracting(Gap::cause, gap -> gap.positions().getLong(0))
+        .containsExactly(tuple(Gap.Cause.UNAPPLIED_ENTRY, 15L));
+  }
+
+  @Test
   void excusesCompactedEntryOnlyUntilTheWatermarkPassesItsSuccessor() throws IOException {
+    removals.recordRemoval(10, 0);
     try (StoreJournal journal = openJournal(0, 0)) {
       writeEntries(journal, 1, 20, 20);
       writeEntries(journal, 5, 30);
@@ -237,11 +265,7 @@ final class GroundTruthTest {
 
   private ViewShardTruth deriveTruth(Duration logRetention, Map<String, List<String>> finalRows) {
     ShardLogBuilder builder = new ShardLogBuilder();
-    builder.addEntries(
-        List.of(
-            createEntry(10, "a", READER),
-            createEntry(20, "b", READER),
-            createEntry(30, "a", WRITER)));
+    builder.addEntries(entries);
     builder.compareStore(VIEW.name(), Projection.PERMISSIONS, finalRows);
     List<URI> unusedUrls = Collections.nCopies(2, URI.create("http://127.0.0.1:0"));
     RunSpec spec =
@@ -259,7 +283,7 @@ final class GroundTruthTest {
             2,
             0);
     return new GroundTruth(spec, new FaultLog(spec, events))
-        .deriveTruth(VIEW, 0, builder.build(_ -> 0));
+        .deriveTruth(VIEW, 0, builder.build(_ -> 0, removals));
   }
 
   private static ShardLogBuilder.Entry createEntry(long position, String key, String aclEntry) {

@@ -7,6 +7,7 @@ import dev.catchup.testbed.checker.recording.Exchange;
 import dev.catchup.testbed.checker.recording.RecordingWriter;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.checker.truth.Projection;
+import dev.catchup.testbed.checker.truth.RemovalTimes;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.common.events.Damage;
 import dev.catchup.testbed.common.events.Node;
@@ -144,7 +145,7 @@ final class SimulatedRun {
         copy.rows.entrySet().stream()
             .collect(Collectors.toMap(Map.Entry::getKey, row -> List.of(row.getValue()))));
     builder
-        .build(position -> copy.log.get((int) position).createTime())
+        .build(position -> copy.log.get((int) position).createTime(), new RemovalTimes())
         .writeFile(spec.directory(), 0);
     new RunManifest(spec, new WallClockOrigin(0, 0), events, time, null).writeFile();
     return Checker.recheck(spec.directory());

@@ -129,7 +129,10 @@ final class GapTracker {
     return endedGaps.stream().map(this::convertGap).toList();
   }
 
-  /** Compaction excuses a version only until the claim passes its successor; returns those keys. */
+  /**
+   * Compaction excuses a version only until the claim passes its successor; returns those keys. A
+   * gap that no auditor has seen yet is judged by the version that is due now.
+   */
   private IntList endExcusedGaps(int newClaimedEntry, Moment moment) {
     IntList keyIds = new IntArrayList(0);
     for (int entry = claimedEntry + 1;
@@ -137,11 +140,17 @@ final class GapTracker {
         entry++) {
       int keyId = log.keyIds().getInt(entry);
       TrackedGap gap = openGaps.get(keyId);
-      if (gap != null
-          && gap.cause == Gap.Cause.COMPACTED_ENTRY
-          && !compaction.mayExcuseEntry(entry, moment)) {
+      if (gap == null) {
+        continue;
+      }
+      boolean isExcused = compaction.mayExcuseEntry(entry, moment);
+      if (gap.cause == Gap.Cause.COMPACTED_ENTRY && !isExcused) {
         endGap(keyId, moment);
         keyIds.add(keyId);
+      } else if (gap.cause == Gap.Cause.UNAPPLIED_ENTRY
+          && isExcused
+          && moment.earliest() - gap.start.latest() < CompactionRule.OBSERVATION_PERIOD) {
+        gap.cause = Gap.Cause.COMPACTED_ENTRY;
       }
     }
     return keyIds;

@@ -75,7 +75,7 @@ public final class GroundTruth {
                           owner,
                           log,
                           new CopyReplay.Settings(
-                              projection, view.isContiguous(), spec.logRetention()),
+                              projection, view.isContiguous(), spec.hasCompaction()),
                           isLast))
               .orElseGet(() -> describeSourceReplica(owner, log));
       copies.add(copy);

@@ -4,6 +4,7 @@ import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.common.copyhost.CopyHostClient;
 import dev.catchup.testbed.common.copyhost.View;
+import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.RunEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ public final class GroundTruthCollector implements AutoCloseable {
   private final RunSpec spec;
   private final WallClockOrigin origin;
   private final AckTimes ackTimes;
+  private final List<RemovalTimes> removalsByShard;
   private final AcknowledgedEntries acknowledged = new AcknowledgedEntries();
   private final Map<Integer, ShardLogBuilder> followedShards = new ConcurrentHashMap<>();
   private final List<CompletableFuture<?>> followers = new ArrayList<>();
@@ -45,6 +47,7 @@ public final class GroundTruthCollector implements AutoCloseable {
     this.spec = spec;
     this.origin = origin;
     ackTimes = new AckTimes(spec.shardCount());
+    removalsByShard = Stream.generate(RemovalTimes::new).limit(spec.shardCount()).toList();
     try (SourceLogReader reader = new SourceLogReader(spec, origin, acknowledged)) {
       reader.readHeads(listShards()).forEach(ackTimes::recordAck);
       if (spec.hasCompaction()) {
@@ -55,6 +58,10 @@ public final class GroundTruthCollector implements AutoCloseable {
     }
     if (spec.hasCompaction()) {
       followers.add(startThread(this::followLog));
+      for (int broker = 0; broker < spec.brokerCount(); broker++) {
+        RemovalScanner scanner = new RemovalScanner(spec, broker, removalsByShard);
+        followers.add(startThread(() -> followRemovals(scanner)));
+      }
     }
     if (spec.countViewShards() > spec.countCopyViewShards()) {
       for (int broker = 0; broker < spec.brokerCount(); broker++) {
@@ -114,6 +121,16 @@ public final class GroundTruthCollector implements AutoCloseable {
     }
   }
 
+  private void followRemovals(RemovalScanner scanner) {
+    while (isFollowing) {
+      long startTime = MonotonicClock.getNanos();
+      scanner.scanReplicas();
+      // A long log is scanned less often, so that the brokers stay free for the load.
+      LockSupport.parkNanos(Math.max(Limits.SECOND, 4 * (MonotonicClock.getNanos() - startTime)));
+    }
+    scanner.scanReplicas();
+  }
+
   private void followReplicas(ReplicaSampler sampler) {
     while (isFollowing) {
       sampler.sampleReplicas();
@@ -155,7 +172,7 @@ public final class GroundTruthCollector implements AutoCloseable {
                         }));
     try {
       builder
-          .build(position -> ackTimes.findAckTime(shard, position))
+          .build(position -> ackTimes.findAckTime(shard, position), removalsByShard.get(shard))
           .writeFile(spec.directory(), shard);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,12 +3,7 @@ package dev.catchup.testbed.checker.truth;
 import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.RunEvent;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,29 +11,21 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.utils.Utils;
 
 /**
- * Asks one broker for the log end offsets of its replicas. Kafka's clients only ask leaders, so the
- * request is sent directly, with the replica ID that a follower answers too.
+ * Asks one broker for the log end offsets of its replicas, with a replica ID that followers answer.
  */
 final class ReplicaSampler {
-  private static final int TIMEOUT_MILLIS = 10_000;
   private static final short REQUEST_VERSION = 7;
 
+  private final RunSpec spec;
   private final int brokerIndex;
-  private final String address;
   private final AckTimes ackTimes;
   private final Consumer<RunEvent> events;
-  private final RequestHeader header =
-      new RequestHeader(ApiKeys.LIST_OFFSETS, REQUEST_VERSION, "checker", 0);
-  private final byte[] request;
+  private final ListOffsetsRequest request;
   private long lastRequestTime = Limits.BEFORE_RUN;
   private boolean wasTrailing;
 
@@ -46,7 +33,7 @@ final class ReplicaSampler {
     this.brokerIndex = brokerIndex;
     this.ackTimes = ackTimes;
     this.events = events;
-    address = List.of(spec.bootstrapServers().split(",")).get(brokerIndex);
+    this.spec = spec;
     List<ListOffsetsPartition> partitions =
         IntStream.range(0, spec.shardCount())
             .mapToObj(
@@ -56,13 +43,11 @@ final class ReplicaSampler {
                         .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))
             .toList();
     request =
-        Utils.toArray(
-            ListOffsetsRequest.Builder.forReplica(
-                    REQUEST_VERSION, ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-                .setTargetTimes(
-                    List.of(new ListOffsetsTopic().setName(spec.topic()).setPartitions(partitions)))
-                .build(REQUEST_VERSION)
-                .serializeWithHeader(header));
+        ListOffsetsRequest.Builder.forReplica(
+                REQUEST_VERSION, ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+            .setTargetTimes(
+                List.of(new ListOffsetsTopic().setName(spec.topic()).setPartitions(partitions)))
+            .build(REQUEST_VERSION);
   }
 
   /** Records an event if a replica lacks an acknowledged entry, or did so in the last sample. */
@@ -91,18 +76,8 @@ final class ReplicaSampler {
   }
 
   private ListOffsetsResponse sendRequest() throws IOException {
-    try (Socket socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(Utils.getHost(address), Utils.getPort(address)), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt(request.length);
-      output.write(request);
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      byte[] response = new byte[input.readInt()];
-      input.readFully(response);
-      return (ListOffsetsResponse)
-          AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);
+    try (BrokerConnection connection = new BrokerConnection(spec, brokerIndex)) {
+      return (ListOffsetsResponse) connection.sendRequest(request);
     }
   }
 }

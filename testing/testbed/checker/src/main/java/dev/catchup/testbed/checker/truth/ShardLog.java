@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One shard's committed entries without their contents, and the final contents of its copies.
@@ -28,6 +29,7 @@ public record ShardLog(
     IntArrayList keyIds,
     LongArrayList earliestCommitTimes,
     LongArrayList latestCommitTimes,
+    RemovalTimes removalTimes,
     Map<Projection, IntArrayList> versions,
     List<String> keys,
     Map<String, Map<String, Integer>> finalDifferences,
@@ -57,6 +59,11 @@ public record ShardLog(
     return positions.size();
   }
 
+  /** A tombstone is the only entry that leaves the whole document absent. */
+  boolean isTombstone(int entry) {
+    return Objects.requireNonNull(versions.get(Projection.WHOLE_DOCUMENT)).getInt(entry) == ABSENT;
+  }
+
   /** Returns the index of the last entry at or below {@code position}, or -1. */
   public int findIndex(long position) {
     if (position >= 0
@@ -83,6 +90,6 @@ public record ShardLog(
   }
 
   private static Path resolveFile(Path directory, int shard) {
-    return directory.resolve("shards-v1").resolve(shard + ".bin");
+    return directory.resolve("shards-v2").resolve(shard + ".bin");
   }
 }

@@ -94,7 +94,7 @@ public final class ShardLogBuilder {
   }
 
   /** {@code ackTimeByPosition} gives a non-decreasing time by which a position was committed. */
-  public ShardLog build(LongUnaryOperator ackTimeByPosition) {
+  public ShardLog build(LongUnaryOperator ackTimeByPosition, RemovalTimes removalTimes) {
     LongArrayList latestCommitTimes = new LongArrayList(positions.size());
     for (int index = 0; index < positions.size(); index++) {
       long ackTime = ackTimeByPosition.applyAsLong(positions.getLong(index));
@@ -109,6 +109,7 @@ public final class ShardLogBuilder {
         entryKeyIds,
         createTimes,
         latestCommitTimes,
+        removalTimes,
         versionsByProjection,
         keys,
         finalDifferences,

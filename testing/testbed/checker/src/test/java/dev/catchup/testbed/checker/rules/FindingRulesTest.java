@@ -11,6 +11,7 @@ import dev.catchup.testbed.checker.truth.Gap;
 import dev.catchup.testbed.checker.truth.Intervals;
 import dev.catchup.testbed.checker.truth.Limits;
 import dev.catchup.testbed.checker.truth.Moment;
+import dev.catchup.testbed.checker.truth.RemovalTimes;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.checker.truth.ViewShardTruth;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -131,7 +132,7 @@ final class FindingRulesTest {
 
   private static ViewShardTruth createTruth(List<Gap> gaps) {
     return new ViewShardTruth(
-        new ShardLogBuilder().build(position -> position),
+        new ShardLogBuilder().build(position -> position, new RemovalTimes()),
         List.of(),
         gaps,
         Set.of(),

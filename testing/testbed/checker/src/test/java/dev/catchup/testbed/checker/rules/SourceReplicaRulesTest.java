@@ -11,6 +11,7 @@ import dev.catchup.testbed.checker.recording.Status;
 import dev.catchup.testbed.checker.recording.Verdict;
 import dev.catchup.testbed.checker.truth.FaultLog;
 import dev.catchup.testbed.checker.truth.GroundTruth;
+import dev.catchup.testbed.checker.truth.RemovalTimes;
 import dev.catchup.testbed.checker.truth.ShardLog;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.checker.truth.ViewShardTruth;
@@ -101,6 +102,6 @@ final class SourceReplicaRulesTest {
                     new ShardLogBuilder.Entry(
                         position, position * SECOND, "key-" + position, "{}".getBytes(UTF_8)))
             .toList());
-    return builder.build(position -> position * SECOND);
+    return builder.build(position -> position * SECOND, new RemovalTimes());
   }
 }
