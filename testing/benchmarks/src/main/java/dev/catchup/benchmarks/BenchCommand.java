@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ public final class BenchCommand implements Callable<Integer> {
     PROJECTION,
     TRAFFIC,
     INGEST,
-    SOURCE,
+    WRITE_COST,
     COPY,
     LUCENE,
     MONITOR,
@@ -35,7 +36,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "NAME",
       description =
-          "index, projection, traffic, ingest, source, copy, lucene, monitor or growth, which runs"
+          "index, projection, traffic, ingest, write-cost, copy, lucene, monitor or growth, which runs"
               + " 'ingest' and 'copy' with a tenth of the records and with all.")
   List<Name> names = List.of(Name.values());
 
@@ -45,17 +46,19 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--records-per-shard",
       description =
-          "The records per shard in 'index', 'ingest' and 'copy', and in all in 'lucene'.")
+          "The records per shard in 'index', 'ingest' and 'copy', and in all in 'lucene' and 'write-cost'.")
   int recordsPerShard = 2_000_000;
 
   @Mixin CopyHostOptions copyOptions = new CopyHostOptions();
+
+  @Mixin WriteCostBenchmark writeCost = new WriteCostBenchmark();
 
   @Option(names = "--document-bytes", description = "The size of a document; at least 200.")
   int documentBytes = 256;
 
   @Option(
       names = "--seconds",
-      description = "The measured time of 'ingest', 'source', 'copy' and 'monitor'.")
+      description = "The measured time of 'ingest', 'write-cost', 'copy' and 'monitor'.")
   int seconds = 45;
 
   @Option(
@@ -67,6 +70,8 @@ public final class BenchCommand implements Callable<Integer> {
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new BenchCommand())
+            .registerConverter(
+                Name.class, text -> Name.valueOf(text.toUpperCase(Locale.ROOT).replace('-', '_')))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .execute(arguments));
   }
@@ -88,7 +93,7 @@ public final class BenchCommand implements Callable<Integer> {
         case PROJECTION -> ProjectionBenchmark.runBenchmark(workload);
         case TRAFFIC -> TrafficBenchmark.runBenchmark();
         case INGEST -> IngestBenchmark.runBenchmark(workload, duration, directory);
-        case SOURCE -> SourceBenchmark.runBenchmark(workload, duration, directory);
+        case WRITE_COST -> writeCost.runBenchmark(workload, duration, directory);
         case COPY -> CopyHostBenchmark.runBenchmark(workload, copyOptions, duration, directory);
         case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
         case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code catchup} command in a process of its own, whose whole CPU time and memory count. */
@@ -36,6 +37,11 @@ final class ProductProcess implements AutoCloseable {
         .filter(line -> line.startsWith("RssAnon:"))
         .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
+  }
+
+  /** Returns the processes that the command has started, such as the nodes of a testbed. */
+  Stream<ProcessHandle> streamDescendants() {
+    return process.descendants();
   }
 
   boolean isAlive() {

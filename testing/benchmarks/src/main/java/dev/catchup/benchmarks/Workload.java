@@ -19,7 +19,7 @@ final class Workload {
   }
 
   private static final int DOCUMENT_COUNT = 1024;
-  private static final double ZIPF_EXPONENT = 0.99;
+  static final double ZIPF_EXPONENT = 0.99;
 
   final int shardCount;
   final int recordsPerShard;

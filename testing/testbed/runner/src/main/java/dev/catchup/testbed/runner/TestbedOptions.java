@@ -1,5 +1,7 @@
 package dev.catchup.testbed.runner;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import java.io.IOException;
@@ -26,6 +28,17 @@ public final class TestbedOptions {
           "Additional JVM options for source, copy_host, source_agent, copy_agent or monitor, separated by spaces.")
   private Map<Role, String> javaOptions = new EnumMap<>(Role.class);
 
+  @Option(
+      names = "--auditor",
+      paramLabel = "DIRECTORY",
+      description = "Another built checkout, whose agents and monitors run.")
+  private @Nullable Path auditorDirectory;
+
+  @Option(
+      names = "--tls",
+      description = "Makes the auditor use TLS, as it does on several machines.")
+  private boolean usesTls;
+
   /**
    * Returns the work directory, which may hold the files of a former process if {@code isReused}.
    */
@@ -40,6 +53,15 @@ public final class TestbedOptions {
         (role, text) -> optionsByRole.put(role, List.of(text.strip().split("\\s+", -1))));
     Path projectDirectory = Path.of(System.getProperty("catchup.home", "")).toAbsolutePath();
     return new ClusterOptions(
-        projectDirectory, directory.getPath(), apiPort, optionsByRole, null, null, false, null);
+        projectDirectory,
+        directory.getPath(),
+        apiPort,
+        optionsByRole,
+        null,
+        null,
+        false,
+        requireNonNullElse(auditorDirectory, projectDirectory).toAbsolutePath(),
+        usesTls,
+        null);
   }
 }

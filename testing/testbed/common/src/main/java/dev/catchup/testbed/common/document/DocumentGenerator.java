@@ -23,7 +23,15 @@ public final class DocumentGenerator {
   private final SplittableRandom random;
   private final StringBuilder json = new StringBuilder();
 
+  private final String bodyText;
+
   public DocumentGenerator(long seed) {
+    this(seed, "");
+  }
+
+  /** Creates a generator whose bodies are excerpts of {@code bodyText}, unless that is empty. */
+  public DocumentGenerator(long seed, String bodyText) {
+    this.bodyText = bodyText;
     random = new SplittableRandom(seed);
   }
 
@@ -49,7 +57,11 @@ public final class DocumentGenerator {
     json.append("],\"created_at\":").append(updatedAtMillis - random.nextInt(MAX_AGE_MILLIS));
     json.append(",\"updated_at\":").append(updatedAtMillis);
     json.append(",\"body\":\"");
-    appendWords(valueBytes - SUFFIX.length());
+    if (bodyText.isEmpty()) {
+      appendWords(valueBytes - SUFFIX.length());
+    } else {
+      appendExcerpt(valueBytes - SUFFIX.length());
+    }
     return json.append(SUFFIX).toString().getBytes(ISO_8859_1);
   }
 
@@ -61,6 +73,20 @@ public final class DocumentGenerator {
       int user = i == 0 ? owner : i * USERS_PER_ROLE + random.nextInt(USERS_PER_ROLE);
       json.append(i == 0 ? "" : ",").append("{\"principal\":\"u").append(user);
       json.append("\",\"role\":\"").append(ROLES.get(i)).append("\"}");
+    }
+  }
+
+  /** Appends text until the JSON has {@code endIndex} characters; a space replaces non-ASCII. */
+  private void appendExcerpt(int endIndex) {
+    for (int index = random.nextInt(bodyText.length()); json.length() < endIndex; index++) {
+      char character = bodyText.charAt(index % bodyText.length());
+      if (character != '"' && character != '\\' && character != '\n') {
+        json.append(character >= ' ' && character <= '~' ? character : ' ');
+      } else if (json.length() + 1 < endIndex) {
+        json.append('\\').append(character == '\n' ? 'n' : character);
+      } else {
+        json.append(' ');
+      }
     }
   }
 

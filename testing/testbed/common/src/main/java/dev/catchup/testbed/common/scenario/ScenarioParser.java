@@ -107,6 +107,7 @@ public final class ScenarioParser {
                 "idle_shard_fraction",
                 "mix",
                 "value_bytes",
+                "text_file",
                 "status_queries_per_second"));
     return new Workload(
         fields.getInt("initial_records", 0, Integer.MAX_VALUE, 0),
@@ -126,7 +127,16 @@ public final class ScenarioParser {
             .findField("value_bytes")
             .map(ScenarioParser::parseValueBytes)
             .orElse(new Workload.ValueBytes(200, 400)),
+        fields.findField("text_file").map(ScenarioParser::readTextFile).orElse(""),
         fields.getDouble("status_queries_per_second", 0, MAX_RATE, 0));
+  }
+
+  private static String readTextFile(YamlValue value) {
+    try {
+      return Files.readString(Path.of(value.asText()));
+    } catch (IOException exception) {
+      throw value.createError("cannot read the file: " + exception);
+    }
   }
 
   private static Workload.HotShards parseHotShards(YamlValue value, Topology topology) {

@@ -6,6 +6,7 @@ package dev.catchup.testbed.common.scenario;
  * @param writesPerSecond the rate of the whole store, without the additional rate of hot shards
  * @param shardSkew the Zipf exponent over shards; 0 is uniform
  * @param keySkew the Zipf exponent over the keys of a shard; 0 is uniform
+ * @param bodyText the text whose excerpts are the bodies of documents; empty for random words
  */
 public record Workload(
     long initialRecordCount,
@@ -16,6 +17,7 @@ public record Workload(
     double idleShardFraction,
     Mix mix,
     ValueBytes valueBytes,
+    String bodyText,
     double statusQueriesPerSecond) {
   /** Shards 0 to {@code count - 1} each receive {@code writesPerSecond} additional writes. */
   public record HotShards(int count, double writesPerSecond) {}

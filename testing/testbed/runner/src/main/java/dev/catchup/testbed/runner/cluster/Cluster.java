@@ -53,7 +53,7 @@ public final class Cluster implements AutoCloseable {
     NodePrograms localPrograms = new NodePrograms(scenario, options, layout, placement, launcher);
     HostList hosts = options.hosts();
     MonitorAccess access = MonitorAccess.PLAINTEXT;
-    if (hosts == null) {
+    if (layout.findSecurityDirectory().isEmpty()) {
       auditorConfigWriter.writeConfig();
       remoteMachines = null;
     } else {
@@ -62,7 +62,7 @@ public final class Cluster implements AutoCloseable {
       auditorConfigWriter.writeConfig();
       localPrograms.issueCertificates();
       access = MonitorAccess.readDirectory(directory);
-      remoteMachines = new RemoteMachines(hosts, directory);
+      remoteMachines = hosts == null ? null : new RemoteMachines(hosts, directory);
     }
     monitorClient =
         new MonitorClient(layout.listHttpUrls(Role.MONITOR), access, access.createClient());

@@ -45,7 +45,9 @@ public final class ClusterLayout {
     HostList hosts = options.hosts();
     fetcherCount = hosts == null ? 1 : Math.ceilDiv(topology.shardCount(), SHARDS_PER_FETCHER);
     securityDirectory =
-        hosts == null ? null : new SecurityDirectory(workDirectory.resolve("security"));
+        hosts == null && !options.usesTls()
+            ? null
+            : new SecurityDirectory(workDirectory.resolve("security"));
     for (Node node : listNodes(Role.values())) {
       if (hosts != null) {
         endpoints.put(node, hosts.getEndpoints(node));
@@ -123,7 +125,7 @@ public final class ClusterLayout {
     return fetcherCount;
   }
 
-  /** Returns the directory on several machines, where the auditor requires TLS and a token. */
+  /** Returns the directory if the auditor requires TLS and a token. */
   Optional<SecurityDirectory> findSecurityDirectory() {
     return Optional.ofNullable(securityDirectory);
   }

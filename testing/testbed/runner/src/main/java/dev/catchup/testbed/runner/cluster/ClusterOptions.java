@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a testbed that are not part of its scenario.
  *
- * @param projectDirectory the checkout that holds the built product and testbed
+ * @param projectDirectory the checkout that holds the built testbed
  * @param apiPort the HTTP port of monitor 0, or null for any free port
  * @param javaOptions additional JVM options by role, which override the testbed's own
  * @param hosts the machines that run the nodes, or null if all run on this one
  * @param agentsPerShard the auditor's {@code source.agents_per_shard}, or null for its default
  * @param usesDefaultReadBudget whether the source agents' bulk reads are paced as by default
+ * @param auditorDirectory the checkout whose agents and monitors run
+ * @param usesTls whether the auditor requires TLS and a token on one machine too
  * @param postgres the stores to audit, or null for the testbed's own
  */
 public record ClusterOptions(
@@ -27,6 +29,8 @@ public record ClusterOptions(
     @Nullable HostList hosts,
     @Nullable Integer agentsPerShard,
     boolean usesDefaultReadBudget,
+    Path auditorDirectory,
+    boolean usesTls,
     @Nullable PostgresServers postgres) {
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
@@ -37,6 +41,8 @@ public record ClusterOptions(
         newHosts,
         agentsPerShard,
         usesDefaultReadBudget,
+        auditorDirectory,
+        usesTls,
         postgres);
   }
 
@@ -49,6 +55,8 @@ public record ClusterOptions(
         hosts,
         newAgentsPerShard,
         true,
+        auditorDirectory,
+        usesTls,
         postgres);
   }
 
@@ -64,6 +72,8 @@ public record ClusterOptions(
         hosts,
         agentsPerShard,
         usesDefaultReadBudget,
+        auditorDirectory,
+        usesTls,
         postgres);
   }
 
@@ -76,6 +86,8 @@ public record ClusterOptions(
         hosts,
         agentsPerShard,
         usesDefaultReadBudget,
+        auditorDirectory,
+        usesTls,
         servers);
   }
 }

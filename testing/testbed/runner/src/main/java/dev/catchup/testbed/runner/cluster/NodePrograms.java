@@ -166,7 +166,8 @@ public final class NodePrograms implements NodeStarter {
 
   private LocalProcess launchJvm(Node node, String module, String... trailingArguments)
       throws IOException, InterruptedException {
-    Path libraryDirectory = options.projectDirectory().resolve(module).resolve("target/lib");
+    Path checkout = module.equals("cli") ? options.auditorDirectory() : options.projectDirectory();
+    Path libraryDirectory = checkout.resolve(module).resolve("target/lib");
     if (!Files.isDirectory(libraryDirectory)) {
       throw new TestbedException(
           libraryDirectory + " does not exist; start the testbed with ./catchup, which builds it");
@@ -174,7 +175,7 @@ public final class NodePrograms implements NodeStarter {
     // A killed JVM leaves its extracted native libraries behind, so they go to the work directory.
     Path temporaryDirectory = Files.createDirectories(layout.getWorkDirectory().resolve("tmp"));
     List<String> arguments = new ArrayList<>();
-    arguments.add("@" + options.projectDirectory().resolve("cli/jvm.options"));
+    arguments.add("@" + checkout.resolve("cli/jvm.options"));
     arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     arguments.addAll(sizing.createJvmOptions(node.role()));
     if (canClockBeSkewed(node.role())) {

@@ -41,7 +41,7 @@ final class ShardWrites {
     this.shard = shard;
     this.workload = workload;
     this.random = random;
-    documents = new DocumentGenerator(random.nextLong());
+    documents = new DocumentGenerator(random.nextLong(), workload.bodyText());
   }
 
   /** Returns the shard's initial record number {@code index}, counted from 0. */

@@ -86,7 +86,17 @@ class PostgresTargetIT {
     Path projectDirectory = Path.of(System.getProperty("catchup.home"));
     return new PostgresTarget(
         scenario,
-        new ClusterOptions(projectDirectory, directory, null, Map.of(), null, 2, true, servers),
+        new ClusterOptions(
+            projectDirectory,
+            directory,
+            null,
+            Map.of(),
+            null,
+            2,
+            true,
+            projectDirectory,
+            false,
+            servers),
         servers,
         new LocalLauncher());
   }

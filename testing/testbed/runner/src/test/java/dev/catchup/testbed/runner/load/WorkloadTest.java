@@ -26,6 +26,7 @@ class WorkloadTest {
           0.1,
           new Workload.Mix(0.2, 0.7, 0.1),
           new Workload.ValueBytes(200, 400),
+          "",
           0);
 
   @Test
