@@ -102,6 +102,12 @@ final class AgentPoller implements AutoCloseable {
                         .setView(viewShard.view())
                         .setShard(viewShard.shard())
                         .setBackup(UnsafeByteOperations.unsafeWrap(backup.getBytes()))));
+    state
+        .read(locked -> locked.listOrphans(agentName))
+        .forEach(
+            (viewShard, orphans) ->
+                orphans.forEach(
+                    orphan -> request.addOrphans(ReportCodec.encodeOrphan(viewShard, orphan))));
     return request.build();
   }
 

@@ -120,7 +120,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
                   HEAD,
                   verifiedPosition,
                   Progress.Lag.NONE),
-              new GapSummary(gaps, listEmptyGroups(shard), HEAD, HEAD, true, true, 0),
+              new GapSummary(gaps, listEmptyGroups(shard), HEAD, true, true, 0),
               null);
       response.addReports(
           ReportCodec.encodeViewShardReport(

@@ -2,12 +2,14 @@ package dev.catchup.protocol;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
@@ -17,6 +19,7 @@ import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.v1.AuditResultProto;
 import dev.catchup.protocol.v1.GapGroupProto;
 import dev.catchup.protocol.v1.GapKeyProto;
+import dev.catchup.protocol.v1.OrphanProto;
 import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ProgressProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
@@ -92,7 +95,6 @@ public final class ReportCodec {
             .setRoundNumber(result.round().number())
             .setProgress(encodeProgress(result.progress()))
             .setAccountedDistance(result.progress().head() - gaps.accountedPosition())
-            .setListedDistance(result.progress().head() - gaps.listedPosition())
             .setIsComplete(gaps.isComplete())
             .setHasResolvedInitialGaps(gaps.hasResolvedInitialGaps())
             .setTransientGapCount(gaps.transientGapCount());
@@ -118,7 +120,6 @@ public final class ReportCodec {
             List.copyOf(Lists.transform(proto.getGroupsList(), ReportCodec::decodeGapGroup)),
             Map.copyOf(proto.getAddedCountsOfEmptyGroupsMap()),
             proto.getProgress().getHead() - proto.getAccountedDistance(),
-            proto.getProgress().getHead() - proto.getListedDistance(),
             proto.getIsComplete(),
             proto.getHasResolvedInitialGaps(),
             proto.getTransientGapCount()),
@@ -182,6 +183,19 @@ public final class ReportCodec {
         proto.getValidUntil(),
         proto.getAgeMillis(),
         decodeGapKey(proto.getFirstKey()));
+  }
+
+  public static OrphanProto encodeOrphan(ViewShard viewShard, Orphan orphan) {
+    return OrphanProto.newBuilder()
+        .setView(viewShard.view())
+        .setShard(viewShard.shard())
+        .setHistoryId(orphan.historyId())
+        .setGroup(encodeGapGroup(orphan.group()))
+        .build();
+  }
+
+  public static Orphan decodeOrphan(OrphanProto proto) {
+    return new Orphan(proto.getHistoryId(), decodeGapGroup(proto.getGroup()));
   }
 
   public static GapKeyProto encodeGapKey(GapKey key) {

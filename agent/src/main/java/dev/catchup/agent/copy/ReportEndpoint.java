@@ -8,6 +8,7 @@ import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.FindingChanges;
+import dev.catchup.protocol.v1.OrphanProto;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
 import io.grpc.Status;
@@ -53,6 +54,11 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
       role.findOutcome(backup.getView(), backup.getShard())
           .ifPresent(
               outcome -> outcome.restoreBackup(new TableBackup(backup.getBackup().toByteArray())));
+    }
+    for (OrphanProto orphan : request.getOrphansList()) {
+      role.findAuditor(orphan.getView(), orphan.getShard())
+          .ifPresent(
+              auditor -> auditor.offerOrphan(orphan.getShard(), ReportCodec.decodeOrphan(orphan)));
     }
     CollectResponse.Builder response =
         CollectResponse.newBuilder()

@@ -5,6 +5,7 @@ import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
@@ -97,6 +98,13 @@ public final class ShardOutcome {
         LOGGER.warn(
             "Discarding a backup of the gaps of view {}, shard {}: {}", view, shard, e.toString());
       }
+    }
+  }
+
+  /** See {@link GapTable#offerOrphan}. */
+  public void offerOrphan(Orphan orphan) {
+    synchronized (keeper) {
+      keeper.getTable().offerOrphan(orphan);
     }
   }
 

@@ -19,7 +19,9 @@ import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
+import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
@@ -28,6 +30,7 @@ import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -71,6 +74,7 @@ final class StoreAuditor implements AutoCloseable {
   private final SourceAgentClient client;
   private final ScrubSchedule scrubSchedule;
   private final StoreCheckpoints checkpoints;
+  private final RowHasher orphanHasher;
   private final StoreReader reader;
   private final StoreControl control;
   private final ReorderingGuard reorderingGuard = new ReorderingGuard();
@@ -123,6 +127,7 @@ final class StoreAuditor implements AutoCloseable {
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
     checkpoints = new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
+    orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     reader =
         new StoreReader(
             copy,
@@ -182,6 +187,20 @@ final class StoreAuditor implements AutoCloseable {
   @Nullable ShardOutcome findOutcome(int shard) {
     AuditedShard audited = shards.get(shard);
     return audited == null ? null : audited.getOutcome();
+  }
+
+  /**
+   * Ignores a key ID of another {@code hash_seed}, which would read as a key that needs no record.
+   */
+  synchronized void offerOrphan(int shard, Orphan orphan) {
+    GapKey key = orphan.group().firstKey();
+    ShardOutcome outcome = findOutcome(shard);
+    if (outcome != null
+        && key.name() != null
+        && KeyNames.parseKey(key.name()).stream()
+            .anyMatch(bytes -> orphanHasher.hashKey(bytes, 0, bytes.length).equals(key.id()))) {
+      outcome.offerOrphan(orphan);
+    }
   }
 
   /** Omits the view-shards that have neither a failure nor a result since {@code sinceNanos}. */

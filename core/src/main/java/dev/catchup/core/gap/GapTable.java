@@ -2,12 +2,15 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
 import dev.catchup.core.round.KeyReport;
@@ -18,7 +21,9 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +46,7 @@ public final class GapTable {
   private final SharedLimit.Share groupShare;
   private final KeyNameCache names = new KeyNameCache();
   private final OverflowClock overflowClock = new OverflowClock();
+  private final Map<Long, Orphan> pendingOrphans = new LinkedHashMap<>();
   private TrackedKeyStore rows = new TrackedKeyStore();
   private GroupRegistry groups;
   private Coverage coverage = Coverage.NONE;
@@ -144,6 +150,13 @@ public final class GapTable {
         });
   }
 
+  /** Makes the next round adopt {@code orphan}, whose key ID must be valid in this store. */
+  public void offerOrphan(Orphan orphan) {
+    if (pendingOrphans.size() < getKeyLimit()) {
+      pendingOrphans.put(orphan.group().id(), orphan);
+    }
+  }
+
   /** Returns what the table needs from a round; {@code recordFinder} reads the round's snapshot. */
   public TableRequest createRequest(Function<List<KeyId>, List<StoredRecord>> recordFinder) {
     List<KeyId> keys = new ArrayList<>();
@@ -190,6 +203,8 @@ public final class GapTable {
     for (KeyState state : keys.states()) {
       recordState(state, isHeld.test(state), read);
     }
+    pendingOrphans.values().forEach(orphan -> adoptOrphan(orphan, progress.historyId()));
+    pendingOrphans.clear();
     Coverage previous = coverage;
     coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
@@ -337,6 +352,39 @@ public final class GapTable {
     }
   }
 
+  /** As with a restored gap, only fresh reads confirm it or show it repaired. */
+  private void adoptOrphan(Orphan orphan, String historyId) {
+    GapGroup group = orphan.group();
+    GapKey key = group.firstKey();
+    TrackedKey row = rows.findRow(key.id());
+    boolean isAvailable =
+        row == null ? rows.getSize() < getKeyLimit() : row.getGroupId() == GapGroup.NO_ID;
+    if (!isAvailable
+        || !orphan.historyId().equals(historyId)
+        || !groups.adoptGroup(group.id(), group.addedCount())) {
+      return;
+    }
+    if (row == null) {
+      StoredRecord unread = new StoredRecord(key.id(), key.foundPosition(), Fingerprints.ABSENT);
+      row =
+          new TrackedKey(
+              KeyState.createCorrect(unread, Positions.NONE, 0), false, null, createFacts(false));
+    }
+    Gap own = row.gap();
+    rows.putRow(
+        row.withGap(
+            new Gap(
+                Stage.RESTORED,
+                key.kind(),
+                group.toPosition(),
+                own == null ? Positions.NONE : own.validUntil(),
+                own == null ? Fingerprints.ABSENT : own.fingerprint(),
+                own != null && own.isOlderVersion(),
+                own == null ? 0 : own.ageNanos(),
+                group.id())));
+    changeCount++;
+  }
+
   private void advanceGaps(GapRule rule) {
     List<TrackedKey> confirmedRows = new ArrayList<>();
     rows.updateRows(
@@ -417,7 +465,6 @@ public final class GapTable {
         names.nameGroups(listed, key -> rows.findRow(key) != null),
         groups.listAddedCountsOfEmptyGroups(),
         scan.getAccountedPosition(),
-        scan.computeListedPosition(evaluation),
         isComplete,
         hasResolvedInitialGaps,
         transientGapCount);

@@ -64,6 +64,12 @@ final class GroupRegistry {
     return ++lastGroupId;
   }
 
+  /** Registers a group of another table; returns false if this one knows {@code groupId}. */
+  boolean adoptGroup(long groupId, long addedCount) {
+    return !emptyGroups.containsKey(groupId)
+        && addedCounts.putIfAbsent(groupId, addedCount) == null;
+  }
+
   int getGroupCount() {
     return addedCounts.size();
   }

@@ -25,7 +25,6 @@ final class TableScan {
   private final StoreRead read;
   private final GroupListing listing = new GroupListing();
   private long accountedPosition;
-  private long unlistedValidUntil = Long.MAX_VALUE;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
   private boolean needsSecondRead;
@@ -41,8 +40,6 @@ final class TableScan {
     GapGroup key = row.describeKey(rule, read.hasStoredWatermark());
     if (key != null) {
       listing.addKey(key);
-    } else {
-      unlistedValidUntil = Math.min(unlistedValidUntil, row.getValidUntil());
     }
     KeyFacts facts = row.facts();
     if (row.getGroupId() == GapGroup.NO_ID) {
@@ -54,7 +51,9 @@ final class TableScan {
     boolean mayBeConfirmed =
         key != null
             && key.status() == GapStatus.UNCONFIRMED
-            && row.state().type() == KeyState.Type.INCORRECT;
+            && row.state().type() == KeyState.Type.INCORRECT
+            && row.gap() != null
+            && rule.isClaimed(row.gap(), facts);
     hasUndecidedInitialGap |= facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent());
     needsSecondRead |= row.gap() != null && rule.needsSecondRead(row.gap(), row.state(), facts);
     hasDamage |= row.getGroupId() != GapGroup.NO_ID || (row.gap() != null && facts.wasUnreadable());
@@ -70,17 +69,6 @@ final class TableScan {
 
   long getAccountedPosition() {
     return accountedPosition;
-  }
-
-  /** Returns {@link GapSummary#listedPosition}. */
-  long computeListedPosition(Evaluation evaluation) {
-    boolean mayOmitKeys =
-        read.hasUnreadableRows()
-            || evaluation.keys().overflow() != null
-            || evaluation.progress().firstPosition() > 0;
-    return mayOmitKeys
-        ? Positions.NONE
-        : Math.min(evaluation.keys().coveredPosition(), unlistedValidUntil);
   }
 
   boolean hasUndecidedInitialGap() {

@@ -10,8 +10,6 @@ import java.util.Map;
  * @param addedCountsOfEmptyGroups by group ID, for the groups whose last key was repaired recently
  * @param accountedPosition every key has been correct through this position since the table was
  *     created or restored, or is in a group with an ID; {@code Positions.NONE} if not known
- * @param listedPosition every key is now correct through this position, or is in one of {@code
- *     groups}; {@code Positions.NONE} if not known
  * @param isComplete whether the table has every key that is not correct through the watermark
  * @param hasResolvedInitialGaps whether each gap that the table found at first is confirmed or has
  *     ended. Until then, a gap that once was a finding may be unlisted
@@ -21,7 +19,6 @@ public record GapSummary(
     List<GapGroup> groups,
     Map<Long, Long> addedCountsOfEmptyGroups,
     long accountedPosition,
-    long listedPosition,
     boolean isComplete,
     boolean hasResolvedInitialGaps,
     long transientGapCount) {
@@ -30,7 +27,7 @@ public record GapSummary(
 
   /** Returns the summary of a table that has found every key correct through {@code position}. */
   public static GapSummary createEmpty(long position) {
-    return new GapSummary(List.of(), Map.of(), position, position, true, true, 0);
+    return new GapSummary(List.of(), Map.of(), position, true, true, 0);
   }
 
   public GapSummary withGroups(List<GapGroup> newGroups) {
@@ -38,7 +35,6 @@ public record GapSummary(
         newGroups,
         addedCountsOfEmptyGroups,
         accountedPosition,
-        listedPosition,
         isComplete,
         hasResolvedInitialGaps,
         transientGapCount);

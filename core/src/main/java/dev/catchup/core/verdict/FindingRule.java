@@ -7,6 +7,7 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Progress;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Derives the commands that bring the findings of one view-shard in line with one result. Pure.
  *
  * <p>The owner <i>has</i> a finding's group if it lists that ID with at least the finding's {@code
- * addedCount}. After a lost or old disk, a move, an overflow or an upgrade, it does not.
+ * addedCount}. After a lost or old disk, a move, an overflow or an upgrade, it does not. It then
+ * adopts such an {@link Orphan} if that has one key; a range closes by position.
  */
 final class FindingRule {
   /** A longer key name is truncated, which bounds the size of a batch. */
@@ -94,6 +96,16 @@ final class FindingRule {
     return commands;
   }
 
+  /** Returns the findings that the owner should adopt. */
+  static List<Orphan> listOrphans(
+      ViewShard viewShard, AuditResult result, Collection<Finding> findings) {
+    FindingRule rule = new FindingRule(viewShard, result, findings);
+    return findings.stream()
+        .filter(finding -> finding.group().recordCount() == 1 && rule.isOrphan(finding))
+        .map(finding -> new Orphan(finding.historyId(), finding.group()))
+        .toList();
+  }
+
   /**
    * The committed findings whose groups the owner has.
    *
@@ -110,7 +122,6 @@ final class FindingRule {
    * It is of another history                     its range becomes the present watermark
    * Its entries were trimmed from the log        unchanged
    * The verified position has passed it          closes as repaired
-   * It has one key, which is now correct         closes as repaired
    * The accounted position has passed it         closes as merged into the findings below its end
    * Otherwise                                    unchanged
    * </pre>
@@ -132,7 +143,7 @@ final class FindingRule {
     if (progress.firstPosition() > Math.max(0, recorded.fromPosition())) {
       return Optional.empty();
     }
-    if (progress.verifiedPosition() >= recorded.toPosition() || isOnlyKeyCorrect(recorded)) {
+    if (progress.verifiedPosition() >= recorded.toPosition()) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
     }
     if (heirs.accountedPosition() < recorded.toPosition()) {
@@ -160,22 +171,6 @@ final class FindingRule {
         .limit(Math.clamp(overlapCount, NEAREST_HEIR_COUNT, MAX_HEIR_COUNT))
         .map(heir -> heir.getKey().id())
         .toList();
-  }
-
-  /** Other keys can hold the verified position back for as long as they are overdue. */
-  private boolean isOnlyKeyCorrect(GapGroup recorded) {
-    long position = recorded.toPosition();
-    return recorded.recordCount() == 1
-        && result.gaps().listedPosition() >= position
-        && result.gaps().groups().stream()
-            .noneMatch(group -> group.validUntil() < position && mayHaveKey(group, recorded));
-  }
-
-  /** An upgrade can change the ID of a key, but not its position. */
-  private static boolean mayHaveKey(GapGroup group, GapGroup recorded) {
-    return group.recordCount() > 1
-        || group.firstKey().id().equals(recorded.firstKey().id())
-        || group.toPosition() == recorded.toPosition();
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {

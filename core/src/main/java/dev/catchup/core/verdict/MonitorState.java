@@ -12,12 +12,15 @@ import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +37,9 @@ import java.util.function.Predicate;
  */
 public final class MonitorState {
   private static final long UNCOMMITTED_EPOCH = -1;
+
+  /** Bounds the size of a call; the other orphans follow once these are adopted. */
+  private static final int MAX_ORPHAN_COUNT = 16_384;
 
   private final EvidenceTable evidenceTable = new EvidenceTable();
   private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
@@ -83,6 +89,24 @@ public final class MonitorState {
   /** Returns the backups to send with the next call to {@code agent}, if it may have restarted. */
   public Map<ViewShard, TableBackup> listBackups(String agent) {
     return evidenceTable.listBackups(agent, replicated.getInventory().getAssignments(agent));
+  }
+
+  /** Returns the findings to send with the next call to {@code agent}. */
+  public Map<ViewShard, List<Orphan>> listOrphans(String agent) {
+    Map<ViewShard, List<Orphan>> orphans = new LinkedHashMap<>();
+    int orphanCount = 0;
+    for (Map.Entry<ViewShard, Assignment> entry :
+        replicated.getInventory().getAssignments(agent).entrySet()) {
+      ViewShard viewShard = entry.getKey();
+      Collection<Finding> findings = replicated.getFindings().getOpenFindings(viewShard);
+      Evidence evidence =
+          findings.isEmpty() ? null : evidenceTable.getOwnerEvidence(viewShard, entry.getValue());
+      if (evidence != null && orphanCount < MAX_ORPHAN_COUNT) {
+        orphans.put(viewShard, FindingRule.listOrphans(viewShard, evidence.result(), findings));
+        orphanCount += orphans.get(viewShard).size();
+      }
+    }
+    return orphans;
   }
 
   /** Returns the settings if they differ from the committed inventory. */

@@ -20,6 +20,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
@@ -136,17 +137,17 @@ class FindingRuleTest {
   }
 
   @Test
-  void closesAFindingOfALostTableOnceItsOnlyKeyIsCorrect() {
+  void offersOnlyTheSingleKeysOfALostTableToTheOwner() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 59, true, 0)));
-    GapGroup otherKey = createGroup(0, 7, 7, false, 0);
+    assertThat(monitor.state.listOrphans(OWNER).get(VIEW_SHARD)).isEmpty();
+    GapGroup otherKeys = createGroup(0, 7, 8, false, 0);
 
-    monitor.commitResult(buildResult(2, 1, otherKey, createGroup(0, 41, 41, false, 0)));
-    monitor.commitResult(buildResult(2, 2, createGroup(0, 7, 8, false, 0)));
-    monitor.commitResult(buildResult(2, 3, otherKey).withComplete(false));
-    monitor.commitResult(buildResult(2, 4, otherKey).withWatermark(40));
+    monitor.commitResult(buildResult(2, 1, otherKeys));
     assertOpenFindings(1L, 2L);
+    assertThat(monitor.state.listOrphans(OWNER).get(VIEW_SHARD))
+        .containsExactly(new Orphan("history-1", createGap(1, 41)));
 
-    monitor.commitResult(buildResult(2, 5, otherKey));
+    monitor.commitResult(buildResult(2, 2, otherKeys).withEmptyGroups(Map.of(1L, 1L)));
     assertOpenFindings(2L);
     assertResolutions(Resolution.REPAIRED);
   }

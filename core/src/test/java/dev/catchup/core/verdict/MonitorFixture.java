@@ -191,13 +191,7 @@ final class MonitorFixture {
           round,
           new Progress(historyId, firstPosition, HEAD, 0, watermark, verifiedPosition, lag),
           new GapSummary(
-              gaps,
-              emptyGroups,
-              accountedPosition,
-              findLowestPosition(Stream.of()),
-              isComplete,
-              hasResolvedInitialGaps,
-              0),
+              gaps, emptyGroups, accountedPosition, isComplete, hasResolvedInitialGaps, 0),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }
 

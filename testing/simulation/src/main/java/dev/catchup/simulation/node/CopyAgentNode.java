@@ -9,6 +9,7 @@ import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.SharedLimit;
 import dev.catchup.core.gap.TableKeeper;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
@@ -99,7 +100,8 @@ public final class CopyAgentNode extends Node {
   }
 
   /** Serves a monitor whose latest result is the one with {@code evidenceLabel}. */
-  List<ViewShardReportProto> collectReports(@Nullable TableBackup backup, String evidenceLabel) {
+  List<ViewShardReportProto> collectReports(
+      @Nullable TableBackup backup, List<Orphan> orphans, String evidenceLabel) {
     if (audit == null) {
       return List.of();
     }
@@ -107,6 +109,7 @@ public final class CopyAgentNode extends Node {
     if (backup != null) {
       audit.shard.getOutcome().restoreBackup(backup);
     }
+    orphans.forEach(audit.shard.getOutcome()::offerOrphan);
     return List.of(ReportCodec.encodeViewShardReport(createReport(audit.shard)));
   }
 

@@ -4,6 +4,7 @@ import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.ReadQuorum;
+import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
@@ -145,11 +146,12 @@ public final class MonitorNode extends Node {
     Measurement measurement = getVerdict(OptionalLong.empty()).measurement();
     String evidenceLabel = measurement == null ? "" : measurement.sourceAgent();
     TableBackup backup = state.listBackups(name).get(Cluster.VIEW_SHARD);
+    List<Orphan> orphans = state.listOrphans(name).getOrDefault(Cluster.VIEW_SHARD, List.of());
     cluster.network.<List<ViewShardReportProto>>call(
         this,
         agent,
         CALL_TIMEOUT_MILLIS,
-        respond -> respond.accept(agent.collectReports(backup, evidenceLabel)),
+        respond -> respond.accept(agent.collectReports(backup, orphans, evidenceLabel)),
         response -> {
           pendingAgentNames.remove(name);
           response.ifPresentOrElse(

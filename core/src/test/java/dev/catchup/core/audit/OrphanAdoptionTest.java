@@ -1,0 +1,74 @@
+package dev.catchup.core.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.Orphan;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new gap table takes over the finding of key 10, while key 5 is incorrect too. */
+class OrphanAdoptionTest {
+  private final AuditFixture fixture = new AuditFixture(true);
+  private GapGroup group;
+
+  @BeforeEach
+  void loseTable() throws IOException {
+    for (int key = 0; key < 20; key++) {
+      fixture.replicateWrite(key, key);
+    }
+    fixture.runRound();
+    fixture.deleteRecord(10);
+    group = fixture.runRounds(2).gaps().groups().getFirst();
+    fixture.restartCopyAgent(null);
+    fixture.deleteRecord(5);
+  }
+
+  @Test
+  void emptiesTheGroupOnItsRepairEvenBelowTheWatermark() {
+    fixture.copy.setWatermark(2);
+    assertThat(offerOrphan(AuditFixture.HISTORY_ID).gaps().groups())
+        .extracting(GapGroup::id)
+        .containsExactly(group.id());
+
+    fixture.putRecord(10, 10, 10);
+
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(group.id(), 1L);
+  }
+
+  @Test
+  void confirmsTheKeyInItsOwnGroup() {
+    assertThat(offerOrphan(AuditFixture.HISTORY_ID).gaps().groups())
+        .filteredOn(listed -> listed.fromPosition() == 10)
+        .singleElement()
+        .matches(listed -> listed.isConfirmed() && listed.id() == group.id());
+  }
+
+  @Test
+  void keepsTheGroupWhileASnapshotHidesTheVersionsOfItsKey() {
+    fixture.replaceSource(AuditFixture.HISTORY_ID, 0);
+    for (int key = 0; key < 20; key++) {
+      fixture.commitEntry(99, key, key);
+    }
+    fixture.source.markCompacted(99);
+    assertThat(offerOrphan(AuditFixture.HISTORY_ID).gaps().addedCountsOfEmptyGroups()).isEmpty();
+
+    fixture.putRecord(10, 10, 10);
+
+    assertThat(fixture.runRounds(2).gaps().addedCountsOfEmptyGroups()).containsKey(group.id());
+  }
+
+  @Test
+  void ignoresAPositionOfAnotherHistory() {
+    fixture.putRecord(10, 10, 10);
+
+    assertThat(offerOrphan("other").gaps().addedCountsOfEmptyGroups()).isEmpty();
+  }
+
+  private AuditResult offerOrphan(String historyId) {
+    fixture.keeper.getTable().offerOrphan(new Orphan(historyId, group));
+    return fixture.runRounds(4);
+  }
+}
