@@ -2,6 +2,7 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.Resolution;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
@@ -12,8 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +131,7 @@ final class FindingPlanner {
               command instanceof Command.CloseFinding closure
                   && closure.resolution() == Resolution.MERGED);
     }
-    if (canFinishRebuild(viewShard, evidence)) {
+    if (canFinishRebuild(viewShard, evidence) && !mayEnableMerge(viewShard, commands)) {
       commands.add(new Command.FinishRebuild(viewShard));
     }
     return commands;
@@ -143,6 +146,20 @@ final class FindingPlanner {
     return evidence != null && (change == null || evidence.isAtLeastAsNewAs(change))
         ? evidence
         : null;
+  }
+
+  /** A restored finding, which may be repaired, merges only in the batch after its heirs open. */
+  private boolean mayEnableMerge(ViewShard viewShard, List<Command> commands) {
+    Set<Long> groupIds =
+        replicated.get().getFindings().getOpenFindings(viewShard).stream()
+            .map(finding -> finding.group().id())
+            .collect(Collectors.toSet());
+    return !groupIds.isEmpty()
+        && commands.stream()
+            .anyMatch(
+                command ->
+                    command instanceof Command.PutFinding(Finding finding)
+                        && !groupIds.contains(finding.group().id()));
   }
 
   /** The rebuild must outlast the inventory's batches, so that it covers the last of them too. */

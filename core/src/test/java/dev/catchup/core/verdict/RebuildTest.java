@@ -10,6 +10,7 @@ import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.command.Batch;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
@@ -91,6 +92,22 @@ class RebuildTest {
     monitor.state.restoreSnapshot(monitor.state.createSnapshot(), monitor.nowNanos);
     assertThat(monitor.state.hasUnrecordedLoss()).isFalse();
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+  }
+
+  @Test
+  void endsOnlyAfterTheFindingsOfAnOldLogHaveMerged() {
+    MonitorFixture monitor = new MonitorFixture();
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+    monitor.state.suspectLoss(LOG_END);
+    monitor.commitBatches();
+    monitor.recordResult(buildResult(2, 1, createGroup(2, 20, 30, true, 0)));
+
+    monitor.state.applyBatch(monitor.planBatch().orElseThrow(), monitor.nowNanos);
+    assertWithheld(monitor);
+    monitor.commitBatches();
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
+    assertThat(monitor.state.listOpenFindings()).extracting(Finding::id).containsExactly(2L);
   }
 
   @Test
