@@ -73,6 +73,35 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
   }
 
   @Test
+  void keepsHistoryOfCompactedLogInRollingRestart() throws IOException {
+    source.compactsMissedEntries = true;
+    startWithLaggingCopy();
+
+    restartAgent(FIRST_AGENT, false);
+    agents.stopAgent(SECOND_AGENT);
+
+    assertCopyIsDecidable();
+  }
+
+  @Test
+  void extendsHistoryToEarlierHoleOfPeerWhileCopyIsBehindBoth() throws IOException {
+    source.compactsMissedEntries = true;
+    startWithLaggingCopy();
+    SOURCE_AGENTS.forEach(agents::stopAgent);
+    writeEntries(KEY_COUNT);
+    agents.startAgent(FIRST_AGENT);
+    waitForHead(FIRST_AGENT);
+    long earlierFloor = source.getHead();
+    writeEntries(KEY_COUNT);
+
+    agents.startAgent(SECOND_AGENT);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> agents.describeShard(SECOND_AGENT, 0).getHistoryFloor() == earlierFloor);
+  }
+
+  @Test
   void keepsHistoryWhenPasswordOfSourceChanges() throws IOException {
     startWithLaggingCopy();
     source.logStart = 2 * KEY_COUNT;

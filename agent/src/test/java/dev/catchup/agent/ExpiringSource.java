@@ -51,6 +51,9 @@ final class ExpiringSource implements Source {
   /** Keeps the readers that build a projection from delivering anything. */
   volatile boolean stallsTemporaryReaders;
 
+  /** Makes a reader that resumes below the head report a hole, as on a compacted log. */
+  volatile boolean compactsMissedEntries;
+
   private final List<Entry> log = new ArrayList<>();
   private final List<String> changedMembers = new ArrayList<>();
 
@@ -90,6 +93,7 @@ final class ExpiringSource implements Source {
     private long minPosition = Positions.NONE;
     private long position = Positions.NONE;
     private int schemaVersion;
+    private boolean hasHole;
 
     Reader(String name, Set<Integer> shards, ResumePoint point, boolean isDurable) {
       this.name = name;
@@ -158,6 +162,7 @@ final class ExpiringSource implements Source {
         }
       }
       position = point.position();
+      hasHole = compactsMissedEntries && position < getHead();
       schemaVersion = Integer.parseInt(point.token());
       return true;
     }
@@ -182,6 +187,10 @@ final class ExpiringSource implements Source {
       while (position < getHead()) {
         position++;
         deliverEntry(sink, position, log.get((int) position));
+      }
+      if (hasHole) {
+        hasHole = false;
+        sink.markCompacted(0, position);
       }
       if (schemaVersion < changedMembers.size()) {
         sink.updateSchema(

@@ -123,7 +123,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     }
     SessionKey key = new SessionKey(request.getView(), request.getAgentName());
     Optional<Problem> stateProblem =
-        findStateProblem(view, request.getView(), message)
+        view.replica()
+            .findProjectionProblem(
+                message.getShard(), view.policy().projection(), view.projectionFingerprint())
             .or(() -> view.assumptions().findProblem(message.getShard(), shard, key));
     if (stateProblem.isPresent()) {
       return new Refusal(stateProblem.get());
@@ -150,9 +152,14 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
               ? view.alternatives()
                   .findProblem(message.getShard(), shard, evaluation.keys().states())
               : Optional.empty();
-      if (formProblem.isPresent()) {
+      // The reader may meet a hole while the round waits for the head.
+      Optional<Problem> lateProblem =
+          message.hasSnapshot() && formProblem.isEmpty() && !(reply instanceof Refusal)
+              ? view.replica().getExchange().findRedirect(key.view(), message.getShard())
+              : formProblem;
+      if (lateProblem.isPresent()) {
         shard.discardSession(key);
-        return new Refusal(formProblem.get());
+        return new Refusal(lateProblem.get());
       }
       return reply;
     } catch (RuntimeException e) {
@@ -161,20 +168,6 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       shard.discardSession(key);
       return createRefusal(Reason.INTERNAL_ERROR, "the round failed: " + e);
     }
-  }
-
-  /** Returns a problem if the projection is not built, or a peer has more history for the copy. */
-  private static Optional<Problem> findStateProblem(
-      AuditedView view, String viewName, CopyMessageProto message) {
-    SourceReplica replica = view.replica();
-    int shard = message.getShard();
-    return replica
-        .findProjectionProblem(shard, view.policy().projection(), view.projectionFingerprint())
-        .or(
-            () ->
-                message.hasSnapshot()
-                    ? replica.getExchange().findRedirect(viewName, shard)
-                    : Optional.empty());
   }
 
   private static Refusal createRefusal(Reason reason, String detail) {

@@ -443,7 +443,7 @@ public final class FollowedShard {
         .toList();
   }
 
-  synchronized void discardSession(SessionKey key) {
+  public synchronized void discardSession(SessionKey key) {
     sessions.discardSession(key);
   }
 

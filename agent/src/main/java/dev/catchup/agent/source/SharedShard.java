@@ -45,6 +45,7 @@ public record SharedShard(FollowedShard shard, Supplier<Storage> storage, Boolea
           state.getHistoryId(),
           state.getFirstPosition(),
           state.getHistoryFloor(),
+          state.startsAfterHole(),
           point.get().position(),
           Map.copyOf(shard.getRequiredPositions().getReportsByView()));
     }

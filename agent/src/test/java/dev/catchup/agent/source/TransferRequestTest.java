@@ -32,7 +32,8 @@ class TransferRequestTest {
       Phase phase, String historyId, long head, boolean isDonor, boolean isAwaited) {
     TransferRequest request = new TransferRequest("topic", 100, 0);
     List<PeerStatus> peers =
-        List.of(new PeerStatus(PEER, new ShardStatus(phase, historyId, 0, -1, head, Map.of())));
+        List.of(
+            new PeerStatus(PEER, new ShardStatus(phase, historyId, 0, -1, false, head, Map.of())));
 
     assertThat(request.findDonor(peers).isPresent()).isEqualTo(isDonor);
     assertThat(request.shouldWait(peers, 0)).isEqualTo(isAwaited);

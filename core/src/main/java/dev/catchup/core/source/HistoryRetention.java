@@ -14,6 +14,9 @@ final class HistoryRetention {
   private long floor = Positions.BEFORE_FIRST;
   private long floorCommitNanos;
 
+  /** The end of the last hole that this process met; not saved. */
+  private long holeEndPosition = Positions.NONE;
+
   /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
   private @Nullable Long retainedDeleteNanos;
 
@@ -24,6 +27,10 @@ final class HistoryRetention {
 
   long getFloor() {
     return floor;
+  }
+
+  boolean startsAfterHole() {
+    return floor == holeEndPosition;
   }
 
   /** Returns the floor of the history that starts at a retained entry, or at the end. */
@@ -54,6 +61,7 @@ final class HistoryRetention {
       retainedDeleteNanos = floorCommitNanos;
     }
     floor = Math.max(floor, position);
+    holeEndPosition = position;
   }
 
   /** See {@link SourceShard#trimHistory}. */

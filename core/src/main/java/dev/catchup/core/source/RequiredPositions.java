@@ -16,7 +16,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class RequiredPositions {
   /** A position, and when a round showed it to either source agent. */
-  public record Report(long position, long observedNanos) {}
+  public record Report(long position, long observedNanos) {
+    /** Returns the report that was observed later; {@code other} if both are as old. */
+    public Report selectLater(Report other) {
+      return other.observedNanos - observedNanos >= 0 ? other : this;
+    }
+  }
 
   /** Makes a saved report older than any that a running agent has observed lately. */
   private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -25,10 +30,7 @@ public final class RequiredPositions {
 
   /** Keeps the later report, because a watermark can fall. */
   public void addReport(String view, Report report) {
-    reportsByView.merge(
-        view,
-        report,
-        (known, added) -> added.observedNanos() - known.observedNanos() >= 0 ? added : known);
+    reportsByView.merge(view, report, Report::selectLater);
   }
 
   public Map<String, Report> getReportsByView() {

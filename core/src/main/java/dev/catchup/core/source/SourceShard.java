@@ -118,6 +118,11 @@ public final class SourceShard {
     return retention.getFloor();
   }
 
+  /** Returns whether {@link #markCompacted} set the floor, and nothing was trimmed since. */
+  public boolean startsAfterHole() {
+    return retention.startsAfterHole();
+  }
+
   /**
    * Returns the position through which a version's own position is only an upper bound, or {@code
    * Positions.NONE} if the shard did not begin with a snapshot.

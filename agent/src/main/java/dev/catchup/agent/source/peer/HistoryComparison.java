@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what to do while a peer has more of one shard's history than this agent. Thread-safe. */
@@ -17,14 +18,15 @@ public final class HistoryComparison {
   private static final int REDIRECT_INTERVAL_ROUND_COUNT = 30;
 
   /** A copy that is about to pass the start of the history is not worth a transfer. */
-  private static final int EXTENSION_DELAY_ROUND_COUNT = 10;
+  private static final int EXTENSION_DELAY_ROUND_COUNT = 4;
 
   /** At {@code history_max_size} an extended history is trimmed again, so do not repeat soon. */
   private static final int EXTENSION_INTERVAL_ROUND_COUNT = 300;
 
   private final long roundNanos;
-  private final Map<String, NodeAddress> redirectsByView = new HashMap<>();
   private final Map<String, Long> lastRedirectNanosByView = new HashMap<>();
+  private List<PeerStatus> peers = List.of();
+  private long lastHoleEndPosition = Positions.NONE;
   private @Nullable Long extensionNanos;
 
   public HistoryComparison(Duration roundInterval) {
@@ -33,14 +35,10 @@ public final class HistoryComparison {
 
   /** Takes the result of a poll, and returns the peer whose history to fetch now. */
   public synchronized Optional<NodeAddress> compareHistories(
-      ShardStatus own, List<PeerStatus> peers, long nowNanos) {
-    redirectsByView.clear();
-    Optional<NodeAddress> donor = findMoreCompletePeer(own, peers, Positions.MAX);
-    for (var report : own.reportsByView().entrySet()) {
-      Optional<NodeAddress> peer = findMoreCompletePeer(own, peers, report.getValue().position());
-      peer.ifPresent(address -> redirectsByView.put(report.getKey(), address));
-      donor = donor.or(() -> peer);
-    }
+      ShardStatus own, List<PeerStatus> polledPeers, long nowNanos) {
+    peers = polledPeers;
+    recordHole(own);
+    Optional<NodeAddress> donor = findPeer(status -> status.isMoreComplete(own));
     long earliestNanos = nowNanos + roundNanos * EXTENSION_DELAY_ROUND_COUNT;
     long dueNanos = extensionNanos == null ? earliestNanos : extensionNanos;
     if (donor.isPresent() && nowNanos - dueNanos >= 0) {
@@ -51,27 +49,39 @@ public final class HistoryComparison {
     return Optional.empty();
   }
 
-  /** Returns a refusal that sends a copy to a peer whose history is more complete for it. */
-  public synchronized Optional<Problem> findRedirect(String view, long nowNanos) {
-    NodeAddress peer = redirectsByView.get(view);
+  /**
+   * Returns a refusal that sends a copy to a peer whose history is more complete for it.
+   *
+   * @param own the present status, since this agent may have met a hole after the last poll
+   */
+  public synchronized Optional<Problem> findRedirect(ShardStatus own, String view, long nowNanos) {
+    recordHole(own);
     Long lastNanos = lastRedirectNanosByView.get(view);
-    if (peer == null
-        || (lastNanos != null
-            && nowNanos - lastNanos < roundNanos * REDIRECT_INTERVAL_ROUND_COUNT)) {
+    if (lastNanos != null && nowNanos - lastNanos < roundNanos * REDIRECT_INTERVAL_ROUND_COUNT) {
       return Optional.empty();
     }
-    lastRedirectNanosByView.put(view, nowNanos);
-    return Optional.of(
-        new Problem(
-            Reason.HISTORY_UNAVAILABLE,
-            "it lacks history that the copy needs, which source agent %s has"
-                .formatted(peer.name())));
+    Optional<NodeAddress> donor = findPeer(status -> status.isMoreCompleteForView(own, view));
+    donor.ifPresent(_ -> lastRedirectNanosByView.put(view, nowNanos));
+    return donor.map(
+        peer ->
+            new Problem(
+                Reason.HISTORY_UNAVAILABLE,
+                "it lacks history that the copy needs, which source agent %s has"
+                    .formatted(peer.name())));
   }
 
-  private static Optional<NodeAddress> findMoreCompletePeer(
-      ShardStatus own, List<PeerStatus> peers, long position) {
+  /** The intervals limit repetitions for one cause, so a new hole restarts them. */
+  private void recordHole(ShardStatus own) {
+    if (own.startsAfterHole() && own.historyFloor() != lastHoleEndPosition) {
+      lastHoleEndPosition = own.historyFloor();
+      extensionNanos = null;
+      lastRedirectNanosByView.clear();
+    }
+  }
+
+  private Optional<NodeAddress> findPeer(Predicate<ShardStatus> predicate) {
     return peers.stream()
-        .filter(peer -> peer.status().isMoreComplete(own, position))
+        .filter(peer -> predicate.test(peer.status()))
         .map(PeerStatus::peer)
         .findFirst();
   }

@@ -30,6 +30,7 @@ public final class PeerExchange implements AutoCloseable {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Map<Integer, LocalShard> shards;
+  private final Transport transport;
   private final CheckpointDirectory directory;
   private final SourceBinding binding;
   private final Duration roundInterval;
@@ -46,6 +47,7 @@ public final class PeerExchange implements AutoCloseable {
       SourceBinding binding,
       Duration roundInterval) {
     this.shards = shards;
+    this.transport = transport;
     this.directory = directory;
     this.binding = binding;
     this.roundInterval = roundInterval;
@@ -82,17 +84,20 @@ public final class PeerExchange implements AutoCloseable {
 
   /** Returns a refusal that sends a copy to a peer whose history is more complete for it. */
   public Optional<Problem> findRedirect(String view, int shard) {
-    return getComparison(shard).findRedirect(view, System.nanoTime());
+    return findShard(shard)
+        .flatMap(
+            own -> getComparison(shard).findRedirect(own.getStatus(), view, System.nanoTime()));
   }
 
   /**
-   * Waits while a peer that is starting may need this agent's state. A rolling restart can then
-   * stop this agent as soon as the previous one is listening.
+   * Waits while a peer is starting, or lacks history that this agent has and a copy needs. A
+   * rolling restart can then stop this agent as soon as the previous one is listening.
    */
   public void waitForPeers() {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    try {
-      while (isNeededByPeer() && System.nanoTime() - deadlineNanos < 0) {
+    // A channel that is waiting to reconnect would miss a peer that has just started listening.
+    try (PeerClient newClient = new PeerClient(transport, directory, binding)) {
+      while (isNeededByPeer(newClient) && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(HANDOVER_POLL_INTERVAL);
       }
     } catch (InterruptedException _) {
@@ -146,11 +151,18 @@ public final class PeerExchange implements AutoCloseable {
         : roundInterval.multipliedBy(POLL_ROUND_COUNT);
   }
 
-  private boolean isNeededByPeer() throws InterruptedException {
-    return PeerStatuses.pollPeers(client, shardsByPeer).statusesByShard().entrySet().stream()
-        .filter(entry -> entry.getValue().stream().anyMatch(peer -> peer.status().isStarting()))
-        .flatMap(entry -> findStatus(entry.getKey()).stream())
-        .anyMatch(own -> own.phase() == Phase.FOLLOWING);
+  private boolean isNeededByPeer(PeerClient peerClient) throws InterruptedException {
+    return PeerStatuses.pollPeers(peerClient, shardsByPeer).statusesByShard().entrySet().stream()
+        .anyMatch(entry -> isShardNeeded(entry.getKey(), entry.getValue()));
+  }
+
+  private boolean isShardNeeded(int shard, List<PeerStatus> peers) {
+    ShardStatus own = findStatus(shard).orElse(null);
+    return own != null
+        && own.phase() == Phase.FOLLOWING
+        && peers.stream()
+            .map(PeerStatus::status)
+            .anyMatch(peer -> peer.isStarting() || own.isMoreComplete(peer));
   }
 
   private HistoryComparison getComparison(int shard) {

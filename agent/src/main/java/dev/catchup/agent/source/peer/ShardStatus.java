@@ -6,7 +6,9 @@ import dev.catchup.protocol.v1.ShardStatusProto;
 import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * What one source agent holds of a shard.
@@ -14,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  * @param historyId empty if the agent has no state of the shard yet
  * @param firstPosition 0, or the position below which the log was trimmed before it was read
  * @param historyFloor every entry above it is in the agent's history
+ * @param startsAfterHole the floor is where the agent missed entries, not where it trimmed them
  * @param reportsByView the position above which each copy needs the history
  */
 public record ShardStatus(
@@ -21,6 +24,7 @@ public record ShardStatus(
     String historyId,
     long firstPosition,
     long historyFloor,
+    boolean startsAfterHole,
     long head,
     Map<String, Report> reportsByView) {
   /** How far an agent is from a state that it can transfer. */
@@ -35,15 +39,34 @@ public record ShardStatus(
   }
 
   public static ShardStatus createStateless(Phase phase) {
-    return new ShardStatus(phase, "", 0, Positions.NONE, Positions.NONE, Map.of());
+    return new ShardStatus(phase, "", 0, Positions.NONE, false, Positions.NONE, Map.of());
   }
 
   boolean isStarting() {
     return phase == Phase.REQUESTING || phase == Phase.RESUMING;
   }
 
-  /** Returns whether this state decides more than {@code other} for a copy at {@code position}. */
-  boolean isMoreComplete(ShardStatus other, long position) {
+  /** Returns whether this state decides more than {@code other} for any copy of the shard. */
+  boolean isMoreComplete(ShardStatus other) {
+    return isMoreComplete(other, Positions.MAX)
+        || Stream.concat(reportsByView.keySet().stream(), other.reportsByView.keySet().stream())
+            .anyMatch(view -> isMoreCompleteForView(other, view));
+  }
+
+  /** Uses the later of the two agents' reports of {@code view}; false if neither has one. */
+  boolean isMoreCompleteForView(ShardStatus other, String view) {
+    return Stream.of(reportsByView.get(view), other.reportsByView.get(view))
+        .filter(Objects::nonNull)
+        .reduce(Report::selectLater)
+        .filter(report -> isMoreComplete(other, report.position()))
+        .isPresent();
+  }
+
+  /**
+   * A lower floor decides more keys even if the copy is behind both. That counts only after a hole:
+   * at {@code history_max_size}, each agent would see the other's older floor, and fetch it.
+   */
+  private boolean isMoreComplete(ShardStatus other, long position) {
     if (phase != Phase.FOLLOWING
         || other.phase != Phase.FOLLOWING
         || !historyId.equals(other.historyId)) {
@@ -51,7 +74,8 @@ public record ShardStatus(
     }
     return firstPosition != other.firstPosition
         ? firstPosition < other.firstPosition
-        : historyFloor <= position && position < other.historyFloor;
+        : Math.max(historyFloor, position) < other.historyFloor
+            && (historyFloor <= position || other.startsAfterHole);
   }
 
   public ShardStatusProto encodeStatus(long nowNanos) {
@@ -61,6 +85,7 @@ public record ShardStatus(
             .setHistoryId(historyId)
             .setFirstPosition(firstPosition)
             .setHistoryFloor(historyFloor)
+            .setStartsAfterHole(startsAfterHole)
             .setHead(head);
     reportsByView.forEach(
         (view, report) ->
@@ -97,6 +122,7 @@ public record ShardStatus(
         proto.getHistoryId(),
         proto.getFirstPosition(),
         proto.getHistoryFloor(),
+        proto.getStartsAfterHole(),
         proto.getHead(),
         reports);
   }

@@ -63,7 +63,7 @@ final class PeerLink {
   }
 
   Optional<Problem> findRedirect() {
-    return comparison.findRedirect(Cluster.VIEW_SHARD.view(), node.readNanos());
+    return comparison.findRedirect(shard.getStatus(), Cluster.VIEW_SHARD.view(), node.readNanos());
   }
 
   private ShardStatusProto describeShard() {

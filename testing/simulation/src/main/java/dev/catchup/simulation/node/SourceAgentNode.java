@@ -6,6 +6,7 @@ import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.source.ChangeHistory;
@@ -153,23 +154,24 @@ public final class SourceAgentNode extends Node {
     long arrivalNanos = readNanos();
     long snapshotNanos = arrivalNanos - TimeUnit.MILLISECONDS.toNanos(snapshotAgeMillis);
     CopyMessage decoded = AuditCodec.decodeCopyMessage(message);
-    Optional<SourceMessage> redirect =
-        message.hasSnapshot()
-            ? process.peerLink.findRedirect().map(SourceMessage.Refusal::new)
-            : Optional.empty();
     BooleanSupplier request =
         () -> {
           SourceMessage reply =
-              redirect.orElseGet(
-                  () ->
-                      switch (decoded) {
-                        case CopyMessage.Snapshot snapshot ->
-                            shard.tryAcceptSnapshot(
-                                key, POLICY, snapshot, snapshotNanos, arrivalNanos);
-                        case CopyMessage.Answer answer -> shard.acceptAnswer(key, answer);
-                      });
+              switch (decoded) {
+                case CopyMessage.Snapshot snapshot ->
+                    shard.tryAcceptSnapshot(key, POLICY, snapshot, snapshotNanos, arrivalNanos);
+                case CopyMessage.Answer answer -> shard.acceptAnswer(key, answer);
+              };
+          if (message.hasSnapshot() && reply != null && !(reply instanceof SourceMessage.Refusal)) {
+            Optional<Problem> redirect = process.peerLink.findRedirect();
+            if (redirect.isPresent()) {
+              shard.discardSession(key);
+              reply = new SourceMessage.Refusal(redirect.get());
+            }
+          }
           if (reply != null) {
-            scheduler.trace(() -> getName() + " sequence=" + decoded.sequence() + " " + reply);
+            SourceMessage sent = reply;
+            scheduler.trace(() -> getName() + " sequence=" + decoded.sequence() + " " + sent);
             respond.accept(
                 new Reply(
                     AuditCodec.encodeSourceMessage(reply),
