@@ -21,13 +21,19 @@ from deployment.upgrade_schedule import REINSTALL, RESTORING_MONITOR, UPGRADE
 PRODUCT_LEAD_SECONDS = 25
 
 
+def _read_checkpoint_times(data_directory):
+    """Returns when each checkpoint was written, by file name. It shows what an agent still has after an outage."""
+    paths = data_directory.glob("checkpoints/*") if data_directory else []
+    return {path.name: path.stat().st_mtime for path in paths if not path.suffix}
+
+
 class Supervisor:
     def __init__(self, plan, run_directory, name, outage_writer):
         self._plan, self._run_directory, self._name = plan, run_directory, name
         self._outage_writer = outage_writer
         self._data_directory = Path(plan["data_directory"], name)
         self._old_directory = Path(plan["data_directory"], f"{name}.old")
-        self._process = None
+        self._process, self._old_disk_time = None, None
         self._is_previous_release = bool(plan["previous_catchup"])
         self._start_lock = threading.Lock()
 
@@ -38,6 +44,7 @@ class Supervisor:
         self._start_process()
         if self._name in PRODUCT_NODES and time.time() < start_time:
             sleep_until(start_time + 15)
+            self._old_disk_time = time.time()
             self._send_signal(signal.SIGSTOP)
             shutil.copytree(self._data_directory, self._old_directory)
             self._send_signal(signal.SIGCONT)
@@ -70,8 +77,16 @@ class Supervisor:
         # A graceful shutdown can outlast the planned outage.
         stop_time = time.time()
         end_time = max(end_time, stop_time)
+        kept_directory = {"empty_disk": None, REINSTALL: None, "old_disk": self._old_directory}
         self._outage_writer.append(
-            process=self._name, action=action, signal_time=signal_time, start=stop_time, end=end_time
+            process=self._name,
+            action=action,
+            signal_time=signal_time,
+            start=stop_time,
+            end=end_time,
+            checkpoint_times=_read_checkpoint_times(self._data_directory),
+            kept_checkpoint_times=_read_checkpoint_times(kept_directory.get(action, self._data_directory)),
+            disk_time=self._old_disk_time if action == "old_disk" else None,
         )
         if action in ("empty_disk", "old_disk", REINSTALL):
             shutil.rmtree(self._data_directory, ignore_errors=True)
