@@ -10,8 +10,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A finding inherited from `6105ff6` is repaired | Lists it up to 130 s too long, in 16 of 21 runs | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
-| Simulation seed 3500397 | Misses P2's deadline | `scripts/simulate.sh` |
-| Five cases outside the seven exceptions | Misses P2's deadline; **`SimulationTest` fails** on seeds 177, 1071 and 1314 | [Simulation](simulation.md) |
+| Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
 | A Lucene `watermark_source` advances before the commit; a misspelt RocksDB `watermark_key` | Believes the watermark; reports lag | [Reports on indexes](public-reports-indexes.md) |
 | A column with a volatile default is added; a subscriber drops a column first | Opens findings | [Reports on replication](public-reports-replication.md) |
 

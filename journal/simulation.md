@@ -102,15 +102,28 @@ them, so other seeds may still fail.
 
 ## Two truths with the same observations
 
-The checker used to excuse these cases. None is among the seven exceptions, so it no longer does, and seeds 177, 1071 and 1314
-of the first 1,500 fail `P2_GAP_IS_REPORTED_IN_TIME`. Which case each seed hits is not analyzed.
+The checker used to excuse five cases that are not among the seven exceptions. Without the excuses, 40 of the first 20,000
+seeds missed P2's deadline: 23 in a view that had never matched, 16 beyond the table's bound, and one without a claim.
 
-- **No record has ever matched.** The view is misconfigured, or all of the copy is damaged. The status is
-  `configuration_mismatch`.
-- **A key beyond the table's bound.** Without a row, a key that is wrong in two rounds may have been right between
-  them. One that stays at rest is in the finding without keys within 60 s; one that is rewritten, or that gets a row, may
-  start again. The view-shard has no verified position meanwhile. A removal is not recorded in a table that is half full.
-- **Without a claim, what the auditor no longer knows the copy to have held.** That is a record first seen in the 6 s
+**No record has ever matched.** The view is misconfigured, or all of the copy is damaged. P2 demands a finding, and a
+misconfigured view must never be `MISSING`.
+
+| Option | Outcome |
+|---|---|
+| Confirm nothing, as before | Total damage at the installation left no durable record |
+| Tell the two apart by record counts, or by whether the copy writes | Not built: a wrong table and a stalled applier defeat both |
+| Ordinary findings under an `UNKNOWN` status | Not built: a healthy pipeline would page with `corrupt` rows, and be `MISSING` for a moment after its correction |
+| Findings of the kind `unmatched`, one range per kind of gap, after `gap_timeout` | Chosen. They are true in both cases, page nobody, and take their real kind at the first match |
+
+**A key beyond the table's bound.** `OverflowClock` aged the lowest `validUntil` of these keys. Once the history dropped a
+stuck key's version, a rewritten key looked half applied, and stopped the clock. `OverflowSample` instead ages 64 of the keys
+by the ordinary rule. A first version kept the sample in the source agent's session, and lost it in a failover; the table now
+owns it. The simulation has fewer than 64 keys, so it does not show what happens when the sample is full of other keys. The
+view-shard then has no verified position, and the finding may be late.
+
+These remain, and are listed in [open faults](open-faults.md):
+
+- **Without a claim, what the auditor no longer knows the copy to have held.** That is a record first seen in the seconds
   before a crash of the copy agent, one from before a hole in the history, and one that was corrupt above the inferred
   watermark. Its loss is `record_overdue`.
 - **A key of a trimmed log whose delete has left the history.** It looks like a key of which the log says nothing, so

@@ -324,7 +324,7 @@ components:
         internal_error, evidence_expired, gap_unconfirmed, scrub_overdue, record_overdue,
         watermark_ahead_of_source, history_unavailable, undecodable_record, open_transaction, unverified,
         null]
-    Kind: {type: string, enum: [absent, stale, corrupt, unexpected, duplicate]}
+    Kind: {type: string, enum: [absent, stale, corrupt, unexpected, duplicate, unmatched]}
     Position: {type: [integer, 'null'], format: int64, description: In the source log; null if unknown}
     Seconds: {type: [number, 'null'], minimum: 0, description: Null if unknown}
     Time: {type: [string, 'null'], format: date-time, description: 'In UTC, for display only'}

@@ -34,6 +34,9 @@ final class KeyStateCodec {
     if (!request.records().isEmpty()) {
       proto.setRecords(DigestCodec.encodeRecords(request.records()));
     }
+    if (!request.sampledRecords().isEmpty()) {
+      proto.setSampledRecords(DigestCodec.encodeRecords(request.sampledRecords()));
+    }
     return proto.build();
   }
 
@@ -41,6 +44,7 @@ final class KeyStateCodec {
     return new TableRequest(
         DigestCodec.decodeRecords(proto.getRecords()),
         DigestCodec.decodeKeys(proto.getRemovedKeysList()),
+        DigestCodec.decodeRecords(proto.getSampledRecords()),
         DigestCodec.decodeKeys(proto.getUnnamedKeysList()),
         proto.getVerifiedPosition(),
         Math.max(0, proto.getKeyLimit()));
@@ -64,8 +68,7 @@ final class KeyStateCodec {
               .setFromPosition(overflow.fromPosition())
               .setToPosition(overflow.toPosition())
               .setRecordCount(overflow.recordCount())
-              .setValidUntil(overflow.validUntil())
-              .setDamagedValidUntil(overflow.damagedValidUntil()));
+              .setSample(encodeStates(report.overflowSample())));
     }
     return proto.build();
   }
@@ -79,12 +82,9 @@ final class KeyStateCodec {
         proto.getCoveredPosition(),
         proto.hasOverflow()
             ? new Overflow(
-                overflow.getFromPosition(),
-                overflow.getToPosition(),
-                overflow.getRecordCount(),
-                overflow.getValidUntil(),
-                overflow.getDamagedValidUntil())
+                overflow.getFromPosition(), overflow.getToPosition(), overflow.getRecordCount())
             : null,
+        decodeStates(overflow.getSample()),
         proto.getHasNoMatch(),
         proto.getHasMatch());
   }

@@ -160,7 +160,7 @@ public final class ReportCodec {
     return GapGroupProto.newBuilder()
         .setId(group.id())
         .setAddedCount(group.addedCount())
-        .setKind(group.kind().name())
+        .setKind(encodeKind(group.kind()))
         .setFromPosition(group.fromPosition())
         .setToPosition(group.toPosition())
         .setRecordCount(group.recordCount())
@@ -203,7 +203,8 @@ public final class ReportCodec {
         GapKeyProto.newBuilder()
             .setIdHigh(key.id().high())
             .setIdLow(key.id().low())
-            .setKind(key.kind().name())
+            .setKind(encodeKind(key.kind()))
+            .setIsUnmatched(key.kind() == GapKind.UNMATCHED)
             .setExpectedPosition(key.expectedPosition())
             .setFoundPosition(key.foundPosition());
     if (key.name() != null) {
@@ -212,11 +213,16 @@ public final class ReportCodec {
     return proto.build();
   }
 
+  /** During an upgrade, a monitor of the first release applies findings too. */
+  private static String encodeKind(GapKind kind) {
+    return (kind == GapKind.UNMATCHED ? GapKind.CORRUPT : kind).name();
+  }
+
   public static GapKey decodeGapKey(GapKeyProto proto) {
     return new GapKey(
         new KeyId(proto.getIdHigh(), proto.getIdLow()),
         proto.hasName() ? proto.getName() : null,
-        GapKind.valueOf(proto.getKind()),
+        proto.getIsUnmatched() ? GapKind.UNMATCHED : GapKind.valueOf(proto.getKind()),
         proto.getExpectedPosition(),
         proto.getFoundPosition());
   }

@@ -22,7 +22,7 @@ final class CheckpointFormat {
   private static final int MAGIC = 0x43434b50;
 
   /** Changes with the layout of any body, including that of the off-heap tables. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private CheckpointFormat() {}
 

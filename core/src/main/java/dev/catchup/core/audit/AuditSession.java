@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,6 @@ public final class AuditSession {
 
   /** The heap that one incorrect key occupies, with its deviation and its last state. */
   private static final long BYTES_PER_KEY = 400;
-
-  /** A round evaluates about this many keys beyond the limit, to tell a flood from lag. */
-  private static final long OVERFLOW_SAMPLE_SIZE = 64;
 
   private final SourceShard source;
   private final ViewPolicy policy;
@@ -213,7 +211,8 @@ public final class AuditSession {
       return evaluateRound(current, false);
     }
     long capacity = getKeyLimit(current) - differingCount - narrowing.getCorrectionCount();
-    long recordBudget = Math.min(capacity + OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
+    long recordBudget =
+        Math.min(capacity + KeyReporter.OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
     return recordBudget > 0
         ? narrowing.createQuery(recordBudget)
         : evaluateRound(current, capacity <= 0);
@@ -261,6 +260,7 @@ public final class AuditSession {
 
   private void acceptRequest(TableRequest request, CopyModel current, boolean isThisHistory) {
     Set<KeyId> removedKeys = isThisHistory ? Set.copyOf(request.removedKeys()) : Set.of();
+    request.sampledRecords().forEach(record -> current.setHeldRecord(record, true));
     for (StoredRecord record : request.records()) {
       yieldLock();
       current.setHeldRecord(record, true);
@@ -290,9 +290,20 @@ public final class AuditSession {
             watermark,
             current.heldPosition(),
             evaluated.getCursor());
+    Set<KeyId> sampledKeys =
+        current.snapshot().request().sampledRecords().stream()
+            .map(StoredRecord::key)
+            .collect(Collectors.toSet());
     KeyReporter reporter =
         new KeyReporter(
-            evaluated, evaluator, logChecks, sentStates, sequence, getKeyLimit(current), isProven);
+            evaluated,
+            evaluator,
+            logChecks,
+            sentStates,
+            sampledKeys,
+            sequence,
+            getKeyLimit(current),
+            isProven);
     reporter.evaluateKeys(this::yieldLock);
     differingCount = reporter.getDifferingCount();
     keyShare.setUsedCount(differingCount);

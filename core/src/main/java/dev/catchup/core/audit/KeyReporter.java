@@ -8,14 +8,15 @@ import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyReport.KeyName;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.KeyState;
-import dev.catchup.core.round.KeyState.Trait;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +35,22 @@ final class KeyReporter {
   /** More new keys than this are named only when the copy agent asks. */
   private static final int MAX_NEW_NAME_COUNT = 1024;
 
+  /** Of the keys beyond the limit, this many stay in the model, to tell a flood from lag. */
+  static final int OVERFLOW_SAMPLE_SIZE = 64;
+
   private final CopyModel model;
   private final KeyEvaluator evaluator;
   private final LogChecks logChecks;
   private final Map<KeyId, SentState> sentStates;
+  private final Set<KeyId> lastSampledKeys;
   private final long roundNumber;
   private final long keyLimit;
   private final boolean isProven;
   private final List<KeyState> states = new ArrayList<>();
   private final List<KeyId> newKeys = new ArrayList<>();
   private final List<StoredRecord> adoptions = new ArrayList<>();
+  private final Map<KeyId, KeyState> overflowSample = new LinkedHashMap<>();
+  private int newSampledCount;
   private long visitedCount;
   private long lowestValidUntil = Positions.MAX;
   private long lowestOmittedValidUntil = Positions.MAX;
@@ -58,6 +65,7 @@ final class KeyReporter {
    * Creates a reporter.
    *
    * @param sentStates of the session; a key that the copy agent requests has a null state
+   * @param lastSampledKeys those of {@link TableRequest#sampledRecords}
    * @param isProven whether the root digests matched
    */
   KeyReporter(
@@ -65,6 +73,7 @@ final class KeyReporter {
       KeyEvaluator evaluator,
       LogChecks logChecks,
       Map<KeyId, SentState> sentStates,
+      Set<KeyId> lastSampledKeys,
       long roundNumber,
       long keyLimit,
       boolean isProven) {
@@ -72,6 +81,7 @@ final class KeyReporter {
     this.evaluator = evaluator;
     this.logChecks = logChecks;
     this.sentStates = sentStates;
+    this.lastSampledKeys = lastSampledKeys;
     this.roundNumber = roundNumber;
     this.keyLimit = keyLimit;
     this.isProven = isProven;
@@ -86,7 +96,9 @@ final class KeyReporter {
       yieldPoint.run();
       KeyState.Type type = reportKey(key);
       countKey(key, type);
-      if (type == null || (type == KeyState.Type.CORRECT && adoptPosition(key))) {
+      if (type == null
+          ? !overflowSample.containsKey(key.key)
+          : type == KeyState.Type.CORRECT && adoptPosition(key)) {
         removed.add(key);
       } else if (type == KeyState.Type.CORRECT && key.isEquivalentToCursorVersion()) {
         offloaded.add(key);
@@ -151,11 +163,12 @@ final class KeyReporter {
             .filter(Objects::nonNull)
             .reduce(Overflow::addOverflow)
             .orElse(null),
+        List.copyOf(overflowSample.values()),
         !hasMatched && recordCount > 0 && (hasSourceRecord || !isProven),
         hasMatched);
   }
 
-  /** Returns null for an incorrect key that exceeds the limit, which the model must forget. */
+  /** Returns null for an incorrect key that exceeds the limit. */
   private KeyState.@Nullable Type reportKey(Deviation key) {
     SentState sent = key.stableState;
     if (sent != null && sent.state != null) {
@@ -164,8 +177,9 @@ final class KeyReporter {
     }
     sent = sentStates.get(key.key);
     // The quick search can only understate validUntil, and a key's first round decides nothing.
-    model.findValidUntil(key, sent != null);
-    KeyState state = evaluateKey(key, sent);
+    boolean isKnown = sent != null || lastSampledKeys.contains(key.key);
+    model.findValidUntil(key, isKnown);
+    KeyState state = evaluateKey(key, sent != null && sent.wasRemoved, isKnown);
     if (state.type() == KeyState.Type.UNDECIDABLE && undecidableState == null) {
       undecidableState = state;
     }
@@ -185,6 +199,9 @@ final class KeyReporter {
       }
       if (!hasCapacity || newKeys.size() == TableRequest.MAX_KEY_COUNT) {
         lowestOmittedValidUntil = Math.min(lowestOmittedValidUntil, key.validUntil);
+        if (isKnown) {
+          overflowSample.put(key.key, state);
+        }
         return state.type();
       }
       sent = new SentState();
@@ -200,10 +217,10 @@ final class KeyReporter {
     return state.type();
   }
 
-  private KeyState evaluateKey(Deviation key, @Nullable SentState sent) {
-    KeyState state = evaluator.evaluateKey(key, sent != null && sent.wasRemoved);
+  private KeyState evaluateKey(Deviation key, boolean wasRemoved, boolean isKnown) {
+    KeyState state = evaluator.evaluateKey(key, wasRemoved);
     return state.type() == KeyState.Type.INCORRECT && evaluator.mayBeCompacted(key, state)
-        ? state.addTraits(logChecks.findTraitMask(key, state.position(), sent != null))
+        ? state.addTraits(logChecks.findTraitMask(key, state.position(), isKnown))
         : state;
   }
 
@@ -231,14 +248,11 @@ final class KeyReporter {
   }
 
   private void addOverflow(KeyState state) {
-    long position = state.position();
-    long validUntil = state.findOverdueAfter(evaluator.watermark());
-    boolean isDamaged =
-        state.isAbsent()
-            ? position <= evaluator.heldPosition() && !state.hasTrait(Trait.OLDER_VERSION)
-            : state.validUntil() == Positions.NONE;
-    Overflow single =
-        new Overflow(position, position, 1, validUntil, isDamaged ? validUntil : Positions.MAX);
+    if (lastSampledKeys.contains(state.getKey())
+        || lastSampledKeys.size() + newSampledCount++ < OVERFLOW_SAMPLE_SIZE) {
+      overflowSample.put(state.getKey(), state);
+    }
+    Overflow single = new Overflow(state.position(), state.position(), 1);
     overflow = overflow == null ? single : overflow.addOverflow(single);
   }
 

@@ -9,7 +9,6 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -63,9 +62,7 @@ final class Narrowing {
     return new Overflow(
         Math.min(rootMismatches.getFirst().range().position(), head),
         Math.min(rootMismatches.getLast().range().getLastPosition(), head),
-        recordCount,
-        Positions.MAX,
-        Positions.MAX);
+        recordCount);
   }
 
   /** Returns how many of the copy's records were seen to be as the model has them. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +185,7 @@ public final class CopySession {
         || !(keys.isProven() || index.hasSnapshot())) {
       return Optional.empty();
     }
-    Predicate<KeyState> isHeld = keys.isProven() ? _ -> true : createSnapshotCheck(keys.states());
+    Predicate<KeyState> isHeld = keys.isProven() ? _ -> true : createSnapshotCheck(keys);
     AuditResult result =
         table.applyEvaluation(evaluation, isHeld, round.read(), policy, hasViewMatched);
     if (index.hasSnapshot()) {
@@ -208,9 +209,10 @@ public final class CopySession {
   }
 
   /** While the roots differ, the source only guesses what the copy holds. */
-  private Predicate<KeyState> createSnapshotCheck(List<KeyState> states) {
+  private Predicate<KeyState> createSnapshotCheck(KeyReport keys) {
+    Stream<KeyState> states = Stream.concat(keys.states().stream(), keys.overflowSample().stream());
     Map<KeyId, StoredRecord> records =
-        index.findSnapshotRecords(states.stream().map(KeyState::getKey).toList());
+        index.findSnapshotRecords(states.map(KeyState::getKey).toList());
     return state -> {
       StoredRecord record = records.get(state.getKey());
       return record != null && record.fingerprint() == state.held().fingerprint();

@@ -47,7 +47,7 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
   private Optional<Finding> findFinding(@Nullable KeyInspection inspection) {
     RecordKey key = record.key();
     GapGroup gap = inspection == null ? null : inspection.gap();
-    return verdict.findings().stream()
+    return verdict.listConfirmedLosses().stream()
         .filter(
             finding ->
                 (key != null && finding.group().firstKey().id().equals(key.getId()))

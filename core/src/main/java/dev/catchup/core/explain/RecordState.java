@@ -26,6 +26,7 @@ public enum RecordState {
       case CORRUPT -> CORRUPT;
       case UNEXPECTED -> LEFT_OVER;
       case DUPLICATE -> DUPLICATE;
+      case UNMATCHED -> UNKNOWN;
     };
   }
 }

@@ -12,31 +12,27 @@ import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.Positions;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for one round, when a key has a gap and when that gap is a finding. Pure.
  *
  * @param visiblePosition the claim does not cover later entries, whose writes the store may hide
- * @param mayConfirm false while a wrong configuration would explain every gap
+ * @param isUnmatched no record has ever matched, so a wrong configuration would explain every gap
  * @param firstPosition the position below which the source's log was trimmed before it was read
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
  * @param elapsedNanos from the start of the previous round's read to the start of this one's
  * @param readNanos how long this round's read took; a new gap may have begun at its very end
- * @param overflowAges how long a new key may have been waiting beyond the key limit; -1 if not at
- *     all
  */
 record GapRule(
     GapPolicy policy,
     WatermarkClaim claim,
     long visiblePosition,
-    boolean mayConfirm,
+    boolean isUnmatched,
     long firstPosition,
     boolean hasHiddenEntries,
     long elapsedNanos,
-    long readNanos,
-    ToLongFunction<KeyState> overflowAges) {
+    long readNanos) {
   /**
    * Returns the gap that a key has after a read, or null if it has none. The first match wins.
    *
@@ -72,7 +68,7 @@ record GapRule(
         }
         boolean isProvisional = mayBeCompacted && state.hasTrait(LOG_UNCHECKED);
         yield gap == null || isNew
-            ? openGap(state, facts, isProvisional, previous == null)
+            ? openGap(state, isProvisional)
             : ageGap(gap, state, facts, isProvisional);
       }
     };
@@ -95,7 +91,7 @@ record GapRule(
         && (state.validUntil() > gap.validUntil() || mayBeHiddenVersion);
   }
 
-  private Gap openGap(KeyState state, KeyFacts facts, boolean isProvisional, boolean isUntracked) {
+  private Gap openGap(KeyState state, boolean isProvisional) {
     return new Gap(
         isProvisional ? Stage.PROVISIONAL : Stage.OPEN,
         state.kind(),
@@ -103,14 +99,8 @@ record GapRule(
         state.validUntil(),
         state.held().fingerprint(),
         isKnownVersion(state),
-        isUntracked ? findInitialAgeNanos(state, facts) : -readNanos,
+        -readNanos,
         GapGroup.NO_ID);
-  }
-
-  /** A key that has waited for capacity keeps that time, or churn could hide a flood. */
-  private long findInitialAgeNanos(KeyState state, KeyFacts facts) {
-    long ageNanos = mayBeReplay(state, facts) ? -1 : overflowAges.applyAsLong(state);
-    return ageNanos < 0 ? -readNanos : ageNanos;
   }
 
   private Gap ageGap(Gap gap, KeyState state, KeyFacts facts, boolean isProvisional) {
@@ -132,7 +122,6 @@ record GapRule(
     boolean isSecondRead = !isProvisional && gap.stage() != Stage.RESTORED;
     boolean isConfirmed =
         isSecondRead
-            && mayConfirm
             && isClaimed(aged, facts)
             && (hasTimedOut(aged) || cannotBeInFlight(state, facts));
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
@@ -157,7 +146,7 @@ record GapRule(
     return isPositionClaimed(gap.position()) || (!gap.isOlderVersion() && (!isAbsent || wasHeld));
   }
 
-  boolean isPositionClaimed(long position) {
+  private boolean isPositionClaimed(long position) {
     return claim != WatermarkClaim.NONE && position <= visiblePosition;
   }
 
@@ -165,13 +154,13 @@ record GapRule(
   boolean needsSecondRead(Gap gap, KeyState state, KeyFacts facts) {
     return gap.stage() == Stage.OPEN
         && state.type() == KeyState.Type.INCORRECT
-        && mayConfirm
         && isClaimed(gap, facts)
         && cannotBeInFlight(state, facts);
   }
 
   private boolean cannotBeInFlight(KeyState state, KeyFacts facts) {
-    return !state.hasTrait(LATER_WRITE)
+    return !isUnmatched
+        && !state.hasTrait(LATER_WRITE)
         && !mayBeReplay(state, facts)
         && (claim == WatermarkClaim.CONTIGUOUS
             || (wasVerified(state, facts) && state.hasTrait(AT_REST)));

@@ -45,8 +45,8 @@ public final class GapTable {
   private final SharedLimit.Share keyShare;
   private final SharedLimit.Share groupShare;
   private final KeyNameCache names = new KeyNameCache();
-  private final OverflowClock overflowClock = new OverflowClock();
   private final Map<Long, Orphan> pendingOrphans = new LinkedHashMap<>();
+  private final OverflowSample overflowSample = new OverflowSample();
   private TrackedKeyStore rows = new TrackedKeyStore();
   private GroupRegistry groups;
   private Coverage coverage = Coverage.NONE;
@@ -152,7 +152,8 @@ public final class GapTable {
 
   /** Makes the next round adopt {@code orphan}, whose key ID must be valid in this store. */
   public void offerOrphan(Orphan orphan) {
-    if (pendingOrphans.size() < getKeyLimit()) {
+    // An unmatched finding does not state the kind of its gap.
+    if (!orphan.group().isUnmatched() && pendingOrphans.size() < getKeyLimit()) {
       pendingOrphans.put(orphan.group().id(), orphan);
     }
   }
@@ -178,6 +179,7 @@ public final class GapTable {
     return new TableRequest(
         recordFinder.apply(keys),
         removedKeys,
+        recordFinder.apply(overflowSample.listKeys()),
         names.listKeysToRequest(),
         coverage.verifiedPosition(),
         getKeyLimit());
@@ -218,17 +220,15 @@ public final class GapTable {
             policy,
             policy.getClaim(read.hasStoredWatermark()),
             read.visiblePosition(),
-            !isUnmatched,
+            isUnmatched,
             progress.firstPosition(),
             evaluation.historyFloor() > previous.watermark(),
             lastRead == null ? 0 : read.startNanos() - lastRead.startNanos(),
-            read.endNanos() - read.startNanos(),
-            state -> overflowClock.findAgeNanos(state.findOverdueAfter(watermark)));
-    overflowClock.advanceTime(rule.elapsedNanos(), watermark);
+            read.endNanos() - read.startNanos());
     lastRead = read;
     lastRule = rule;
     advanceGaps(rule);
-    updateOverflow(keys, watermark, rule);
+    updateOverflow(keys, watermark, isHeld, createFacts(read.hasUnreadableRows()), rule);
     names.addNames(keys.names());
     TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
     rows.forEachRow(scan::addRow);
@@ -270,7 +270,7 @@ public final class GapTable {
     output.writeBoolean(hasRows);
     (hasRows ? coverage : coverage.forgetPositions()).writeCoverage(output);
     groups.writeGroups(output, hasRows);
-    overflowClock.writeClock(output);
+    overflowSample.writeSample(output);
     if (hasRows) {
       rows.writeRows(output);
     }
@@ -290,7 +290,7 @@ public final class GapTable {
     table.roundNumber = savedRoundNumber;
     table.coverage = Coverage.readCoverage(input);
     table.groups = GroupRegistry.readGroups(input, newId);
-    table.overflowClock.readClock(input);
+    table.overflowSample.readSample(input);
     if (hasRows) {
       table.rows = TrackedKeyStore.readRows(input);
     }
@@ -301,10 +301,8 @@ public final class GapTable {
   }
 
   private static TrackedKey markRestored(TrackedKey row) {
-    Gap gap = row.gap();
     KeyFacts facts = row.facts().withWrite(true, row.facts().wasRemoved());
-    return row.withGap(
-            gap == null || gap.stage() == Stage.PROVISIONAL ? gap : gap.withStage(Stage.RESTORED))
+    return row.withGapStage(Stage.RESTORED)
         .invalidateState(facts.withVerifiedPosition(facts.verifiedPosition(), true));
   }
 
@@ -344,6 +342,10 @@ public final class GapTable {
 
   private void recordState(KeyState state, boolean isHeld, StoreRead read) {
     TrackedKey row = rows.findRow(state.getKey());
+    if (row == null) {
+      TrackedKey sampled = overflowSample.findRow(state.getKey());
+      row = sampled == null ? null : sampled.withGapStage(Stage.RESTORED);
+    }
     if (row != null) {
       rows.putRow(new TrackedKey(isHeld ? state : row.state(), isHeld, row.gap(), row.facts()));
     } else if (state.type() != KeyState.Type.CORRECT) {
@@ -398,7 +400,8 @@ public final class GapTable {
           return advanced;
         });
     confirmationCount += confirmedRows.size();
-    groups.assignGroups(confirmedRows, groupShare.getAllowance(), rows::putRow);
+    long groupLimit = rule.isUnmatched() ? 0 : groupShare.getAllowance();
+    groups.assignGroups(confirmedRows, groupLimit, rows::putRow);
     keyShare.setUsedCount(rows.getSize());
   }
 
@@ -419,16 +422,13 @@ public final class GapTable {
     return advanced.equals(row) ? row : advanced;
   }
 
-  private void updateOverflow(KeyReport keys, long watermark, GapRule rule) {
+  private void updateOverflow(
+      KeyReport keys, long watermark, Predicate<KeyState> isHeld, KeyFacts facts, GapRule rule) {
     KeyReport.Overflow range = keys.overflow();
     if (keys.coveredPosition() >= watermark) {
       endOverflow();
     } else if (range != null) {
-      long validUntil =
-          rule.isPositionClaimed(range.fromPosition())
-              ? range.validUntil()
-              : range.damagedValidUntil();
-      boolean isTimedOut = overflowClock.recordOverflow(validUntil, watermark, rule);
+      boolean isTimedOut = overflowSample.advanceGaps(keys.overflowSample(), isHeld, facts, rule);
       overflow =
           overflow == null
               ? new OverflowGroup(groups.createGroupId(), range, isTimedOut)
@@ -439,7 +439,7 @@ public final class GapTable {
 
   private void endOverflow() {
     overflow = null;
-    overflowClock.clear();
+    overflowSample.clear();
   }
 
   private GapSummary summarizeGaps(TableScan scan, Evaluation evaluation, GapRule rule) {
@@ -456,11 +456,14 @@ public final class GapTable {
                         .findFirst()
                         .map(range::describeGroup));
     overflowGroup.ifPresent(listed::add);
+    if (rule.isUnmatched()) {
+      listed.replaceAll(group -> group.id() == GapGroup.NO_ID ? group : group.markUnmatched());
+    }
     boolean isComplete =
         evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();
     boolean hasSeenEveryGap = evaluation.keys().isProven() || overflowGroup.isPresent();
     hasResolvedInitialGaps |=
-        !rule.mayConfirm() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
+        rule.isUnmatched() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
     return new GapSummary(
         names.nameGroups(listed, key -> rows.findRow(key) != null),
         groups.listAddedCountsOfEmptyGroups(),

@@ -9,7 +9,7 @@ import dev.catchup.spi.Positions;
  * The incorrect keys that exceed the key limit. They form a group without keys, which is never
  * reported empty, so its finding closes by position.
  *
- * @param hasTimedOut whether the {@link OverflowClock} has reached {@code gap_timeout}
+ * @param hasTimedOut whether a key of the {@link OverflowSample} has reached {@code gap_timeout}
  */
 record OverflowGroup(long id, Overflow range, boolean hasTimedOut) {
   /** Until the timeout, earlier rounds may have seen only entries in flight. */

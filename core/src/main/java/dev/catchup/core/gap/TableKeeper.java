@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableKeeper {
   /** Of a backup. An agent ignores any other version, and finds the gaps again. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Bounds a backup to about 450 KiB. A larger table survives only in its file. */
   private static final int MAX_BACKUP_KEY_COUNT = 4096;

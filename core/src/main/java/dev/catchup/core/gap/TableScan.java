@@ -96,12 +96,12 @@ final class TableScan {
                     group.status() == GapStatus.OVERDUE
                         || group.ageMillis() > GapSummary.GRACE_MILLIS);
     String selectionProblem = read.selectionProblem();
-    if (!rule.mayConfirm()
+    if (rule.isUnmatched()
         && selectionProblem != null
         && (hasLastingDifference || progress.lag().millis() > GapSummary.GRACE_MILLIS)) {
       return new Problem(Reason.CONFIGURATION_MISMATCH, selectionProblem);
     }
-    if (!rule.mayConfirm() && hasLastingDifference) {
+    if (rule.isUnmatched() && hasLastingDifference) {
       return NO_MATCH;
     }
     GapGroup overdue =

@@ -34,6 +34,13 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
     return new TrackedKey(state, isStateCurrent, newGap, facts);
   }
 
+  /** A provisional gap keeps its stage, since only the log can tell whether it is one. */
+  TrackedKey withGapStage(Gap.Stage stage) {
+    return gap == null || gap.stage() == Gap.Stage.PROVISIONAL
+        ? this
+        : withGap(gap.withStage(stage));
+  }
+
   /** Returns the row of a key whose state must be requested again. */
   TrackedKey invalidateState(KeyFacts newFacts) {
     return new TrackedKey(state, false, gap, newFacts);

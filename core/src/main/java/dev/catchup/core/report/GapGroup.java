@@ -45,16 +45,20 @@ public record GapGroup(
     return status == GapStatus.CONFIRMED;
   }
 
+  public boolean isUnmatched() {
+    return kind() == GapKind.UNMATCHED;
+  }
+
+  public GapGroup markUnmatched() {
+    return withFirstKey(firstKey.withKind(GapKind.UNMATCHED));
+  }
+
   public GapGroup withKeyName(@Nullable String name) {
+    return withFirstKey(firstKey.withName(name));
+  }
+
+  private GapGroup withFirstKey(GapKey key) {
     return new GapGroup(
-        id,
-        addedCount,
-        status,
-        fromPosition,
-        toPosition,
-        recordCount,
-        validUntil,
-        ageMillis,
-        firstKey.withName(name));
+        id, addedCount, status, fromPosition, toPosition, recordCount, validUntil, ageMillis, key);
   }
 }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record GapKey(
     KeyId id, @Nullable String name, GapKind kind, long expectedPosition, long foundPosition) {
+  public GapKey withKind(GapKind newKind) {
+    return new GapKey(id, name, newKind, expectedPosition, foundPosition);
+  }
+
   public GapKey withName(@Nullable String newName) {
     return new GapKey(id, newName, kind, expectedPosition, foundPosition);
   }

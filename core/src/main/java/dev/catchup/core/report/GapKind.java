@@ -7,5 +7,10 @@ public enum GapKind {
   CORRUPT,
   /** A missed delete, or a record that was never committed. */
   UNEXPECTED,
-  DUPLICATE
+  DUPLICATE,
+  /**
+   * Of a confirmed group only: no record of the view has ever matched, so the cause may be the
+   * configuration as well as damage. Such a finding never makes a status MISSING.
+   */
+  UNMATCHED
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param coveredPosition every unreported key is correct through this position, which is at most
  *     the watermark and the head; {@code Positions.NONE} if that is not known
  * @param overflow the incorrect keys that exceed the key limit
+ * @param overflowSample the states of some of those. A key stays until it is correct or has a row
  * @param hasNoMatch both sides hold records, and the session has not seen one of them match
  * @param hasMatch the session has seen a stored record match a version of the source
  */
@@ -24,24 +25,18 @@ public record KeyReport(
     boolean isProven,
     long coveredPosition,
     @Nullable Overflow overflow,
+    List<KeyState> overflowSample,
     boolean hasNoMatch,
     boolean hasMatch) {
   /** A key as text; {@code name} is null if the source does not have the key. */
   public record KeyName(KeyId key, @Nullable String name) {}
 
   /**
-   * Keys that are known only by their extent, and by those of them that the round evaluated.
+   * Keys that are known only by their extent.
    *
    * @param recordCount a lower bound
-   * @param validUntil the lowest {@link KeyState#findOverdueAfter} of the evaluated keys
-   * @param damagedValidUntil the same of those whose gap needs no claim
    */
-  public record Overflow(
-      long fromPosition,
-      long toPosition,
-      long recordCount,
-      long validUntil,
-      long damagedValidUntil) {
+  public record Overflow(long fromPosition, long toPosition, long recordCount) {
     public Overflow addOverflow(Overflow other) {
       return extendRange(other, recordCount + other.recordCount);
     }
@@ -51,9 +46,7 @@ public record KeyReport(
       return new Overflow(
           Math.min(fromPosition, other.fromPosition),
           Math.max(toPosition, other.toPosition),
-          newRecordCount,
-          Math.min(validUntil, other.validUntil),
-          Math.min(damagedValidUntil, other.damagedValidUntil));
+          newRecordCount);
     }
   }
 }

@@ -84,20 +84,6 @@ public record KeyState(
         held, type, validUntil, kind, position, previousPosition, traitMask | addedMask);
   }
 
-  /**
-   * Returns a position above which any watermark claims an entry that this incorrect key lacks, or
-   * {@link Positions#MAX} if a half-applied write or compaction may explain the key.
-   */
-  public long findOverdueAfter(long watermark) {
-    if (hasTrait(Trait.LOG_UNCHECKED) || hasTrait(Trait.LOG_REMOVED)) {
-      return Positions.MAX;
-    }
-    if (validUntil != Positions.NONE || hasTrait(Trait.UNWRITTEN)) {
-      return validUntil;
-    }
-    return hasTrait(Trait.LATER_WRITE) ? Positions.MAX : Math.min(position, watermark) - 1;
-  }
-
   public boolean isAbsent() {
     return held.fingerprint() == Fingerprints.ABSENT;
   }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param records what the snapshot holds for the keys whose states the reply must have
  * @param removedKeys those of {@code records} that a copy without a watermark was seen to remove
+ * @param sampledRecords what it holds for the keys of the last {@link KeyReport#overflowSample}
  * @param unnamedKeys the keys whose names the reply must have
  * @param verifiedPosition every key outside the table has been correct through this position
  * @param keyLimit how many keys the table can hold
@@ -17,6 +18,7 @@ import java.util.List;
 public record TableRequest(
     List<StoredRecord> records,
     List<KeyId> removedKeys,
+    List<StoredRecord> sampledRecords,
     List<KeyId> unnamedKeys,
     long verifiedPosition,
     long keyLimit) {
@@ -25,6 +27,6 @@ public record TableRequest(
 
   /** Returns the request of a new table. */
   public static TableRequest createEmpty(long keyLimit) {
-    return new TableRequest(List.of(), List.of(), List.of(), Positions.NONE, keyLimit);
+    return new TableRequest(List.of(), List.of(), List.of(), List.of(), Positions.NONE, keyLimit);
   }
 }

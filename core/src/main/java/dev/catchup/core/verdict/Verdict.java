@@ -53,6 +53,11 @@ public record Verdict(
         || problem.reason() == Reason.WATERMARK_AHEAD_OF_SOURCE;
   }
 
+  /** Returns the findings that a wrong configuration cannot explain. */
+  public List<Finding> listConfirmedLosses() {
+    return findings.stream().filter(finding -> !finding.group().isUnmatched()).toList();
+  }
+
   /** Returns the gaps that are about to become findings, or may still end. */
   public List<GapGroup> unconfirmedGaps() {
     return listGroups(GapStatus.UNCONFIRMED, GapStatus.CONFIRMED);

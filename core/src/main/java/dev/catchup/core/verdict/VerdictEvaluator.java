@@ -73,7 +73,7 @@ final class VerdictEvaluator {
       Failure gapFailure = findGapFailure(evidence, gaps);
       Failure auditFailure = findAuditFailure(viewShard, latestReport, evidence.result(), findings);
       evidenceFailure = auditFailure != null ? auditFailure : gapFailure;
-      if (!findings.isEmpty()) {
+      if (!findings.stream().allMatch(finding -> finding.group().isUnmatched())) {
         status = Status.MISSING;
       } else if (evidenceFailure != null) {
         // A wrong configuration explains its gaps.
@@ -193,6 +193,12 @@ final class VerdictEvaluator {
           latestReport.requestNanos());
     }
     Failure failure = latestReport.resultFailure();
+    if (!isMismatch(failure) && findings.stream().anyMatch(open -> open.group().isUnmatched())) {
+      return createFailure(
+          Reason.CONFIGURATION_MISMATCH,
+          "records that differed before any had matched are not checked again yet",
+          latestReport.requestNanos());
+    }
     // A corrupt record leaves no verified position, yet a complete result accounts for every key.
     boolean isExplained =
         failure != null

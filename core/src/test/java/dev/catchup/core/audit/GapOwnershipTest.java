@@ -305,7 +305,9 @@ class GapOwnershipTest {
 
     AuditResult result = fixture.runRounds(60);
 
-    assertThat(listConfirmed(result)).hasSize(hasMatched ? 1 : 0);
+    assertThat(listConfirmed(result))
+        .extracting(GapGroup::kind)
+        .containsExactly(hasMatched ? GapKind.CORRUPT : GapKind.UNMATCHED);
     assertThat(result.problem() == null ? null : result.problem().reason())
         .isEqualTo(hasMatched ? null : Reason.CONFIGURATION_MISMATCH);
   }

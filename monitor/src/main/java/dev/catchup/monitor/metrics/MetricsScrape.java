@@ -96,7 +96,7 @@ public record MetricsScrape(
 
   private void setFindingCounts(Gauges gauges, String view, List<Verdict> verdicts) {
     List<Finding> findings =
-        verdicts.stream().flatMap(verdict -> verdict.findings().stream()).toList();
+        verdicts.stream().flatMap(verdict -> verdict.listConfirmedLosses().stream()).toList();
     // Without a quorum, another monitor may know findings that this one does not.
     if (hasQuorum || !findings.isEmpty()) {
       gauges.setValue(Metric.OPEN_FINDINGS, findings.size(), view);

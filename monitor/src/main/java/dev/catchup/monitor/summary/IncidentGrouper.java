@@ -36,7 +36,7 @@ public final class IncidentGrouper {
     Map<Reason, List<Member>> outages = new EnumMap<>(Reason.class);
     for (Verdict verdict : verdicts) {
       verdict
-          .findings()
+          .listConfirmedLosses()
           .forEach(
               finding -> findings.add(new Member(verdict, finding, finding.firstSeenMillis())));
       Problem problem = verdict.problem();

@@ -1,0 +1,70 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.gap.Gap.Stage;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.KeyId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ages a sample of the keys beyond the key limit, by the rule of all other keys. Entries in flight
+ * exceed the limit too, so an overflow is a finding only once one of these keys has timed out.
+ */
+final class OverflowSample {
+  private TrackedKeyStore rows = new TrackedKeyStore();
+
+  List<KeyId> listKeys() {
+    List<KeyId> keys = new ArrayList<>();
+    rows.forEachRow(row -> keys.add(row.state().getKey()));
+    return keys;
+  }
+
+  /** Returns the row that a key continues with when the table gets room for it. */
+  @Nullable TrackedKey findRow(KeyId key) {
+    return rows.getSize() == 0 ? null : rows.findRow(key);
+  }
+
+  /**
+   * Replaces the sample by that of a round, and returns whether one of its keys has timed out.
+   *
+   * @param newFacts of a key that was not in the last sample
+   */
+  boolean advanceGaps(
+      List<KeyState> states, Predicate<KeyState> isHeld, KeyFacts newFacts, GapRule rule) {
+    TrackedKeyStore advanced = new TrackedKeyStore();
+    boolean hasTimedOut = false;
+    for (KeyState state : states) {
+      TrackedKey row = findRow(state.getKey());
+      if (isHeld.test(state)) {
+        // The sample is not told of writes, so each of its keys counts as written.
+        KeyFacts facts = (row == null ? newFacts : row.facts()).withWrite(true, false);
+        Gap gap = rule.advanceGap(row == null ? null : row.gap(), state, facts);
+        boolean isConfirmed = gap != null && gap.stage() == Stage.CONFIRMED;
+        hasTimedOut |= gap != null && isConfirmed && rule.hasTimedOut(gap);
+        row = new TrackedKey(state, true, gap, facts).withGapStage(Stage.OPEN);
+      }
+      if (row != null) {
+        advanced.putRow(row);
+      }
+    }
+    rows = advanced;
+    return hasTimedOut;
+  }
+
+  void clear() {
+    rows = rows.getSize() == 0 ? rows : new TrackedKeyStore();
+  }
+
+  void writeSample(CheckpointOutput output) throws IOException {
+    rows.writeRows(output);
+  }
+
+  void readSample(CheckpointInput input) throws IOException {
+    rows = TrackedKeyStore.readRows(input);
+  }
+}
