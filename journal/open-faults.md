@@ -7,7 +7,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A row is lost seconds after all agents were killed | Says `record_overdue`, and opens no finding | [Independent check](independent-check.md) |
 | A copy without a watermark holds a version older than the history | Opens a `corrupt` finding, although the record is only old | The same |
 | A sink with an inferred watermark skips a row before a stall | One run reported nothing for 130 s; not analyzed | The same |
-| A finding inherited from `6105ff6` is repaired | Lists it up to 130 s too long, in 16 of 21 runs | [Upgrade](upgrade.md) |
+| A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |

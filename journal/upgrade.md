@@ -41,18 +41,36 @@ that are added to one finding before a monitor's upgrade leave only the second o
 A finding whose group the new table lacks was closed only by position: every other key had to be correct through it, or in a
 finding. One overdue record kept all later findings of its view-shard open, although they were repaired.
 
-A finding of one key now closes when the result shows that key correct. That did not lower the number of failing runs,
-and **the rest is open**. A repaired finding stays listed, in these runs up to 130 s too long, and `explain` can call its record `MISSING`:
+The first attempt closed a finding of one key when the result's groups showed that key correct. That did not lower the number of
+failing runs: a result names only the first key of a range, and says nothing above an inferred watermark. It is removed.
 
-- if it is a range, whose keys the first release did not store;
-- while an overdue, undecidable or unconfirmed range may contain its key, since a result names only a range's first key;
-- while the inferred watermark is below it. The release hands none over, and a stalled applier yields none.
+Monitors now send each such finding of one key to its owner, and the gap table **adopts** it, with the finding's group ID. It is then
+an ordinary restored gap: the source agent evaluates its key in every round, whatever the watermark. The same applies after a move
+or a lost disk. The agent first checks that the key's name hashes to its ID, because under another `hash_seed` the old ID
+names no record on either side, which reads as repaired.
 
-Nearly all cases were in copies without a watermark. The second needs the leader to ask the table for a key.
+| Seed, source, order | Inherited: single, range | Closed late once all nodes were new |
+|---|---|---|
+| 200, PostgreSQL, monitors first, before | 54, 0 | 14 findings, up to 98 s |
+| 201, Kafka, agents first, before | 8, 6 | Single findings and ranges, up to 58 s |
+| 202, PostgreSQL, monitors first | 134, 0 | None |
+| 203, Kafka, agents first | 6, 4 | Ranges only, up to 37 s |
+| 204, compacted Kafka, backup | 15, 3 | Ranges only, up to 62 s after the repair |
 
-## What the checker assumed in these runs
+**A range still closes by position**, because the first release stored only its first key. It waits until every key that is incorrect
+below its end is in a finding, which takes `gap_timeout`, or the repair of an overdue record. Excluding the keys whose position is
+below the range was rejected: a snapshot dates a PostgreSQL row differently on each source agent, which is how the first release closed unrepaired findings.
 
-The clock stop and the first installation below went beyond the seven exceptions, and are removed. The upgrades have not run since.
+These runs had no excuse for the upgrade, and shared their cores with builds. No inherited finding or note was lost. All five fail:
+
+- Audits stop for 40 to 100 s while the versions differ. The checker counts that time, as `gap_not_reported` and `not_closed`.
+- The new history starts at a snapshot, and the inferred watermark at -1: `false_undecidable_key`, `false_overdue_record`, and in
+  seed 202 `wrong_position`. That seed also has `finding_forgotten` for two keys, while a range at the snapshot's position stayed open.
+- A finding that the release opened for a late record in a copy without a watermark stays open, as P4 demands: `finding_without_claim`.
+
+## What the checker assumed in the first two passes
+
+The clock stop and the first installation below went beyond the seven exceptions, and are removed.
 
 - P2's clock stops from the first node's upgrade to the last one's recovery. Replies before that are the release's own.
 - The upgrade is a first installation for the history and for the inferred watermark. Damage to a copy without a claim
