@@ -47,9 +47,18 @@ For a table, JSON stays decoded in that form, so an escaped string in a `jsonb` 
 The tests also showed that a copy which was misconfigured under one schema opened no round, and so never learned of
 the source's next schema. It now asks for the schema in each read.
 
+## Columns that one side fills or drops by itself
+
+- **A volatile default in a topic's sink** leaves no initial value in the catalog, so the earlier rows were `corrupt`. An
+  added column whose default in the sink is not immutable is now a mismatch. A backfill of the sink by hand, for which
+  the topic has no events, stays `corrupt`: it is the same observation as damage.
+- **A volatile default on a subscriber** gives it other values than the source, so `corrupt` is right there. It was also
+  reported before the subscriber had the column at all.
+- **A column that a subscriber drops first** hashed like `NULL`. Any compared column that a copy lacks is now a mismatch,
+  unless the copy is behind the source's last schema change. That exception is void once the table has a dropped column,
+  because such a subscriber stops at the next write, and would stay behind every later change.
+
 ## Not solved
 
-- A column that is added with a volatile default, such as a random UUID, or that is filled on both sides by a table
-  rewrite, makes the earlier rows of an intact sink `corrupt`.
 - A topic with `format: json`, or with several shards, states no columns, so a sink's own columns are compared.
 - A sink that stores an encoded *key* never matches, and that reason does not name `decode_logical_types`.

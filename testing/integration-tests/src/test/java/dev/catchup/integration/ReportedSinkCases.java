@@ -69,6 +69,28 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
   }
 
   @Test
+  void namesColumnThatVolatileDefaultFilled() throws Exception {
+    name = "random";
+    postgres.executeSql(
+        "CREATE TABLE random (id int PRIMARY KEY, a text)",
+        "CREATE TABLE random_sink (LIKE random INCLUDING ALL)",
+        "INSERT INTO random VALUES (1, 'a')");
+    try (TestAuditor auditor = startPipeline("", "", "")) {
+      String addColumns =
+          "ALTER TABLE %s ADD b bigint DEFAULT 5, ADD c uuid NOT NULL DEFAULT gen_random_uuid()";
+      postgres.executeSql(
+          addColumns.formatted("random_sink"),
+          addColumns.formatted("random"),
+          "INSERT INTO random VALUES (2, 'b')");
+      auditor.waitForUnknown("sink", "added column 'c'");
+      auditor.assertNoFinding("sink", Duration.ofSeconds(1));
+    }
+    try (TestAuditor auditor = startAuditor("excluded_columns: [c],")) {
+      waitUntilCaughtUp(auditor);
+    }
+  }
+
+  @Test
   void acceptsLowerCaseColumnsOfOtherTypesAndKeyUpdate() throws Exception {
     name = "folded";
     postgres.executeSql(

@@ -2,10 +2,12 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits subscribers whose tables are not two plain tables with the same columns. */
 class TableShapeVerdictTest extends PipelineTestBase {
@@ -135,6 +137,38 @@ class TableShapeVerdictTest extends PipelineTestBase {
 
     copy.executeSql("UPDATE t SET c = 'x' WHERE id = 1");
     cluster.waitForFindings(VIEW, "corrupt:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", projection: {fields: {a: string, b: string}}"})
+  void namesColumnThatTheSubscriberDroppedFirst(String projection) throws Exception {
+    startVerifiedSubscriber(CONTIGUOUS + projection);
+
+    copy.executeSql("ALTER TABLE t DROP b");
+    cluster.waitForUnknown(VIEW, " 'b'; add ");
+    // The subscription now fails, and stays behind this schema change.
+    primary.executeSql("INSERT INTO t VALUES (11)", "ALTER TABLE t ADD c int");
+    TestCluster.awaitMinute()
+        .during(Duration.ofSeconds(3))
+        .until(() -> cluster.fetchVerdict(VIEW).toString().contains(" 'b'; add "));
+
+    cluster.assertNeverMissing(VIEW);
+  }
+
+  /** Each server evaluates the default by itself, so the subscriber really has other values. */
+  @Test
+  void findsRowsThatVolatileDefaultFilledOnlyOnceBothSidesHaveTheColumn() throws Exception {
+    startVerifiedSubscriber(CONTIGUOUS);
+    String addColumn = "ALTER TABLE t ADD c uuid NOT NULL DEFAULT gen_random_uuid()";
+
+    primary.executeSql(addColumn);
+    cluster.waitForUnknown(VIEW, "lacks the source's column 'c'");
+    cluster.assertNeverMissing(VIEW);
+    copy.executeSql(addColumn);
+    cluster.waitForRecordCount(VIEW, 9);
+
+    primary.executeSql("UPDATE t SET c = c");
+    cluster.waitUntilVerified(VIEW, primary);
   }
 
   @Test

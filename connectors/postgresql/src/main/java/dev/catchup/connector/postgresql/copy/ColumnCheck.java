@@ -5,11 +5,13 @@ import dev.catchup.connector.postgresql.table.JsonEncoder;
 import dev.catchup.connector.postgresql.table.Row;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.table.TypeFamily;
+import dev.catchup.spi.Field;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSchema.Member;
 import dev.catchup.spi.SourceSchema.Presence;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,14 +21,20 @@ import java.util.OptionalLong;
  * differ, or damaged ones match.
  *
  * @param copy the compared columns
- * @param allColumns every column of the copy
  * @param hasFields whether the view lists its fields, whose names need not be the source's
+ * @param watermark empty if the copy has none
+ * @param replaysDdl whether the copy is a physical standby
  */
 record ColumnCheck(
-    SourceSchema source, TableSchema copy, List<Column> allColumns, boolean hasFields) {
+    SourceSchema source,
+    TableSchema copy,
+    ColumnCatalog catalog,
+    boolean hasFields,
+    OptionalLong watermark,
+    boolean replaysDdl) {
 
-  /** Returns the cause and the remedy; {@code watermark} is empty if the copy has none. */
-  Optional<String> findProblem(OptionalLong watermark, RowHasher.JsonRowHasher hasher) {
+  /** Returns the cause and the remedy. */
+  Optional<String> findProblem(RowHasher.JsonRowHasher hasher) throws SQLException {
     for (Member member : source.members()) {
       Column column =
           copy.columns().stream()
@@ -40,13 +48,13 @@ record ColumnCheck(
                 + "', which the source's latest events lack",
             "");
       }
-      if (column == null && !hasFields && isRequired(member, watermark)) {
+      if (column == null && !hasFields && isRequired(member)) {
         return describeProblem(
             "lacks the source's column '" + member.name() + "'", "add or rename it, or ");
       }
       if (column != null
           && member.presence() == Presence.ADDED
-          && hasOwnInitialValue(column, hasher)) {
+          && (hasOwnInitialValue(column, hasher) || catalog.hasComputedDefault(column.number()))) {
         return describeProblem(
             "gave its existing rows a value in the added column '"
                 + member.name()
@@ -70,21 +78,33 @@ record ColumnCheck(
     return Optional.empty();
   }
 
-  /**
-   * A missing column hashes like its initial value, so the rows would match one that the source
-   * added with a default. They would all differ in one that it renamed or, unseen by a log,
-   * dropped.
-   */
-  private boolean isRequired(Member member, OptionalLong watermark) {
-    if (source.isLog()) {
-      return member.hasInitialValue() || member.presence() == Presence.ALWAYS;
+  /** A field without a column would differ in every row that has a value. */
+  Optional<String> findFieldProblem(List<Field> fields) throws SQLException {
+    for (Field field : fields) {
+      if (copy.columns().stream().noneMatch(column -> CopySelector.holdsField(column, field))
+          && !mayAwaitColumn()) {
+        return Optional.of(
+            "%s has no column for the view's field '%s'; add it, or remove the field"
+                .formatted(copy.name(), field.name()));
+      }
     }
-    boolean mayBeRenamed =
-        allColumns.stream()
-            .filter(column -> !column.isGenerated() && source.findMember(column.name()).isEmpty())
-            .anyMatch(column -> column.type().equals(member.type()));
-    return watermark.orElse(Positions.MAX) >= source.position()
-        && (member.hasInitialValue() || mayBeRenamed);
+    return Optional.empty();
+  }
+
+  /** A sink may add a log's column with the first value; until then it hashes like NULL. */
+  private boolean isRequired(Member member) throws SQLException {
+    return source.isLog()
+        ? member.hasInitialValue() || member.presence() == Presence.ALWAYS
+        : !mayAwaitColumn();
+  }
+
+  /**
+   * Returns whether the copy may be behind the source's ADD COLUMN. A subscriber that has dropped a
+   * column stops at the next write, and so may stay behind any later one.
+   */
+  private boolean mayAwaitColumn() throws SQLException {
+    return watermark.orElse(Positions.MAX) < source.position()
+        && (replaysDdl || !catalog.hasDroppedColumn());
   }
 
   /** The hash omits a member that has the source's initial value. */

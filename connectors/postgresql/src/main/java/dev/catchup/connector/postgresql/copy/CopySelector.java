@@ -5,11 +5,14 @@ import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.table.ValueConversion;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Until the source's schema is known, or if it has none, every published column counts.
  */
 final class CopySelector implements TableSchema.Selector {
+  private static final SourceSchema UNKNOWN_SCHEMA =
+      new SourceSchema("", Positions.NONE, List.of(), List.of(), "");
+
   private final List<Field> fields;
   private final String positionColumn;
   private @Nullable SourceSchema source;
@@ -47,11 +53,26 @@ final class CopySelector implements TableSchema.Selector {
 
   /** See {@link ColumnCheck#findProblem}. */
   Optional<String> findColumnProblem(
-      TableSchema schema, OptionalLong watermark, RowHasher.JsonRowHasher hasher) {
-    return source == null
-        ? Optional.empty()
-        : new ColumnCheck(source, schema, allColumns, !fields.isEmpty())
-            .findProblem(watermark, hasher);
+      TableSchema schema,
+      ColumnCatalog catalog,
+      OptionalLong watermark,
+      boolean replaysDdl,
+      RowHasher.JsonRowHasher hasher)
+      throws SQLException {
+    ColumnCheck check =
+        new ColumnCheck(
+            Objects.requireNonNullElse(source, UNKNOWN_SCHEMA),
+            schema,
+            catalog,
+            !fields.isEmpty(),
+            watermark,
+            replaysDdl);
+    Optional<String> problem = check.findProblem(hasher);
+    return problem.isPresent() ? problem : check.findFieldProblem(fields);
+  }
+
+  static boolean holdsField(Column column, Field field) {
+    return field.name().equals(column.name()) || field.name().startsWith(column.name() + ".");
   }
 
   @Override
@@ -98,8 +119,7 @@ final class CopySelector implements TableSchema.Selector {
       return true;
     }
     if (!fields.isEmpty()) {
-      return fields.stream()
-          .anyMatch(field -> field.name().equals(name) || field.name().startsWith(name + "."));
+      return fields.stream().anyMatch(field -> holdsField(column, field));
     }
     return source == null ? !column.isGenerated() : findMember(source, name).isPresent();
   }

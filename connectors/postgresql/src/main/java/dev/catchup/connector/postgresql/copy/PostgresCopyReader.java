@@ -214,7 +214,7 @@ final class PostgresCopyReader implements CopyReader {
   }
 
   private void reportWatermark(CopySink sink, TableFollower follower, ServerStatus status)
-      throws IOException {
+      throws SQLException, IOException {
     OptionalLong watermark =
         switch (copy.watermarkSource()) {
           case SUBSCRIPTION ->
@@ -223,8 +223,10 @@ final class PostgresCopyReader implements CopyReader {
           case INFERRED -> OptionalLong.empty();
         };
     watermark.ifPresent(position -> sink.setWatermark(shard, position));
+    TableSchema schema = follower.getSchema();
+    var catalog = new ColumnCatalog(requireNonNull(session).getConnection(), schema.getOid());
     Optional<String> problem =
-        selector.findColumnProblem(follower.getSchema(), watermark, rowHasher);
+        selector.findColumnProblem(schema, catalog, watermark, status.isStandby(), rowHasher);
     if (problem.isPresent()) {
       sink.markMisconfigured(shard, problem.get());
     } else if (subscription.isProgressHidden()) {

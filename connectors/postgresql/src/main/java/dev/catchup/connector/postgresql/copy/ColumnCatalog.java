@@ -1,0 +1,39 @@
+package dev.catchup.connector.postgresql.copy;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Answers, on demand, what only a difference in columns makes relevant about one table. */
+record ColumnCatalog(Connection connection, long tableOid) {
+  private static final String DROPPED_QUERY =
+      "SELECT FROM pg_attribute WHERE attrelid = ?::oid AND attisdropped";
+
+  /** pg_depend omits built-in functions, so their IDs come from the default's expression tree. */
+  private static final String COMPUTED_QUERY =
+      """
+      SELECT FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+      WHERE attrelid = ?::oid AND attnum = %d
+        AND (attidentity <> '' OR attgenerated <> '' OR adbin::text LIKE '%%{SQLVALUEFUNCTION %%'
+          OR EXISTS (SELECT FROM regexp_matches(adbin::text, 'funcid ([0-9]+)', 'g') id
+            JOIN pg_proc p ON p.oid = id[1]::oid WHERE provolatile <> 'i'))
+      """;
+
+  boolean hasDroppedColumn() throws SQLException {
+    return hasRow(DROPPED_QUERY);
+  }
+
+  /** Returns whether a row that is written without the column gets a value that is no constant. */
+  boolean hasComputedDefault(int columnNumber) throws SQLException {
+    return hasRow(COMPUTED_QUERY.formatted(columnNumber));
+  }
+
+  private boolean hasRow(String query) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setLong(1, tableOid);
+      ResultSet result = statement.executeQuery();
+      return result.next();
+    }
+  }
+}
