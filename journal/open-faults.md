@@ -11,7 +11,5 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
-| A Lucene `watermark_source` advances before the commit; a misspelt RocksDB `watermark_key` | Believes the watermark; reports lag | [Reports on indexes](public-reports-indexes.md) |
-| A column with a volatile default is added; a subscriber drops a column first | Opens findings | [Reports on replication](public-reports-replication.md) |
 
 The two reviews list further cases, and the refusals that remain.

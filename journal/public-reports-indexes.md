@@ -45,8 +45,27 @@ Every row for these stores has a test, with two limits. The large documents are 
 is the ratio of the original 1,200 on 1 GiB. A replica that loses an operation is modelled, and only a flipped bit is
 tested on real nodes.
 
-## Left open
+## Watermarks that the store does not back
 
-By reading, and not run: the Lucene reader believes a `watermark_source` at once, so a writer that commits its offsets
-before its index has its uncommitted documents reported as missing. A misspelt `watermark_key` in RocksDB claims
-nothing, so lost records look like lag.
+The review found these two by reading. `DefaultSettingsTest` runs both with agents.
+
+**A Lucene writer that commits its offsets before its index** had its buffered documents reported as missing. No file
+shows a buffer.
+
+| Option | Result |
+|---|---|
+| Believe a watermark after the next commit | Unsound: that commit may have begun before the write |
+| Believe it after two commits, and claim nothing until then | Sound, but a document that is deleted from an idle index looks like lag |
+| RocksDB's rule, which confirms gaps below the highest stored position | Unsound: a commit can have the document of one indexing thread and lack an earlier one of another |
+| Evaluate at the full watermark; confirm lateness after two commits, and damage at once | Chosen. A skip in an idle index is `record_overdue`, unless `commits_before_watermark` is set |
+
+Until the believed watermark has passed the start of the history, an unknown version may be an old one that a buffered
+write replaces. It then counts as damage only in a key that was verified. That also applies to RocksDB.
+
+**A misspelt `watermark_key`** claimed nothing, in Lucene too, so lost records looked like lag. A shard that has held
+rows for 3 s without a position under that key is now a `configuration_mismatch`. A first load that stores its
+watermark only at the end is therefore `UNKNOWN` instead of `LAGGING`; the files do not tell the two apart.
+
+## Keys without a prefix
+
+`key_layout: "{key}"` was refused, because a key range needs an end. 256 bytes of 0xff now stand for it.

@@ -56,6 +56,11 @@ public interface CopyReader extends Closeable {
     return false;
   }
 
+  /** Returns whether the writes that the store hides follow all those that it shows. */
+  default boolean showsWritesInOrder() {
+    return true;
+  }
+
   /**
    * Returns for how long, as of the last {@link #readChanges}, a write may stay invisible after a
    * later one has become visible. A watermark that is inferred from the rows passes such a write.

@@ -22,10 +22,20 @@ public interface CopySink {
   void setWatermark(int shard, long position);
 
   /**
-   * Follows {@link #setWatermark} with a higher claim whose last writes the store may still hide.
-   * An entry above the highest position of a row can then be overdue, but not missing.
+   * Follows {@link #setWatermark} with a higher claim whose last writes the store may still hide. A
+   * late entry between the two can then be overdue, but not missing.
+   *
+   * @param isOrdered whether a row shows that no write of an earlier position is hidden
    */
-  default void setTentativeWatermark(int shard, long position) {}
+  default void setTentativeWatermark(int shard, long position, boolean isOrdered) {}
+
+  /**
+   * States that this reader has seen no watermark under the configured name. That is a wrong
+   * configuration if the shard holds rows and claims nothing. It lapses with the next read.
+   *
+   * @param key the name under which the shard's watermark should be stored
+   */
+  default void markWatermarkAbsent(int shard, String key) {}
 
   /**
    * States that this read proves nothing about a shard. Its rows are kept, and the statement lapses

@@ -16,6 +16,7 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,7 @@ public final class AuditedShard {
   private final CopySession session;
   private final Environment environment;
   private final AtomicBoolean hasViewMatched;
+  private final StoredWatermarkCheck watermarkCheck = new StoredWatermarkCheck();
   private GapPolicy policy;
   private List<AgentConfig> sourceAgents = List.of();
   private int sourceAgentIndex;
@@ -96,10 +98,20 @@ public final class AuditedShard {
 
   public synchronized void setWatermark(long position) {
     session.setWatermark(position);
+    if (position != Positions.BEFORE_FIRST) {
+      watermarkCheck.recordWatermark();
+    }
   }
 
-  synchronized void setTentativeWatermark(long position) {
-    session.setTentativeWatermark(position);
+  synchronized void setTentativeWatermark(long position, boolean isOrdered) {
+    session.setTentativeWatermark(position, isOrdered);
+  }
+
+  /** Without this, every lost record of such a shard would count as lag. */
+  synchronized void markWatermarkAbsent(String key) {
+    watermarkCheck
+        .findProblem(key, session.holdsUnclaimedRecords(), environment.readNanos())
+        .ifPresent(this::skipNextRound);
   }
 
   synchronized void markRowsUnselected(String detail) {

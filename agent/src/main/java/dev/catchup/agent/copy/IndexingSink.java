@@ -44,8 +44,14 @@ final class IndexingSink implements CopySink {
   }
 
   @Override
-  public void setTentativeWatermark(int shard, long position) {
-    shardsByNumber[shard].setTentativeWatermark(position);
+  public void setTentativeWatermark(int shard, long position, boolean isOrdered) {
+    shardsByNumber[shard].setTentativeWatermark(position, isOrdered);
+  }
+
+  @Override
+  public void markWatermarkAbsent(int shard, String key) {
+    flushShard(shard);
+    shardsByNumber[shard].markWatermarkAbsent(key);
   }
 
   @Override

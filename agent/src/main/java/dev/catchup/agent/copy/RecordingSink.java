@@ -26,8 +26,13 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
-  public void setTentativeWatermark(int shard, long position) {
-    sink.setTentativeWatermark(shard, position);
+  public void setTentativeWatermark(int shard, long position, boolean isOrdered) {
+    sink.setTentativeWatermark(shard, position, isOrdered);
+  }
+
+  @Override
+  public void markWatermarkAbsent(int shard, String key) {
+    sink.markWatermarkAbsent(shard, key);
   }
 
   /** Needs no record, because the scrub finds the damage again after a restart. */

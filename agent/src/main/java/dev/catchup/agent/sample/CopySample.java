@@ -2,6 +2,7 @@ package dev.catchup.agent.sample;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.catchup.agent.copy.StoredWatermarkCheck;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
@@ -73,6 +74,13 @@ final class CopySample implements CopySink {
   @Override
   public void markRowsUnselected(int shard, String detail) {
     failure = detail;
+  }
+
+  @Override
+  public void markWatermarkAbsent(int shard, String key) {
+    if (hasRows) {
+      failure = StoredWatermarkCheck.describeAbsence(key);
+    }
   }
 
   @Override

@@ -106,7 +106,7 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
               shard,
               Math.min(watermark, visibleWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST)));
           if (isTentative) {
-            sink.setTentativeWatermark(shard, watermark);
+            sink.setTentativeWatermark(shard, watermark, storeReader.showsWritesInOrder());
           }
         }
       }

@@ -50,6 +50,7 @@ public final class CopySession {
   private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
   private long tentativeWatermark = Positions.NONE;
+  private boolean areWritesOrdered;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
 
@@ -73,9 +74,20 @@ public final class CopySession {
     tentativeWatermark = Positions.NONE;
   }
 
-  /** Follows {@link #setWatermark} with a claim that holds only up to the newest stored record. */
-  public void setTentativeWatermark(long position) {
+  /**
+   * Follows {@link #setWatermark} with a claim whose writes the store may hide.
+   *
+   * @param isOrdered whether it hides none up to the newest stored record
+   */
+  public void setTentativeWatermark(long position, boolean isOrdered) {
     tentativeWatermark = Math.min(position, Positions.MAX);
+    areWritesOrdered = isOrdered;
+  }
+
+  /** Returns whether the index has a record although the stored watermark precedes every entry. */
+  public boolean holdsUnclaimedRecords() {
+    return storedWatermark == Positions.BEFORE_FIRST
+        && index.getDigests().computeRoot().count() > 0;
   }
 
   /** States for the next round that the options select none of the store's rows, and why. */
@@ -112,7 +124,8 @@ public final class CopySession {
     long visiblePosition =
         watermark == storedWatermark
             ? Positions.MAX
-            : Math.max(storedWatermark, index.getPositionBound());
+            : Math.max(
+                storedWatermark, areWritesOrdered ? index.getPositionBound() : Positions.NONE);
     boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
     boolean isStarting =
         !isEvaluated

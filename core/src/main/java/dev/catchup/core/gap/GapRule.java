@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Decides, for one round, when a key has a gap and when that gap is a finding. Pure.
  *
  * @param visiblePosition the claim does not cover later entries, whose writes the store may hide
+ * @param historyFloor a store that hides writes up to here may show versions that nobody knows
  * @param isUnmatched no record has ever matched, so a wrong configuration would explain every gap
  * @param firstPosition the position below which the source's log was trimmed before it was read
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
@@ -28,6 +29,7 @@ record GapRule(
     GapPolicy policy,
     WatermarkClaim claim,
     long visiblePosition,
+    long historyFloor,
     boolean isUnmatched,
     long firstPosition,
     boolean hasHiddenEntries,
@@ -142,8 +144,10 @@ record GapRule(
    */
   boolean isClaimed(Gap gap, KeyFacts facts) {
     boolean wasHeld = facts.wasRemoved() || gap.position() <= facts.verifiedPosition();
-    boolean isAbsent = gap.fingerprint() == Fingerprints.ABSENT;
-    return isPositionClaimed(gap.position()) || (!gap.isOlderVersion() && (!isAbsent || wasHeld));
+    boolean isUnexplained =
+        gap.fingerprint() != Fingerprints.ABSENT && visiblePosition >= historyFloor;
+    return isPositionClaimed(gap.position())
+        || (!gap.isOlderVersion() && (isUnexplained || wasHeld));
   }
 
   private boolean isPositionClaimed(long position) {

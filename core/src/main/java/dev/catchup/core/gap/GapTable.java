@@ -220,6 +220,7 @@ public final class GapTable {
             policy,
             policy.getClaim(read.hasStoredWatermark()),
             read.visiblePosition(),
+            evaluation.historyFloor(),
             isUnmatched,
             progress.firstPosition(),
             evaluation.historyFloor() > previous.watermark(),

@@ -120,6 +120,6 @@ final class TableScan {
                 overdue.fromPosition(),
                 read.visiblePosition() == Positions.MAX
                     ? "the copy has no watermark"
-                    : "the store does not show whether it has logged all writes"));
+                    : "the store does not show whether it has logged or committed all writes"));
   }
 }

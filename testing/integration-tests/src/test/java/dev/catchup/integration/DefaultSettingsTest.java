@@ -9,17 +9,23 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.document.Field.Store;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -147,8 +153,7 @@ class DefaultSettingsTest extends RealStoreTestBase {
   void verifiesLuceneIndexThatOmitsNulls() throws Exception {
     String copy =
         "connector: lucene, options: {path: '%s', shard_field: shard}".formatted(storeDirectory);
-    try (IndexWriter writer =
-            new IndexWriter(FSDirectory.open(storeDirectory), new IndexWriterConfig());
+    try (IndexWriter writer = openIndexWriter();
         Pipeline pipeline = createPipeline(StoreKind.LUCENE);
         AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
       pipeline.commitDocument(SHARD, "a", "{\"title\": \"a\"}");
@@ -166,6 +171,141 @@ class DefaultSettingsTest extends RealStoreTestBase {
 
       assertThat(agents.waitForReport(SHARD, isVerifiedTo(1)).result().gaps().groups()).isEmpty();
     }
+  }
+
+  /** The commit has the documents at 0 and 2, as when another thread indexes the one at 1. */
+  @Test
+  void reportsLuceneSkipOnlyAfterTwoCommitsFollowTheWatermark() throws Exception {
+    String copy =
+        "connector: lucene, options: {path: '%s', shard_field: shard, position_field: position}"
+            .formatted(storeDirectory);
+    try (IndexWriter writer = openIndexWriter();
+        Pipeline pipeline = createPipeline(StoreKind.LUCENE);
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
+      commitEntries(pipeline, 4);
+      addDocuments(writer, 0, 2);
+      writer.commit();
+      addDocuments(writer, 1);
+      pipeline.commitOffsets(4);
+      agents.gapTimeout = Duration.ofSeconds(2);
+      agents.startAgents();
+
+      assertThat(waitForProblem(agents, SHARD, Reason.RECORD_OVERDUE).gaps().groups())
+          .noneMatch(GapGroup::isConfirmed);
+      writer.commit();
+      assertThat(agents.waitForReport(SHARD, isVerifiedTo(2)).result().gaps().groups())
+          .noneMatch(GapGroup::isConfirmed);
+      writer.setLiveCommitData(Map.of("commit", "second").entrySet());
+      writer.commit();
+      assertThat(agents.waitForFinding(SHARD).result().gaps().groups())
+          .extracting(GapGroup::fromPosition)
+          .containsExactly(3L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsLossInIdleLuceneIndexWithWatermarkSource(boolean commitsBeforeWatermark)
+      throws Exception {
+    String copy =
+        "connector: lucene, options: {path: '%s', shard_field: shard, commits_before_watermark: %b}"
+            .formatted(storeDirectory, commitsBeforeWatermark);
+    try (IndexWriter writer = openIndexWriter();
+        Pipeline pipeline = createPipeline(StoreKind.LUCENE);
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
+      commitEntries(pipeline, 2);
+      addDocuments(writer, 0, 1);
+      writer.commit();
+      pipeline.commitOffsets(2);
+      agents.startAgents();
+      agents.waitForReport(SHARD, isVerifiedTo(1));
+
+      if (commitsBeforeWatermark) {
+        pipeline.commitEntry(SHARD, "skipped", "a");
+        pipeline.commitOffsets(3);
+      } else {
+        writer.deleteDocuments(new Term("id", "key-1"));
+        writer.commit();
+      }
+
+      assertThat(agents.waitForFinding(SHARD).result().gaps().groups())
+          .extracting(GapGroup::fromPosition)
+          .containsExactly(commitsBeforeWatermark ? 2L : 1L);
+    }
+  }
+
+  @Test
+  void namesLuceneWatermarkKeyThatTheCommitLacks() throws Exception {
+    String copy =
+        "connector: lucene, options: {path: '%s', shard_field: shard, watermark_key: 'w.{shard}'}"
+            .formatted(storeDirectory);
+    try (IndexWriter writer = openIndexWriter();
+        Pipeline pipeline = createPipeline(StoreKind.LUCENE);
+        AgentGroup agents = pipeline.configureAgentsWithoutGroup(agentDirectory, copy)) {
+      commitEntries(pipeline, 2);
+      addDocuments(writer, 1);
+      writer.setLiveCommitData(Map.of("watermark.0", "1").entrySet());
+      writer.commit();
+      agents.startAgents();
+
+      assertThat(waitForMismatch(agents)).contains("'w.0'", "watermark_key");
+      writer.setLiveCommitData(Map.of("w.0", "1").entrySet());
+      writer.commit();
+      agents.waitForFinding(SHARD);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"watermark/0, 1", "w/0, offset=1"})
+  void namesRocksDbWatermarkKeyThatHoldsNoPosition(String storedKey, String storedValue)
+      throws Exception {
+    RocksDB.loadLibrary();
+    String copy =
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}', watermark_key: 'w/{shard}'}"
+            .formatted(storeDirectory);
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB database = RocksDB.open(options, storeDirectory.toString());
+        Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
+        AgentGroup agents = pipeline.configureAgentsWithoutGroup(agentDirectory, copy)) {
+      commitEntries(pipeline, 2);
+      database.put("d/0/key-1".getBytes(UTF_8), "{\"title\": \"a\"}".getBytes(UTF_8));
+      database.put(storedKey.getBytes(UTF_8), storedValue.getBytes(UTF_8));
+      agents.startAgents();
+
+      assertThat(waitForMismatch(agents)).contains("'w/0'", "watermark_key");
+      assertThat(agents.waitForReport(1, isVerifiedTo(-1)).result().problem()).isNull();
+      database.put("w/0".getBytes(UTF_8), "1".getBytes(UTF_8));
+      agents.waitForFinding(SHARD);
+    }
+  }
+
+  private IndexWriter openIndexWriter() throws IOException {
+    return new IndexWriter(FSDirectory.open(storeDirectory), new IndexWriterConfig());
+  }
+
+  private static void commitEntries(Pipeline pipeline, int entryCount) throws Exception {
+    for (int position = 0; position < entryCount; position++) {
+      pipeline.commitEntry(SHARD, "key-" + position, "a");
+    }
+  }
+
+  private static void addDocuments(IndexWriter writer, int... positions) throws IOException {
+    for (int position : positions) {
+      writer.addDocument(
+          List.of(
+              new StringField("id", "key-" + position, Store.NO),
+              new NumericDocValuesField("shard", SHARD),
+              new NumericDocValuesField("position", position),
+              new StringField("title", "a", Store.NO)));
+    }
+  }
+
+  /** Returns the detail of the mismatch for which the shard's rounds fail. */
+  private static String waitForMismatch(AgentGroup agents) {
+    return agents
+        .waitForReport(SHARD, AgentGroup.hasFailure(Reason.CONFIGURATION_MISMATCH))
+        .failure()
+        .detail();
   }
 
   private static AuditResult waitForProblem(AgentGroup agents, int shard, Reason reason) {

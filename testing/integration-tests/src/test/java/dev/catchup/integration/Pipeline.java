@@ -161,18 +161,23 @@ final class Pipeline implements AutoCloseable {
    * @param copy the members {@code connector} and {@code options} of a YAML flow mapping
    */
   AgentGroup configureAgents(Path directory, String copy) throws IOException {
-    String kafka =
-        "bootstrap_servers: '%s', topic: '%s'".formatted(settings.get("bootstrap.servers"), topic);
+    return configureAgentsWithoutGroup(
+        directory,
+        "%s, watermark_source: {connector: kafka, options: {%s, group: '%s'}}"
+            .formatted(copy, formatTopicOptions(), topic));
+  }
+
+  /** Like {@link #configureAgents}, but adds no {@code watermark_source} to {@code copy}. */
+  AgentGroup configureAgentsWithoutGroup(Path directory, String copy) throws IOException {
     String text =
 """
 cluster: test
 source: {connector: kafka, shards: %d, options: {%s}}
 views: {replica: {projection: {fields: {title: string}}}}
 copies:
-  - {view: replica, health_url: 'http://127.0.0.1:1/unused', %s,
-     watermark_source: {connector: kafka, options: {%s, group: '%s'}}}
+  - {view: replica, health_url: 'http://127.0.0.1:1/unused', %s}
 """
-            .formatted(SHARD_COUNT, kafka, copy, kafka, topic);
+            .formatted(SHARD_COUNT, formatTopicOptions(), copy);
     ClusterConfig config =
         ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
     return new AgentGroup(
@@ -180,6 +185,11 @@ copies:
         config.source().source(),
         config.agents().getFirst().copies().getFirst().copy(),
         config.views().getFirst().projection());
+  }
+
+  private String formatTopicOptions() {
+    return "bootstrap_servers: '%s', topic: '%s'"
+        .formatted(settings.get("bootstrap.servers"), topic);
   }
 
   void waitUntilVerified() {

@@ -54,6 +54,7 @@ final class LuceneReader implements CopyReader {
   private final IndexDirectory directory;
   private final Scrubber scrubber;
   private final IndexRequirements requirements;
+  private final CommitTracker commitTracker = new CommitTracker();
   private final Set<PinnedFile> openFiles = new HashSet<>();
 
   private Map<String, Segment> segments = Map.of();
@@ -87,6 +88,23 @@ final class LuceneReader implements CopyReader {
         sink.markMisconfigured(shard, String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  /** A document is in no commit while the writer buffers it. */
+  @Override
+  public boolean hasReadWritesBefore(long nanos) {
+    return options.commitsBeforeWatermark() || commitTracker.areWritesCommittedBefore(nanos);
+  }
+
+  @Override
+  public boolean mayHideLastWrites() {
+    return !options.commitsBeforeWatermark();
+  }
+
+  /** A commit can have the document of one indexing thread, and lack an earlier one of another. */
+  @Override
+  public boolean showsWritesInOrder() {
+    return false;
   }
 
   @Override
@@ -164,6 +182,7 @@ final class LuceneReader implements CopyReader {
   }
 
   private void readCommit(CopySink sink) throws IOException {
+    long startNanos = System.nanoTime();
     PinnedCommit commit = Decoding.runChecked(this::pinLatestCommit);
     // Before they are verified, so that no pass begins after that and still omits them.
     scrubber.setFiles(listFiles(commit.segments));
@@ -182,6 +201,10 @@ final class LuceneReader implements CopyReader {
     if (!watermarks.equals(deliveredWatermarks)) {
       watermarks.forEach(sink::setWatermark);
     }
+    options
+        .findAbsentWatermarkKeys(commit.infos.getUserData(), shards)
+        .forEach(sink::markWatermarkAbsent);
+    commitTracker.recordRead(startNanos, commit.infos.getId());
     segments = commit.segments;
     deliveredRows = rows;
     deliveredWatermarks = watermarks;

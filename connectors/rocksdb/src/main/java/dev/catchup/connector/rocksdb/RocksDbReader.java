@@ -53,6 +53,7 @@ final class RocksDbReader implements CopyReader {
   @Override
   public void readChanges(CopySink sink) throws IOException {
     follower.readChanges(decoder.createListener(sink, follower::extractValue));
+    decoder.reportAbsentWatermarks(sink, shards);
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
           shard, "a compaction filter may have dropped rows, and the scan of the shard is overdue");

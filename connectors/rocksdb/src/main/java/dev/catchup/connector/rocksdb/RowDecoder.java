@@ -15,17 +15,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Converts storage entries to the rows and watermarks of a {@link CopySink}. */
 final class RowDecoder {
-  private static final Logger LOG = LoggerFactory.getLogger(RowDecoder.class);
-
   private final RocksDbCopy copy;
   private final KeySpace keySpace;
   private final RowHasher hasher;
@@ -36,6 +32,7 @@ final class RowDecoder {
   private final int[] fieldIndexes;
 
   private final Map<Integer, Long> lastWatermarks = new HashMap<>();
+  private final BitSet claimingShards = new BitSet();
   private boolean hasDecodedRow;
 
   RowDecoder(RocksDbCopy copy, KeySpace keySpace, RowHasher hasher) {
@@ -57,6 +54,7 @@ final class RowDecoder {
       @Override
       public void resetShard(int shard) {
         sink.resetShard(shard);
+        claimingShards.clear(shard);
         if (copy.watermarkLayout() != null) {
           sink.setWatermark(shard, Positions.BEFORE_FIRST);
         }
@@ -66,7 +64,8 @@ final class RowDecoder {
       public void putEntry(int shard, Bytes key, Bytes storedValue) {
         Bytes value = valueExtractor.apply(storedValue);
         if (keySpace.isWatermarkKey(key)) {
-          setWatermark(sink, shard, parseWatermark(shard, value));
+          setWatermark(
+              sink, shard, copy.watermarkValue().parseWatermark(value.decodeText().strip()));
         } else {
           putRow(sink, shard, key, value);
         }
@@ -75,7 +74,7 @@ final class RowDecoder {
       @Override
       public void deleteEntry(int shard, Bytes key) {
         if (keySpace.isWatermarkKey(key)) {
-          setWatermark(sink, shard, Positions.BEFORE_FIRST);
+          setWatermark(sink, shard, OptionalLong.empty());
         } else if (hasOneRowPerRecord()) {
           sink.deleteRecord(shard, hashKey(extractRecordKey(key)));
         } else {
@@ -94,6 +93,17 @@ final class RowDecoder {
         sink.setWatermark(shard, lastWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST));
       }
     };
+  }
+
+  /** Names the watermark key of each shard for which no position has been decoded. */
+  void reportAbsentWatermarks(CopySink sink, Set<Integer> shards) {
+    for (int shard : shards) {
+      if (!claimingShards.get(shard)) {
+        keySpace
+            .findWatermarkKey(shard)
+            .ifPresent(key -> sink.markWatermarkAbsent(shard, Bytes.wrap(key).decodeText()));
+      }
+    }
   }
 
   boolean hasDecodedRow() {
@@ -154,16 +164,10 @@ final class RowDecoder {
     return hasher.hashKey(key.array(), key.offset(), key.length());
   }
 
-  private void setWatermark(CopySink sink, int shard, long position) {
+  private void setWatermark(CopySink sink, int shard, OptionalLong storedPosition) {
+    long position = storedPosition.orElse(Positions.BEFORE_FIRST);
+    claimingShards.set(shard, storedPosition.isPresent());
     lastWatermarks.put(shard, position);
     sink.setWatermark(shard, position);
-  }
-
-  private long parseWatermark(int shard, Bytes value) {
-    OptionalLong position = copy.watermarkValue().parseWatermark(value.decodeText().strip());
-    if (position.isEmpty() && !Objects.equals(lastWatermarks.get(shard), Positions.BEFORE_FIRST)) {
-      LOG.warn("Watermark is not a position: path={}, shard={}", copy.directory(), shard);
-    }
-    return position.orElse(Positions.BEFORE_FIRST);
   }
 }

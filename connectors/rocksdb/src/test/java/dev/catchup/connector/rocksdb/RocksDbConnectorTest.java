@@ -66,6 +66,34 @@ class RocksDbConnectorTest extends StoreTestBase {
   }
 
   @Test
+  void readsKeysWithoutPrefixFromWalAndAroundDamagedBlock() throws Exception {
+    openStore();
+    byte[] highKey = {(byte) 0xff, (byte) 0xff};
+    store.getDatabase().put(highKey, "{\"_position\":2}".getBytes(UTF_8));
+    store.flush();
+    store.put("a", "{\"_position\":1}");
+    store.put("watermark", "2");
+    store.flush();
+    Map<String, String> options = Map.of("key_layout", "{key}", "watermark_key", "watermark");
+    try (CopyFollower follower = follow(options)) {
+      store.put("b", "{\"_position\":3}");
+      follower.readChanges();
+
+      assertThat(follower.getSink().getRows(0))
+          .extracting(Row::position)
+          .containsExactlyInAnyOrder(1L, 2L, 3L);
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(2);
+      assertThat(follower.getReader().readRecord(0, highKey)).hasSize(1);
+    }
+    TestStore.flipBit(store.listTableFiles().getFirst(), "{\"_position\":2}");
+    try (CopyFollower follower = follow(options)) {
+      assertThat(follower.getSink().getRows(0))
+          .extracting(Row::position)
+          .containsExactlyInAnyOrder(1L, 3L);
+    }
+  }
+
+  @Test
   void readsFieldsFromTheKeyAndKeepsEveryRow() throws Exception {
     openStore();
     String value = "{\"_position\":5,\"title\":\"t\",\"folder\":\"not read\"}";

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardField null if the index holds one shard
  * @param positionField null if documents do not store their position
  * @param watermarkKey the template of a key of the commit user data; null if there is no watermark
+ * @param commitsBeforeWatermark whether a {@code watermark_source} covers only committed writes
  */
 public record LuceneOptions(
     Path path,
@@ -28,6 +29,7 @@ public record LuceneOptions(
     @Nullable String positionField,
     @Nullable String watermarkKey,
     WatermarkValue watermarkValue,
+    boolean commitsBeforeWatermark,
     boolean usesDirectIo) {
   private static final String SHARD_PLACEHOLDER = "{shard}";
 
@@ -43,6 +45,7 @@ public record LuceneOptions(
         options.findString("position_field").orElse(null),
         options.findString("watermark_key").orElse(null),
         WatermarkValue.parseOption(options),
+        options.findBoolean("commits_before_watermark").orElse(false),
         options.findBoolean("scrub_direct_io").orElse(true));
   }
 
@@ -63,14 +66,31 @@ public record LuceneOptions(
   public Map<Integer, Long> parseWatermarks(Map<String, String> userData, Set<Integer> shards)
       throws IOException {
     Map<Integer, Long> watermarks = new HashMap<>();
-    if (watermarkKey != null) {
-      for (int shard : shards) {
-        String key = watermarkKey.replace(SHARD_PLACEHOLDER, Integer.toString(shard));
-        String text = userData.get(key);
-        watermarks.put(shard, text == null ? Positions.BEFORE_FIRST : parseWatermark(key, text));
-      }
+    for (Map.Entry<Integer, String> entry : formatWatermarkKeys(shards).entrySet()) {
+      String text = userData.get(entry.getValue());
+      watermarks.put(
+          entry.getKey(),
+          text == null ? Positions.BEFORE_FIRST : parseWatermark(entry.getValue(), text));
     }
     return watermarks;
+  }
+
+  /** Returns, by shard, the watermark keys that {@code userData} lacks. */
+  public Map<Integer, String> findAbsentWatermarkKeys(
+      Map<String, String> userData, Set<Integer> shards) {
+    Map<Integer, String> keys = formatWatermarkKeys(shards);
+    keys.values().removeIf(userData::containsKey);
+    return keys;
+  }
+
+  private Map<Integer, String> formatWatermarkKeys(Set<Integer> shards) {
+    Map<Integer, String> keys = new HashMap<>();
+    if (watermarkKey != null) {
+      for (int shard : shards) {
+        keys.put(shard, watermarkKey.replace(SHARD_PLACEHOLDER, Integer.toString(shard)));
+      }
+    }
+    return keys;
   }
 
   private long parseWatermark(String key, String text) throws IOException {

@@ -44,7 +44,7 @@ public final class KeyLayout {
     hasShard = names.remove(SHARD);
     beforeShard = terminators.removeFirst();
     afterShard = hasShard ? terminators.removeFirst() : new byte[0];
-    require(hasShard || beforeShard.length > 0, "must start with a literal or {shard}");
+    require(!template.isEmpty(), "is empty");
     require(afterShard.length == 0 || !isDigit(afterShard[0]), "has a digit after {shard}");
   }
 

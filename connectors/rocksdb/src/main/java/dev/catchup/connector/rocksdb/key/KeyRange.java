@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A half-open range of storage keys in bytewise order. */
 public final class KeyRange {
+  /** Bytewise order has no last key, so this many bytes 0xff stand for the end of all keys. */
+  private static final int END_KEY_LENGTH = 256;
+
   private final byte[] start;
   private final byte[] end;
 
@@ -17,11 +20,16 @@ public final class KeyRange {
     return new KeyRange(firstKey, computeSuccessor(lastKey));
   }
 
-  /** Covers the keys that start with {@code prefix}, which must start with UTF-8 text. */
+  /** Covers the keys that start with {@code prefix}. */
   static KeyRange createForPrefix(byte[] prefix) {
     int length = prefix.length;
-    while (prefix[length - 1] == (byte) 0xff) { // UTF-8 has no such byte, so this ends.
+    while (length > 0 && prefix[length - 1] == (byte) 0xff) {
       length--;
+    }
+    if (length == 0) {
+      byte[] end = new byte[prefix.length + END_KEY_LENGTH];
+      Arrays.fill(end, (byte) 0xff);
+      return new KeyRange(prefix, end);
     }
     byte[] end = Arrays.copyOf(prefix, length);
     end[length - 1]++;
