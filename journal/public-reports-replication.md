@@ -58,7 +58,16 @@ the source's next schema. It now asks for the schema in each read.
   unless the copy is behind the source's last schema change. That exception is void once the table has a dropped column,
   because such a subscriber stops at the next write, and would stay behind every later change.
 
+## Topics without schemas, and several partitions
+
+Such a topic stated no columns, so a sink's own columns were compared, and `NULL` differed from an absent member.
+
+- **One schema for the topic** was rejected. Partitions are read in any order and by different agents, so whether a
+  column counts as added, and with it each hash, would depend on that order. Each shard now has a schema of its own.
+- **Members of plain JSON** are collected by a second, streaming parse. That is on only if a table holds whole
+  documents, so the first such view makes the source agents read the topic again.
+- Such a view ignores nulls, also inside a `jsonb` value.
+
 ## Not solved
 
-- A topic with `format: json`, or with several shards, states no columns, so a sink's own columns are compared.
 - A sink that stores an encoded *key* never matches, and that reason does not name `decode_logical_types`.

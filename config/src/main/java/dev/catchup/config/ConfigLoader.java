@@ -13,6 +13,7 @@ import dev.catchup.spi.Source;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -85,8 +86,22 @@ public final class ConfigLoader {
     CopyParser copyParser = new CopyParser(views, shardCount, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
     SourceConfig sourceConfig = parseSource(source, shardCount, agents);
+    List<ViewConfig> tableViews =
+        agents.stream()
+            .flatMap(agent -> agent.copies().stream())
+            .filter(storeParser::distinguishesJsonNull)
+            .map(copy -> Objects.requireNonNull(views.get(copy.view())))
+            .toList();
     if (storeParser.distinguishesJsonNull(source, sourceConfig)) {
       views.replaceAll((_, view) -> distinguishJsonNullIfStored(view, agents));
+    } else {
+      // A table stores an absent member as NULL.
+      tableViews.forEach(
+          view ->
+              views.put(view.name(), view.withProjection(view.projection().withNullAsAbsent())));
+    }
+    if (tableViews.stream().anyMatch(view -> view.projection().fields().isEmpty())) {
+      sourceConfig = sourceConfig.withColumns();
     }
     agents.stream()
         .flatMap(agent -> agent.copies().stream())

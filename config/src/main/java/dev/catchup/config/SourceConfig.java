@@ -27,6 +27,22 @@ public record SourceConfig(
     RETAINED
   }
 
+  /** See {@link Source#withColumns}. */
+  SourceConfig withColumns() {
+    Source stating = source.withColumns();
+    return stating.equals(source)
+        ? this
+        : new SourceConfig(
+            connector,
+            shardCount,
+            agentsPerShard,
+            stating,
+            signature + "+columns",
+            contentSignature,
+            hasCrossShardEntries,
+            scope);
+  }
+
   /** Describes a source whose shards are independent. */
   public SourceConfig(
       String connector, int shardCount, int agentsPerShard, Source source, String signature) {

@@ -98,6 +98,12 @@ public record Projection(
         filter, rows, fields, nullEqualsAbsent, ttl, true, ignoresRepeatedStrings);
   }
 
+  /** Returns this projection for a store that cannot tell an absent member from null. */
+  public Projection withNullAsAbsent() {
+    return new Projection(
+        filter, rows, fields, true, ttl, distinguishesJsonNull, ignoresRepeatedStrings);
+  }
+
   /** Returns this projection for a store that keeps neither nulls nor repeated strings. */
   public Projection withValueSets() {
     return new Projection(filter, rows, fields, true, ttl, distinguishesJsonNull, true);

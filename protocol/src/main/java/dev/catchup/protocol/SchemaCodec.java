@@ -1,22 +1,26 @@
 package dev.catchup.protocol;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.SourceSchemaProto;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSchema.Presence;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** Converts a source's schema to and from its message. */
 public final class SchemaCodec {
   private SchemaCodec() {}
 
-  /** Returns 0 for no schema. Omits the position, which differs between two source agents. */
-  public static long computeFingerprint(@Nullable SourceSchema schema) {
-    if (schema == null) {
-      return 0;
-    }
+  /** Omits the position, which differs between two source agents. */
+  public static long computeFingerprint(SourceSchema schema) {
     byte[] message = encodeSchema(schema).toBuilder().clearPosition().build().toByteArray();
     return Hashing.sha256().hashBytes(message).asLong();
+  }
+
+  public static Map<Integer, SourceSchema> decodeSchemas(AuditResponse response) {
+    return Map.copyOf(
+        Maps.transformValues(response.getSourceSchemasMap(), SchemaCodec::decodeSchema));
   }
 
   public static SourceSchemaProto encodeSchema(SourceSchema schema) {

@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Follows the storage of one copy. Confined to one thread, except for {@link #scrubStorage}. */
@@ -36,6 +37,15 @@ public interface CopyReader extends Closeable {
    * schema. The first call may follow the first read.
    */
   default void setSourceSchema(SourceSchema schema) {}
+
+  /**
+   * Like {@link #setSourceSchema}, for shards whose schemas may differ, as during a migration.
+   *
+   * @param schemasByShard not empty; it lacks the shards for which no schema is known yet
+   */
+  default void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
+    setSourceSchema(SourceSchema.mergeSchemas(schemasByShard.values()));
+  }
 
   /**
    * Returns whether the last {@link #readChanges} reflected every write that the store acknowledged

@@ -38,6 +38,14 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Returns this source for a cluster in which a table holds whole documents. If they have no
+   * schema, its readers must state the members that they have seen as one.
+   */
+  default Source withColumns() {
+    return this;
+  }
+
+  /**
    * Reads one record for an operator, within a few seconds and without changing the store.
    *
    * @param key as {@link SourceSink#appendEntry} received it

@@ -1,6 +1,9 @@
 package dev.catchup.spi;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -51,6 +54,23 @@ public record SourceSchema(
   public SourceSchema {
     members = List.copyOf(members);
     keyNames = List.copyOf(keyNames);
+  }
+
+  /** Returns the first schema with the members of all, and with only common initial values. */
+  public static SourceSchema mergeSchemas(Collection<SourceSchema> schemas) {
+    SourceSchema first = schemas.iterator().next();
+    Map<String, Member> membersByName = new LinkedHashMap<>();
+    for (SourceSchema schema : schemas) {
+      schema.members.forEach(member -> membersByName.putIfAbsent(member.name(), member));
+    }
+    boolean isCommon =
+        schemas.stream().allMatch(schema -> schema.initialValues.equals(first.initialValues));
+    return new SourceSchema(
+        first.storeId,
+        first.position,
+        List.copyOf(membersByName.values()),
+        first.keyNames,
+        isCommon ? first.initialValues : "");
   }
 
   /** Returns whether the columns are those of a log's records, which shows no DDL. */

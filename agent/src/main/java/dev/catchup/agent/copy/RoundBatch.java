@@ -26,9 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +59,7 @@ final class RoundBatch {
 
   private final AgentConfig sourceAgent;
   private final boolean isFlooded;
-  private @Nullable SourceSchema sourceSchema;
+  private final Map<Integer, SourceSchema> sourceSchemas = new HashMap<>();
   private final Map<AuditedShard, CopyMessage> pendingMessages = new LinkedHashMap<>();
   private long byteCount;
 
@@ -99,26 +97,24 @@ final class RoundBatch {
   }
 
   /** Returns the source's schema if {@code shard} is misconfigured under another one. */
-  static Optional<SourceSchema> fetchSchema(
+  static Map<Integer, SourceSchema> fetchSchema(
       SourceAgentClient client, AuditRequest header, AuditedShard shard) {
     for (AgentConfig agent : shard.listAgentsIfMisconfigured()) {
       AuditRequest.Builder request = header.toBuilder();
       request.addMessagesBuilder().setShard(shard.getNumber());
       try {
-        AuditResponse response = client.exchangeMessages(agent, request.build(), CALL_TIMEOUT);
-        return Optional.of(response)
-            .filter(AuditResponse::hasSourceSchema)
-            .map(present -> SchemaCodec.decodeSchema(present.getSourceSchema()));
+        return SchemaCodec.decodeSchemas(
+            client.exchangeMessages(agent, request.build(), CALL_TIMEOUT));
       } catch (StatusRuntimeException _) {
         // The next agent may answer, and the mismatch stays reported meanwhile.
       }
     }
-    return Optional.empty();
+    return Map.of();
   }
 
-  /** Returns the source's schema if the rounds ended because the copy was read under another. */
-  Optional<SourceSchema> findSourceSchema() {
-    return Optional.ofNullable(sourceSchema);
+  /** Returns the schema of each shard whose round ended because it was read under another. */
+  Map<Integer, SourceSchema> getSourceSchemas() {
+    return sourceSchemas;
   }
 
   boolean isFlooded() {
@@ -181,9 +177,7 @@ final class RoundBatch {
         pendingMessages.remove(shard);
       }
     }
-    if (response.hasSourceSchema()) {
-      sourceSchema = SchemaCodec.decodeSchema(response.getSourceSchema());
-    }
+    sourceSchemas.putAll(SchemaCodec.decodeSchemas(response));
     return queries;
   }
 

@@ -296,7 +296,7 @@ final class StoreAuditor implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + BATCH_WAIT_NANOS;
     AuditRequest header =
         requestHeader.toBuilder()
-            .setSchemaFingerprint(reader.computeSchemaFingerprint())
+            .putAllSchemaFingerprints(reader.getSchemaFingerprints())
             .setIsSecondRead(isSecondRead)
             .build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
@@ -314,21 +314,20 @@ final class StoreAuditor implements AutoCloseable {
 
   /** Such a copy opens no round, although a later schema of the source may end the mismatch. */
   private void refreshSchemaIfMisconfigured() {
-    long fingerprint = reader.computeSchemaFingerprint();
-    if (fingerprint != 0) {
-      AuditRequest header = requestHeader.toBuilder().setSchemaFingerprint(fingerprint).build();
+    Map<Integer, Long> fingerprints = reader.getSchemaFingerprints();
+    if (!fingerprints.isEmpty()) {
+      AuditRequest header =
+          requestHeader.toBuilder().putAllSchemaFingerprints(fingerprints).build();
       shards
           .values()
-          .forEach(
-              shard ->
-                  RoundBatch.fetchSchema(client, header, shard).ifPresent(reader::receiveSchema));
+          .forEach(shard -> reader.receiveSchemas(RoundBatch.fetchSchema(client, header, shard)));
     }
   }
 
   private void runBatch(
       RoundBatch batch, AuditRequest header, ReadTime readTime, long deadlineNanos) {
     batch.runRounds(client, header, readTime);
-    batch.findSourceSchema().ifPresent(reader::receiveSchema);
+    reader.receiveSchemas(batch.getSourceSchemas());
     // These shards have missed a read, and their evidence is already old.
     if (!batch.isFlooded() && System.nanoTime() - deadlineNanos > 0) {
       thread.wakeUp();

@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.protocol.SchemaCodec;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +35,11 @@ final class StoreReader {
   private @Nullable CopyReader reader;
   private volatile @Nullable Scrubber scrubber;
 
-  /** The source's schema as a source agent last stated it, and as the last read used it. */
-  private volatile @Nullable SourceSchema receivedSchema;
+  /** The source's schemas by shard as source agents last stated them, and as the last read used. */
+  private final Map<Integer, SourceSchema> receivedSchemas = new ConcurrentHashMap<>();
 
-  private @Nullable SourceSchema appliedSchema;
+  private Map<Integer, SourceSchema> appliedSchemas = Map.of();
+  private Map<Integer, Long> schemaFingerprints = Map.of();
 
   StoreReader(
       CopyConfig config,
@@ -63,9 +67,13 @@ final class StoreReader {
     if (reader == null) {
       reader = checkpoints.openReader(config, hasher);
     }
-    appliedSchema = receivedSchema;
-    if (appliedSchema != null) {
-      reader.setSourceSchema(appliedSchema);
+    if (!appliedSchemas.equals(receivedSchemas)) {
+      appliedSchemas = new TreeMap<>(receivedSchemas);
+      schemaFingerprints =
+          Map.copyOf(Maps.transformValues(appliedSchemas, SchemaCodec::computeFingerprint));
+    }
+    if (!appliedSchemas.isEmpty()) {
+      reader.setSourceSchemas(appliedSchemas);
     }
     checkpoints.readChanges(reader);
     if (scrubber == null) {
@@ -76,13 +84,13 @@ final class StoreReader {
   }
 
   /** Takes effect with the next read. May be called on any thread. */
-  void receiveSchema(SourceSchema schema) {
-    receivedSchema = schema;
+  void receiveSchemas(Map<Integer, SourceSchema> schemasByShard) {
+    receivedSchemas.putAll(schemasByShard);
   }
 
-  /** Identifies the source's schema under which the indexes were read. */
-  long computeSchemaFingerprint() {
-    return SchemaCodec.computeFingerprint(appliedSchema);
+  /** Identifies, by shard, the source's schema under which the index was read. */
+  Map<Integer, Long> getSchemaFingerprints() {
+    return schemaFingerprints;
   }
 
   Duration getReorderingWindow() {

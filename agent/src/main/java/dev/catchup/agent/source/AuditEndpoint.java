@@ -85,7 +85,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
             request.getAgentName(), request.getView(), message.getShard())) {
       return replyToMessage(request, message, arrivalNanos);
     }
-    long fingerprint = request.getSchemaFingerprint();
+    long fingerprint = request.getSchemaFingerprintsOrDefault(message.getShard(), 0);
     boolean isSchemaRequest = message.getBodyCase() == CopyMessageProto.BodyCase.BODY_NOT_SET;
     SourceMessage reply =
         isSchemaRequest || shard.getSchema().findOtherSchema(fingerprint).isPresent()
@@ -97,7 +97,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       return reply;
     }
     shard.discardSession(new SessionKey(request.getView(), request.getAgentName()));
-    response.setSourceSchema(SchemaCodec.encodeSchema(schema.get()));
+    response.putSourceSchemas(message.getShard(), SchemaCodec.encodeSchema(schema.get()));
     return new SourceMessage.Restart();
   }
 

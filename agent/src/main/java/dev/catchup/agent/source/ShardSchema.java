@@ -9,17 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What the source has stated about the documents of one shard. Thread-safe. */
 final class ShardSchema {
+  private record Statement(SourceSchema schema, long fingerprint) {}
+
   /** The top-level members of the source's documents; null if the source has no schema. */
   private volatile @Nullable Set<String> memberNames;
 
-  private volatile @Nullable SourceSchema schema;
+  private volatile @Nullable Statement statement;
 
   void setMemberNames(Set<String> names) {
     memberNames = names;
   }
 
   void setSourceSchema(SourceSchema newSchema) {
-    schema = newSchema;
+    statement = new Statement(newSchema, SchemaCodec.computeFingerprint(newSchema));
   }
 
   /** Describes a path that the source's schema lacks. */
@@ -29,7 +31,8 @@ final class ShardSchema {
 
   /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */
   Optional<SourceSchema> findOtherSchema(long fingerprint) {
-    return Optional.ofNullable(schema)
-        .filter(present -> SchemaCodec.computeFingerprint(present) != fingerprint);
+    return Optional.ofNullable(statement)
+        .filter(present -> present.fingerprint() != fingerprint)
+        .map(Statement::schema);
   }
 }

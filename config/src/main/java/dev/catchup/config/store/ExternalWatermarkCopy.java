@@ -134,6 +134,11 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     }
 
     @Override
+    public void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
+      storeReader.setSourceSchemas(schemasByShard);
+    }
+
+    @Override
     public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
       return storeReader.readRecord(shard, key);
     }

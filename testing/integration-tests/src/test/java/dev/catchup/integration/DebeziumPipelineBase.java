@@ -16,7 +16,10 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +73,7 @@ abstract class DebeziumPipelineBase {
 
   /** Returns once the rows of the source table are in the sink. */
   void startConnectors(String sourceProperties, String sinkProperties) throws Exception {
-    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
+    createTopic();
     worker.createConnector(
         name + "-source",
         """
@@ -106,13 +109,40 @@ abstract class DebeziumPipelineBase {
     waitForSinkRows();
   }
 
+  /** Returns a producer for a topic that no connector writes. */
+  KafkaProducer<String, String> createProducer() throws Exception {
+    createTopic();
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", kafka.getBootstrapServers()),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  /** Claims that the sink has applied partition 0 below {@code offset}. */
+  void commitOffset(long offset) throws Exception {
+    admin
+        .alterConsumerGroupOffsets(
+            "connect-" + name,
+            Map.of(new TopicPartition(getTopic(), 0), new OffsetAndMetadata(offset)))
+        .all()
+        .get();
+  }
+
+  private void createTopic() throws Exception {
+    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
+  }
+
   TestAuditor startAuditor(String sourceOptions) throws IOException {
+    return startAuditor("debezium", sourceOptions);
+  }
+
+  TestAuditor startAuditor(String format, String sourceOptions) throws IOException {
     String topicOptions =
         "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
     return new TestAuditor(
         directory,
-        "{connector: kafka, options: {format: debezium, %s %s}}"
-            .formatted(sourceOptions, topicOptions),
+        "{connector: kafka, options: {format: %s, %s %s}}"
+            .formatted(format, sourceOptions, topicOptions),
         "{sink: {watermark: contiguous}}",
         """
             [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import dev.catchup.connector.kafka.TestAuditor;
 import java.sql.SQLException;
 import java.time.Duration;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** Pipelines with the settings and tables of the reports in public-reports-replication.md. */
@@ -33,6 +34,35 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
 
       postgres.executeSql("UPDATE added_sink SET state = 'new' WHERE id = 5");
       auditor.waitForFinding("sink", "corrupt", "5");
+    }
+  }
+
+  @Test
+  void ignoresOwnColumnsInSinkOfJsonTopicWithOptionalMembers() throws Exception {
+    name = "plain";
+    postgres.executeSql(
+        "CREATE TABLE plain_sink (id text PRIMARY KEY, a text, b jsonb, note text)",
+        "INSERT INTO plain_sink VALUES ('1', 'x', NULL, 'own'), ('2', NULL, '{\"c\": 1}', NULL)");
+    try (var producer = createProducer();
+        TestAuditor auditor = startAuditor("json", "")) {
+      producer.send(new ProducerRecord<>(getTopic(), "1", "{\"id\": \"1\", \"a\": \"x\"}")).get();
+      producer
+          .send(new ProducerRecord<>(getTopic(), "2", "{\"b\": {\"c\": 1}, \"id\": \"2\"}"))
+          .get();
+      commitOffset(2);
+      waitUntilVerified(auditor);
+      auditor.stopAgent();
+      auditor.startAgent();
+      postgres.executeSql(
+          "ALTER TABLE plain_sink ADD updated_at timestamptz DEFAULT now()",
+          "INSERT INTO plain_sink VALUES ('3')");
+      producer.send(new ProducerRecord<>(getTopic(), "3", "{\"id\": \"3\"}")).get();
+      commitOffset(3);
+      waitUntilVerified(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+
+      postgres.executeSql("UPDATE plain_sink SET b = '2' WHERE id = '1'");
+      auditor.waitForFinding("sink", "corrupt", "1");
     }
   }
 

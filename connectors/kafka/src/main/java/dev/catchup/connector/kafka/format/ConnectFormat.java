@@ -82,6 +82,11 @@ final class ConnectFormat implements RecordFormat {
   }
 
   @Override
+  public boolean hasSchemas() {
+    return true;
+  }
+
+  @Override
   public boolean hasTruncations() {
     return hasEnvelopes;
   }

@@ -39,6 +39,11 @@ public interface RecordFormat {
    */
   Change decodeRecord(byte @Nullable [] key, byte @Nullable [] value) throws IOException;
 
+  /** Returns whether a record can state its columns. */
+  default boolean hasSchemas() {
+    return false;
+  }
+
   /** Returns whether a record in one partition can delete the records of all partitions. */
   default boolean hasTruncations() {
     return false;

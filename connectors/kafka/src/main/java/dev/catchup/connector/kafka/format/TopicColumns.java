@@ -9,12 +9,15 @@ import dev.catchup.spi.SourceSchema.Presence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -32,6 +35,9 @@ public final class TopicColumns {
               type -> type.setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)))
           .build();
 
+  /** The most that a PostgreSQL table can have. */
+  private static final int MAX_COLUMN_COUNT = 1600;
+
   public static final TopicColumns NONE = new TopicColumns(List.of());
 
   /** One column of a row; {@code defaultValue} is JSON, or empty. */
@@ -48,10 +54,12 @@ public final class TopicColumns {
   }
 
   private final List<Column> columns;
+  private final Set<String> names;
   private final String initialValues;
 
   private TopicColumns(List<Column> columns) {
     this.columns = columns;
+    names = columns.stream().map(Column::name).collect(Collectors.toSet());
     String members =
         columns.stream()
             .filter(column -> !column.initialValue().isEmpty())
@@ -76,7 +84,7 @@ public final class TopicColumns {
   /** Returns the columns after {@code change}; this object if they are the same. */
   public TopicColumns addChange(Change change) {
     if (change.columns.isEmpty()) {
-      return this;
+      return addMembers(change.document);
     }
     Map<String, RowColumn> present = new LinkedHashMap<>();
     change.columns.forEach(column -> present.put(column.name(), column));
@@ -93,6 +101,28 @@ public final class TopicColumns {
       merged.add(new Column(column.name(), column.type(), initialValue, isAdded, false));
     }
     return merged.equals(columns) ? this : new TopicColumns(List.copyOf(merged));
+  }
+
+  /** A document without a schema may omit any member, so no column ever counts as removed. */
+  private TopicColumns addMembers(byte[] document) {
+    Set<String> newNames = new LinkedHashSet<>();
+    try (JsonParser parser = MessageParser.JSON.createParser(document)) {
+      parser.nextToken();
+      for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+        if (!names.contains(name) && names.size() + newNames.size() < MAX_COLUMN_COUNT) {
+          newNames.add(name);
+        }
+        parser.nextToken();
+      }
+    } catch (JacksonException _) {
+      return this; // The projection names such a record.
+    }
+    if (newNames.isEmpty()) {
+      return this;
+    }
+    List<Column> merged = new ArrayList<>(columns);
+    newNames.forEach(name -> merged.add(new Column(name, "", "", !columns.isEmpty(), false)));
+    return new TopicColumns(List.copyOf(merged));
   }
 
   /** Returns null before the first row. */
@@ -119,9 +149,9 @@ public final class TopicColumns {
 
   /** Lists the columns for which {@code write} is taken to have a default. */
   public List<String> listAssumedNames(Change write) {
-    List<String> names = write.columns.stream().map(RowColumn::name).toList();
+    List<String> writtenNames = write.columns.stream().map(RowColumn::name).toList();
     return columns.stream()
-        .filter(column -> !column.initialValue().isEmpty() && !names.contains(column.name()))
+        .filter(column -> !column.initialValue().isEmpty() && !writtenNames.contains(column.name()))
         .map(Column::name)
         .toList();
   }

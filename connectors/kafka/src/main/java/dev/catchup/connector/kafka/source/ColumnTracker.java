@@ -8,10 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Follows the columns of one partition, and states them as the source's schema. It does so only for
- * a source of one shard, since all shards must have the same schema, and a table holds one shard.
- */
+/** Follows the columns of one partition, and states them as the schema of its shard. */
 final class ColumnTracker {
   /** A checkpoint limits a token to 65,535 bytes, and a character to three. */
   private static final int MAX_TEXT_LENGTH = 21_000;
@@ -56,7 +53,7 @@ final class ColumnTracker {
         sink.setSchema(shard, schema);
       }
       String text = columns.formatColumns();
-      statedText = text.length() > MAX_TEXT_LENGTH ? "" : text;
+      statedText = !isEnabled || text.length() > MAX_TEXT_LENGTH ? "" : text;
     }
     return statedText;
   }

@@ -22,22 +22,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A topic whose partition N is shard N.
  *
- * @param columns as a reader last stated them, so that a single record gets the same document as
- *     its entry
+ * @param statesColumns whether readers state each partition's columns as its schema
+ * @param columnsByShard as a reader last stated them, so that a single record gets the same
+ *     document as its entry
  */
 public record KafkaSource(
     KafkaSettings settings,
     RecordFormat format,
     int shardCount,
     BrokerBudgets budgets,
-    AtomicReference<TopicColumns> columns)
+    boolean statesColumns,
+    Map<Integer, TopicColumns> columnsByShard)
     implements Source {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
 
@@ -46,7 +48,7 @@ public record KafkaSource(
 
   public KafkaSource(
       KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets) {
-    this(settings, format, shardCount, budgets, new AtomicReference<>(TopicColumns.NONE));
+    this(settings, format, shardCount, budgets, format.hasSchemas(), new ConcurrentHashMap<>());
   }
 
   @Override
@@ -58,7 +60,18 @@ public record KafkaSource(
 
   @Override
   public Source divideReadBudget(int agentCount) {
-    return new KafkaSource(settings, format, shardCount, budgets.divideAmong(agentCount), columns);
+    return new KafkaSource(
+        settings,
+        format,
+        shardCount,
+        budgets.divideAmong(agentCount),
+        statesColumns,
+        columnsByShard);
+  }
+
+  @Override
+  public Source withColumns() {
+    return new KafkaSource(settings, format, shardCount, budgets, true, columnsByShard);
   }
 
   @Override
@@ -77,7 +90,7 @@ public record KafkaSource(
       if (change.kind == Change.Kind.UNDECODABLE) {
         throw new IOException("cannot decode the record: " + change.reason);
       }
-      return Optional.of(columns.get().createDocument(change));
+      return Optional.of(getColumns(shard).createDocument(change));
     }
   }
 
@@ -94,7 +107,7 @@ public record KafkaSource(
       if (record == null || encoded == null || encoded.kind != Change.Kind.WRITE) {
         return List.of();
       }
-      TopicColumns known = columns.get();
+      TopicColumns known = getColumns(shard);
       List<AlternativeDocument> alternatives = new ArrayList<>();
       alternatives.add(
           new AlternativeDocument(
@@ -113,6 +126,10 @@ public record KafkaSource(
       }
       return alternatives;
     }
+  }
+
+  private TopicColumns getColumns(int shard) {
+    return columnsByShard.getOrDefault(shard, TopicColumns.NONE);
   }
 
   /** A default that was set after ADD COLUMN has left NULL in the existing rows. */

@@ -67,7 +67,9 @@ final class TopicReader implements AutoCloseable {
                             format,
                             recordFetcher,
                             truncations,
-                            new ColumnTracker(source.shardCount() == 1, source.columns()::set))))
+                            new ColumnTracker(
+                                source.statesColumns(),
+                                columns -> source.columnsByShard().put(shard, columns)))))
             .toList();
     fetcher =
         new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());

@@ -14,24 +14,26 @@ record ColumnCatalog(Connection connection, long tableOid) {
   private static final String COMPUTED_QUERY =
       """
       SELECT FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-      WHERE attrelid = ?::oid AND attnum = %d
-        AND (attidentity <> '' OR attgenerated <> '' OR adbin::text LIKE '%%{SQLVALUEFUNCTION %%'
+      WHERE attrelid = ?::oid AND attnum = ?
+        AND (attidentity <> '' OR attgenerated <> '' OR adbin::text LIKE '%{SQLVALUEFUNCTION %'
           OR EXISTS (SELECT FROM regexp_matches(adbin::text, 'funcid ([0-9]+)', 'g') id
             JOIN pg_proc p ON p.oid = id[1]::oid WHERE provolatile <> 'i'))
       """;
 
   boolean hasDroppedColumn() throws SQLException {
-    return hasRow(DROPPED_QUERY);
+    return hasRow(DROPPED_QUERY, tableOid);
   }
 
   /** Returns whether a row that is written without the column gets a value that is no constant. */
   boolean hasComputedDefault(int columnNumber) throws SQLException {
-    return hasRow(COMPUTED_QUERY.formatted(columnNumber));
+    return hasRow(COMPUTED_QUERY, tableOid, columnNumber);
   }
 
-  private boolean hasRow(String query) throws SQLException {
+  private boolean hasRow(String query, long... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(query)) {
-      statement.setLong(1, tableOid);
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setLong(index + 1, parameters[index]);
+      }
       ResultSet result = statement.executeQuery();
       return result.next();
     }

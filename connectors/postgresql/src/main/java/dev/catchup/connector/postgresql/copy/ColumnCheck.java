@@ -122,6 +122,8 @@ record ColumnCheck(
   }
 
   private String getExclusionRemedy() {
-    return source.isLog() ? "list it in the source's excluded_columns" : "list the view's fields";
+    return source.isLog()
+        ? "list it in the source's excluded_columns, or list the view's fields"
+        : "list the view's fields";
   }
 }
