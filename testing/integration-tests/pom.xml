@@ -103,6 +103,18 @@
     </dependency>
     <dependency>
       <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-opensearch</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-opensearch</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
       <artifactId>catchup-connector-postgresql</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

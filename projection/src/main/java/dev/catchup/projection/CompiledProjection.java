@@ -19,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * undefined causes an {@link InvalidValueException}. Confined to one thread.
  */
 final class CompiledProjection {
-  private record SourceField(String name, String sourcePath, MemberPath path, FieldHasher hasher) {
-    long hashValues(Node start) {
+  /** Finds the values of a field, given the document and the value from which its row derives. */
+  private interface ValueFinder {
+    List<Node> findValues(Node document, Node start);
+  }
+
+  private record SourceField(
+      String name, List<String> sourcePaths, ValueFinder finder, FieldHasher hasher) {
+    long hashValues(Node document, Node start) {
       try {
-        return hasher.hashNodes(path.findValues(start));
+        return hasher.hashNodes(finder.findValues(document, start));
       } catch (InvalidValueException e) {
         throw new InvalidValueException("field '" + name + "': " + e.getMessage());
       }
@@ -36,6 +42,7 @@ final class CompiledProjection {
   private final List<SourceField> documentFields = new ArrayList<>();
   private final List<SourceField> rowFields = new ArrayList<>();
   private final List<Node> rowValues = new ArrayList<>();
+  private final Map<MemberPath, String> namesByPath = new HashMap<>();
   private long[] rowHashes = new long[8];
 
   CompiledProjection(Projection projection, ValueHasher hasher) {
@@ -45,14 +52,12 @@ final class CompiledProjection {
         projection.rows() == null ? List.of() : PathSyntax.splitPath("rows", projection.rows());
     rowsPath = rowsSegments.isEmpty() ? null : new MemberPath(rowsSegments, hasher);
     for (FieldDeclaration field : projection.fields()) {
-      List<String> names = PathSyntax.splitPath("from", field.from());
-      boolean isRowField = projection.isRowField(field);
-      (isRowField ? rowFields : documentFields)
+      (projection.isRowField(field) ? rowFields : documentFields)
           .add(
               new SourceField(
                   field.name(),
-                  projection.getSourcePath(field),
-                  new MemberPath(isRowField ? names.subList(1, names.size()) : names, hasher),
+                  projection.listSourcePaths(field),
+                  createFinder(projection, field, hasher),
                   new FieldHasher(projection, field, hasher, jsonHasher)));
     }
   }
@@ -69,9 +74,9 @@ final class CompiledProjection {
     long documentHash =
         holdsWholeDocuments()
             ? jsonHasher.hashDocument(document, null)
-            : sumFields(documentFields, document);
+            : sumFields(documentFields, document, document);
     for (int index = 0; index < rows.size(); index++) {
-      rowHashes[index] = documentHash + sumFields(rowFields, rows.get(index));
+      rowHashes[index] = documentHash + sumFields(rowFields, document, rows.get(index));
     }
     return rows.size();
   }
@@ -85,18 +90,19 @@ final class CompiledProjection {
     List<Node> rows = findRowValues(document);
     if (holdsWholeDocuments()) {
       return rows.stream()
-          .map(row -> new RowFields(jsonHasher.hashMembers(row), Set.of()))
+          .map(row -> new RowFields(jsonHasher.hashMembers(row), jsonHasher.getIgnoredPaths()))
           .toList();
     }
     Set<String> uncomparedNames =
         Set.copyOf(
             FieldNames.listUnreadMembers(
-                document, streamFields().map(SourceField::sourcePath).toList()));
+                document, streamFields().flatMap(field -> field.sourcePaths().stream()).toList()));
     List<RowFields> result = new ArrayList<>();
     for (Node row : rows) {
       Map<String, Long> hashes = new HashMap<>();
-      documentFields.forEach(field -> hashes.put(field.name(), field.hashValues(document)));
-      rowFields.forEach(field -> hashes.put(field.name(), field.hashValues(row)));
+      documentFields.forEach(
+          field -> hashes.put(field.name(), field.hashValues(document, document)));
+      rowFields.forEach(field -> hashes.put(field.name(), field.hashValues(document, row)));
       hashes.values().removeIf(hash -> hash == 0);
       result.add(new RowFields(hashes, uncomparedNames));
     }
@@ -111,7 +117,20 @@ final class CompiledProjection {
     if (rowsPath != null) {
       rowsPath.drainUsage(String.join(".", rowsSegments), usage);
     }
-    streamFields().forEach(field -> field.path().drainUsage(field.sourcePath(), usage));
+    namesByPath.forEach((path, name) -> path.drainUsage(name, usage));
+  }
+
+  private ValueFinder createFinder(
+      Projection projection, FieldDeclaration field, ValueHasher hasher) {
+    if (field.expression() != null) {
+      return new ComputedField(field.expression(), hasher)::computeValues;
+    }
+    List<String> names = PathSyntax.splitPath("from", field.from());
+    MemberPath path =
+        new MemberPath(
+            projection.isRowField(field) ? names.subList(1, names.size()) : names, hasher);
+    namesByPath.put(path, projection.getSourcePath(field));
+    return (_, start) -> path.findValues(start);
   }
 
   /** Returns the value from which each row derives: an element of {@code rows}, or the document. */
@@ -143,10 +162,10 @@ final class CompiledProjection {
     return Stream.concat(documentFields.stream(), rowFields.stream());
   }
 
-  private static long sumFields(List<SourceField> fields, Node start) {
+  private static long sumFields(List<SourceField> fields, Node document, Node start) {
     long sum = 0;
     for (SourceField field : fields) {
-      sum += field.hashValues(start);
+      sum += field.hashValues(document, start);
     }
     return sum;
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundsToNearest whether a timestamp is rounded to {@code precision} instead of truncated
  * @param isSinglePrecision whether a double is compared as a 32-bit float
  * @param isOptional whether it is legal that no source record has the field
+ * @param expression computes the value in CEL, instead of {@code from}
  */
 public record FieldDeclaration(
     String name,
@@ -33,7 +34,8 @@ public record FieldDeclaration(
     @Nullable TimestampUnit epochUnit,
     boolean roundsToNearest,
     boolean isSinglePrecision,
-    boolean isOptional) {
+    boolean isOptional,
+    @Nullable String expression) {
   private enum Rounding {
     DOWN,
     NEAREST
@@ -49,10 +51,21 @@ public record FieldDeclaration(
 
   private static final String STANDARD_ANALYZER = "standard";
   private static final List<String> ATTRIBUTE_NAMES =
-      List.of("type", "from", "analyzer", "precision", "epoch_unit", "rounding", "optional");
+      List.of(
+          "type",
+          "from",
+          "expression",
+          "analyzer",
+          "precision",
+          "epoch_unit",
+          "rounding",
+          "optional");
 
   public FieldDeclaration {
     PathSyntax.splitPath("from", from);
+    if (expression != null) {
+      var _ = ComputedField.compileExpression(expression);
+    }
     if (!from.equals(name)) {
       PathSyntax.rejectExpression("from", from);
     }
@@ -76,7 +89,7 @@ public record FieldDeclaration(
   }
 
   public FieldDeclaration(String name, FieldType type, String from) {
-    this(name, type, from, null, null, null, false, false, false);
+    this(name, type, from, null, null, null, false, false, false, null);
   }
 
   /** Parses the attributes of a field as the configuration file spells them. */
@@ -97,6 +110,10 @@ public record FieldDeclaration(
     if (type == null) {
       throw new InvalidOptionException("type", "field '" + name + "' requires a type");
     }
+    if (attributes.containsKey("from") && attributes.containsKey("expression")) {
+      throw new InvalidOptionException(
+          "expression", "field '" + name + "' has both from and expression; remove one");
+    }
     Rounding rounding = parseConstant(attributes, "rounding", Rounding.values());
     requireType(name, "rounding", rounding, type, FieldType.TIMESTAMP);
     return new FieldDeclaration(
@@ -108,7 +125,8 @@ public record FieldDeclaration(
         parseConstant(attributes, "epoch_unit", TimestampUnit.values()),
         rounding == Rounding.NEAREST,
         isFloat,
-        parseConstant(attributes, "optional", Flag.values()) == Flag.TRUE);
+        parseConstant(attributes, "optional", Flag.values()) == Flag.TRUE,
+        attributes.get("expression"));
   }
 
   static String formatConstant(Enum<?> constant) {

@@ -6,8 +6,9 @@ import dev.catchup.projection.value.InvalidValueException;
 import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.SourceSchema;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes any JSON value. Member order is irrelevant, and element order is relevant. */
@@ -16,17 +17,27 @@ final class JsonHasher {
   private final boolean nullEqualsAbsent;
   private final boolean distinguishesJsonNull;
   private final long initialValuesNameHash;
+  private final Set<String> ignoredPaths;
+
+  /** The paths that have an ignored path below them. */
+  private final Set<String> ignoredAncestors = new HashSet<>();
 
   JsonHasher(ValueHasher hasher, Projection projection) {
     this.hasher = hasher;
     nullEqualsAbsent = projection.nullEqualsAbsent();
     distinguishesJsonNull = projection.distinguishesJsonNull();
     initialValuesNameHash = hasher.hashName(SourceSchema.INITIAL_VALUES_MEMBER);
+    ignoredPaths = Set.copyOf(projection.ignoredFields());
+    for (String path : ignoredPaths) {
+      for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+        ignoredAncestors.add(path.substring(0, dot));
+      }
+    }
   }
 
   long hashValue(Node node) {
     return switch (node.kind) {
-      case OBJECT -> hashObject(node, member -> !isAbsent(member));
+      case OBJECT -> hashObject(node);
       case ARRAY -> hashArray(node);
       case STRING -> node.hashString();
       case LONG -> hasher.hashLong(node.longValue);
@@ -40,14 +51,43 @@ final class JsonHasher {
   /** Hashes a whole document; see {@link SourceSchema#INITIAL_VALUES_MEMBER}. */
   long hashDocument(Node document, @Nullable Node excludedMember) {
     Node initialValues = document.findMember(initialValuesNameHash);
-    return hashObject(
-        document, member -> !member.equals(excludedMember) && isCompared(member, initialValues));
+    long sum = 0;
+    for (Node member = document.firstChild; member != null; member = member.nextSibling) {
+      if (!member.equals(excludedMember) && isCompared(member, initialValues)) {
+        sum += hashMember(member, member.name);
+      }
+    }
+    return hasher.hashObject(sum);
   }
 
-  private long hashObject(Node object, Predicate<Node> isIncluded) {
+  /** Returns 0 for a member that is ignored, or is an object of only such members. */
+  private long hashMember(Node member, String path) {
+    if (ignoredPaths.isEmpty()) {
+      return hasher.hashPair(member.nameHash, hashValue(member));
+    }
+    long valueHash = ignoredPaths.contains(path) ? 0 : hashUnignoredPart(member, path);
+    return valueHash == 0 ? 0 : hasher.hashPair(member.nameHash, valueHash);
+  }
+
+  private long hashUnignoredPart(Node node, String path) {
+    if (!ignoredAncestors.contains(path) || (node.kind != Kind.OBJECT && node.kind != Kind.ARRAY)) {
+      return hashValue(node);
+    }
+    long hash = 0;
+    for (Node child = node.firstChild; child != null; child = child.nextSibling) {
+      if (node.kind == Kind.ARRAY) {
+        hash = hasher.hashPair(hash, hashUnignoredPart(child, path));
+      } else if (!isAbsent(child)) {
+        hash += hashMember(child, path + "." + child.name);
+      }
+    }
+    return node.kind == Kind.ARRAY ? hasher.hashArray(hash) : hash;
+  }
+
+  private long hashObject(Node object) {
     long sum = 0;
     for (Node member = object.firstChild; member != null; member = member.nextSibling) {
-      if (isIncluded.test(member)) {
+      if (!isAbsent(member)) {
         sum += hasher.hashPair(member.nameHash, hashValue(member));
       }
     }
@@ -61,13 +101,18 @@ final class JsonHasher {
     for (Node member = object.firstChild; member != null; member = member.nextSibling) {
       try {
         if (isCompared(member, initialValues)) {
-          hashes.put(member.name, hasher.hashPair(member.nameHash, hashValue(member)));
+          hashes.put(member.name, hashMember(member, member.name));
         }
       } catch (InvalidValueException e) {
         hashes.put(member.name, hasher.hashMalformed());
       }
     }
+    hashes.values().removeIf(hash -> hash == 0);
     return hashes;
+  }
+
+  Set<String> getIgnoredPaths() {
+    return ignoredPaths;
   }
 
   boolean isAbsent(Node node) {

@@ -35,8 +35,8 @@ final class PathSyntax {
     if (!isQuoted(path) && EXPRESSION.matcher(path).find()) {
       throw new InvalidOptionException(
           optionName,
-          ("%1$s must be a path, but '%2$s' is an expression. Leave a computed field out of the"
-                  + " projection; for a member of that name, write %1$s: '\"%2$s\"'")
+          ("%1$s must be a path, but '%2$s' is an expression. A computed field takes the attribute"
+                  + " 'expression'; for a member of that name, write %1$s: '\"%2$s\"'")
               .formatted(optionName, path));
     }
   }

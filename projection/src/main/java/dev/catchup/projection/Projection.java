@@ -8,11 +8,14 @@ import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.JsonNull;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param ttl null if records never expire
  * @param distinguishesJsonNull whether {@link JsonNull#MARKER} differs from null
  * @param ignoresRepeatedStrings whether each value of a string field counts once
+ * @param ignoredFields the paths that a view of whole documents omits on both sides
  */
 public record Projection(
     @Nullable String filter,
@@ -34,7 +38,8 @@ public record Projection(
     boolean nullEqualsAbsent,
     @Nullable Ttl ttl,
     boolean distinguishesJsonNull,
-    boolean ignoresRepeatedStrings) {
+    boolean ignoresRepeatedStrings,
+    List<String> ignoredFields) {
   public static final Projection WHOLE_DOCUMENT = new Projection(null, null, List.of());
 
   private static final String ROW_VARIABLE_NAME = "row";
@@ -44,6 +49,14 @@ public record Projection(
 
   public Projection {
     fields = List.copyOf(fields);
+    ignoredFields = ignoredFields.stream().distinct().sorted().toList();
+    ignoredFields.forEach(path -> PathSyntax.splitPath("ignored_fields", path));
+    if (!ignoredFields.isEmpty() && !fields.isEmpty()) {
+      throw new InvalidOptionException(
+          "ignored_fields",
+          "ignored_fields applies to whole documents; remove %s from fields instead"
+              .formatted(ignoredFields));
+    }
     if (filter != null) {
       var _ = new DocumentFilter(filter);
     }
@@ -60,6 +73,15 @@ public record Projection(
         throw new InvalidOptionException(
             "fields", "field '" + field.name() + "' is declared more than once");
       }
+      if (rows == null
+          && field.expression() != null
+          && ComputedField.readsRow(field.expression())) {
+        throw new InvalidOptionException(
+            "fields",
+            "the expression of field '"
+                + field.name()
+                + "' reads row, but the projection has no rows");
+      }
     }
     if (ttl != null) {
       checkTtl(ttl, rows, fields);
@@ -72,7 +94,7 @@ public record Projection(
       List<FieldDeclaration> fields,
       boolean nullEqualsAbsent,
       @Nullable Ttl ttl) {
-    this(filter, rows, fields, nullEqualsAbsent, ttl, false, false);
+    this(filter, rows, fields, nullEqualsAbsent, ttl, false, false, List.of());
   }
 
   public Projection(
@@ -95,18 +117,39 @@ public record Projection(
   /** Returns this projection for stores that all tell a JSON column's null from SQL NULL. */
   public Projection withDistinctJsonNull() {
     return new Projection(
-        filter, rows, fields, nullEqualsAbsent, ttl, true, ignoresRepeatedStrings);
+        filter, rows, fields, nullEqualsAbsent, ttl, true, ignoresRepeatedStrings, ignoredFields);
   }
 
   /** Returns this projection for a store that cannot tell an absent member from null. */
   public Projection withNullAsAbsent() {
     return new Projection(
-        filter, rows, fields, true, ttl, distinguishesJsonNull, ignoresRepeatedStrings);
+        filter,
+        rows,
+        fields,
+        true,
+        ttl,
+        distinguishesJsonNull,
+        ignoresRepeatedStrings,
+        ignoredFields);
   }
 
   /** Returns this projection for a store that keeps neither nulls nor repeated strings. */
   public Projection withValueSets() {
-    return new Projection(filter, rows, fields, true, ttl, distinguishesJsonNull, true);
+    return new Projection(
+        filter, rows, fields, true, ttl, distinguishesJsonNull, true, ignoredFields);
+  }
+
+  /** Returns this projection with {@code paths} added to its ignored fields. */
+  public Projection withIgnoredFields(Collection<String> paths) {
+    return new Projection(
+        filter,
+        rows,
+        fields,
+        nullEqualsAbsent,
+        ttl,
+        distinguishesJsonNull,
+        ignoresRepeatedStrings,
+        Stream.concat(ignoredFields.stream(), paths.stream()).toList());
   }
 
   /** Returns a value that is equal in two processes only if they compute the same row hashes. */
@@ -119,7 +162,11 @@ public record Projection(
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
       putAttributes(stream, field.isSinglePrecision(), field.roundsToNearest());
+      if (field.expression() != null) {
+        putAttributes(stream, field.expression());
+      }
     }
+    ignoredFields.forEach(stream::putString);
     if (ttl != null) {
       putAttributes(stream, ttl.fieldName(), ttl.duration());
     }
@@ -138,8 +185,24 @@ public record Projection(
 
   /** Returns whether {@code field} is read from each element of {@code rows}. */
   boolean isRowField(FieldDeclaration field) {
+    if (field.expression() != null) {
+      return ComputedField.readsRow(field.expression());
+    }
     return rows != null
         && PathSyntax.splitPath("from", field.from()).getFirst().equals(ROW_VARIABLE_NAME);
+  }
+
+  /** Returns the paths from the root of a source document that {@code field} names. */
+  List<String> listSourcePaths(FieldDeclaration field) {
+    if (field.expression() == null) {
+      return List.of(getSourcePath(field));
+    }
+    List<String> paths =
+        new ArrayList<>(ComputedField.compileExpression(field.expression()).getMembers().names());
+    if (rows != null && isRowField(field)) {
+      paths.add(String.join(".", PathSyntax.splitPath("rows", rows)));
+    }
+    return paths;
   }
 
   /** Returns the path of {@code field} from the root of a source document. */

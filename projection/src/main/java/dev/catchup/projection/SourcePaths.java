@@ -21,6 +21,7 @@ public final class SourcePaths {
   }
 
   private final List<SourcePath> paths = new ArrayList<>();
+  private final List<String> ignoredFields;
   private final boolean readsAllMembers;
   private final boolean readsAllInitialValues;
 
@@ -40,6 +41,17 @@ public final class SourcePaths {
       paths.add(new SourcePath("rows", path, true, "write a record that has it"));
     }
     for (FieldDeclaration field : projection.fields()) {
+      if (field.expression() != null) {
+        // A record that lacks a member of an expression is undecodable, and so never passes
+        // unnoticed.
+        FilterMembers members = ComputedField.compileExpression(field.expression()).getMembers();
+        hasOpenFilter |= !members.isComplete();
+        members
+            .names()
+            .forEach(
+                name -> paths.add(new SourcePath("field '" + field.name() + "'", name, false, "")));
+        continue;
+      }
       paths.add(
           new SourcePath(
               "field '" + field.name() + "'",
@@ -47,6 +59,7 @@ public final class SourcePaths {
               !field.isOptional(),
               "declare the field with 'optional: true'"));
     }
+    ignoredFields = hasOpenFilter ? List.of() : projection.ignoredFields();
     readsAllMembers = hasOpenFilter || projection.fields().isEmpty();
     readsAllInitialValues =
         hasOpenFilter || (readsAllMembers && !projection.distinguishesJsonNull());
@@ -54,12 +67,14 @@ public final class SourcePaths {
 
   /** Returns whether the rows of a document can depend on its top-level member {@code name}. */
   public boolean readsMember(String name) {
-    return readsAllMembers || paths.stream().anyMatch(path -> path.startsWithMember(name));
+    return (readsAllMembers && !ignoredFields.contains(name))
+        || paths.stream().anyMatch(path -> path.startsWithMember(name));
   }
 
   /** Returns whether adding the column {@code name} can change the rows of existing records. */
   public boolean readsInitialValue(String name) {
-    return readsAllInitialValues || paths.stream().anyMatch(path -> path.startsWithMember(name));
+    return (readsAllInitialValues && !ignoredFields.contains(name))
+        || paths.stream().anyMatch(path -> path.startsWithMember(name));
   }
 
   /** Describes a path that starts with none of the columns of a source that has a schema. */

@@ -8,6 +8,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,13 @@ final class StoredRowHasher implements RowHasher {
   @Override
   public RowHasher createCopy() {
     return new StoredRowHasher(projection, seed);
+  }
+
+  @Override
+  public RowHasher withIgnoredMembers(Set<String> paths) {
+    return projection.fields().isEmpty()
+        ? new StoredRowHasher(projection.withIgnoredFields(paths), seed)
+        : createCopy();
   }
 
   @Override

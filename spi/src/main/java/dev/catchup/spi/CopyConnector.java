@@ -51,4 +51,9 @@ public interface CopyConnector {
   default ShardStorage getShardStorage() {
     return ShardStorage.SEPARATE;
   }
+
+  /** For a connector whose options decide how shards are stored. It must read no secret option. */
+  default ShardStorage getShardStorage(Options options, ViewDefinition view) {
+    return getShardStorage();
+  }
 }

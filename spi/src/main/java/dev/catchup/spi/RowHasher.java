@@ -2,6 +2,7 @@ package dev.catchup.spi;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Hashes the stored rows of one view exactly as the source agent hashes their projection.
@@ -62,4 +63,7 @@ public interface RowHasher {
    * @param skippedFields the indexes of the fields that the connector reads from elsewhere
    */
   JsonRowHasher createJsonRowHasher(String positionField, BitSet skippedFields);
+
+  /** Returns a hasher that also omits the members at {@code paths} from whole documents. */
+  RowHasher withIgnoredMembers(Set<String> paths);
 }

@@ -9,9 +9,22 @@ import java.util.List;
  * @param hasSeveralRowsPerRecord whether the projection declares {@code rows}
  * @param sourceShardCount the value of {@code source.shards}
  * @param copyShardCount the number of shards that this copy holds
+ * @param ignoredFields the paths that a view of whole documents does not compare
  */
 public record ViewDefinition(
-    List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount, int copyShardCount) {
+    List<Field> fields,
+    boolean hasSeveralRowsPerRecord,
+    int sourceShardCount,
+    int copyShardCount,
+    List<String> ignoredFields) {
+  public ViewDefinition(
+      List<Field> fields,
+      boolean hasSeveralRowsPerRecord,
+      int sourceShardCount,
+      int copyShardCount) {
+    this(fields, hasSeveralRowsPerRecord, sourceShardCount, copyShardCount, List.of());
+  }
+
   /** Describes a copy that holds every shard. */
   public ViewDefinition(List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount) {
     this(fields, hasSeveralRowsPerRecord, sourceShardCount, sourceShardCount);

@@ -49,7 +49,8 @@ public final class CopyParser {
             view.projection().getFields(),
             view.projection().rows() != null,
             sourceShardCount,
-            shards.size());
+            shards.size(),
+            view.projection().ignoredFields());
     ConfiguredStore<Copy> configured = storeParser.parseCopy(copy, definition, requiresSecrets);
     URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
     if (healthUrl == null && configured.store().needsLivenessSignal()) {
@@ -65,7 +66,7 @@ public final class CopyParser {
         configured.store(),
         configured.signature(),
         storeParser.findShardRule(copy, configured).orElse(null),
-        storeParser.getShardStorage(configured));
+        storeParser.getShardStorage(copy, configured, definition));
   }
 
   private ViewConfig getView(String name) {

@@ -58,7 +58,7 @@ public final class ViewParser {
 
   private static Projection parseProjection(YamlNode node) {
     YamlMapping projection =
-        node.asMapping("filter", "rows", "fields", "null_equals_absent", "ttl");
+        node.asMapping("filter", "rows", "fields", "ignored_fields", "null_equals_absent", "ttl");
     List<FieldDeclaration> fields = new ArrayList<>();
     projection
         .getMappingOrEmpty("fields")
@@ -67,11 +67,15 @@ public final class ViewParser {
     String filter = projection.findScalar("filter", String::strip).orElse(null);
     try {
       return new Projection(
-          filter,
-          projection.findScalar("rows", String::strip).orElse(null),
-          fields,
-          projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false),
-          projection.findValue("ttl").map(ViewParser::parseTtl).orElse(null));
+              filter,
+              projection.findScalar("rows", String::strip).orElse(null),
+              fields,
+              projection.findScalar("null_equals_absent", Scalars::parseBoolean).orElse(false),
+              projection.findValue("ttl").map(ViewParser::parseTtl).orElse(null))
+          .withIgnoredFields(
+              projection.getListOrEmpty("ignored_fields").stream()
+                  .map(YamlNode::asString)
+                  .toList());
     } catch (InvalidOptionException e) {
       String hint =
           Optional.ofNullable(filter)

@@ -75,8 +75,11 @@ public final class StoreParser {
         Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule);
   }
 
-  public ShardStorage getShardStorage(ConfiguredStore<Copy> copy) {
-    return Objects.requireNonNull(copyConnectors.get(copy.connector())).getShardStorage();
+  public ShardStorage getShardStorage(
+      YamlMapping mapping, ConfiguredStore<Copy> copy, ViewDefinition view) {
+    CopyConnector connector = Objects.requireNonNull(copyConnectors.get(copy.connector()));
+    return new YamlOptions(mapping.getMappingOrEmpty("options"))
+        .readOptions(options -> connector.getShardStorage(options, view));
   }
 
   public ConfiguredStore<Copy> parseCopy(

@@ -12,6 +12,7 @@ import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.RecordLayout;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardRule;
 import dev.catchup.spi.ShardStorage;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Audits an OpenSearch index. */
+/** Audits an OpenSearch index, or the documents that an alias returns. */
 public final class OpenSearchConnector implements CopyConnector {
   /** Excludes what OpenSearch takes for a pattern, an exclusion, a list, date math or a path. */
   private static final String INDEX_NAME = "(?!\\.\\.?$)(?![-_+])[^\\s*,/:?#<>|\"\\\\]+";
@@ -32,8 +33,12 @@ public final class OpenSearchConnector implements CopyConnector {
   }
 
   @Override
-  public ShardStorage getShardStorage() {
-    return ShardStorage.SHARED;
+  public ShardStorage getShardStorage(Options options, ViewDefinition view) {
+    RecordLayout layout = DocumentFormat.parseLayout(options);
+    boolean hasShards = layout.hasShards() || KafkaPartitioner.parseOptions(options) != null;
+    return layout.hasShardInTemplate() || (!hasShards && view.copyShardCount() == 1)
+        ? ShardStorage.SEPARATE
+        : ShardStorage.SHARED;
   }
 
   @Override
@@ -65,8 +70,10 @@ public final class OpenSearchConnector implements CopyConnector {
     KafkaPartitioner partitioner = KafkaPartitioner.parseOptions(options);
     DocumentFormat format =
         DocumentFormat.parseOptions(
-            options, view.fields(), partitioner == null ? null : partitioner::computePartition);
-    return new IndexCopy(new IndexOptions(Endpoint.parseOptions(options), index, replica, format));
+            options, view, partitioner == null ? null : partitioner::computePartition);
+    return new IndexCopy(
+        new IndexOptions(
+            Endpoint.parseOptions(options), index, replica, format, view.sourceShardCount()));
   }
 
   private record IndexCopy(IndexOptions options) implements Copy {
@@ -78,14 +85,14 @@ public final class OpenSearchConnector implements CopyConnector {
     @Override
     public List<String> checkStore() throws IOException {
       try (RestClient client = new RestClient(options.endpoint())) {
-        options.fetchCheckedSettings(client);
+        options.fetchCheckedSettings(client, Set.of());
       }
       return List.of();
     }
 
     @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-      if (!options.format().hasSourceShards() && !shards.equals(Set.of(0))) {
+      if (!options.format().hasSourceShards() && shards.size() > 1) {
         throw new ConfigurationMismatchException(
             "partition_count or shard_field is required to audit the shards " + shards);
       }

@@ -1,7 +1,6 @@
 package dev.catchup.connector.opensearch;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.CopyFollower;
@@ -84,27 +83,12 @@ class IndexFaultTest extends IndexTestBase {
     CopyFollower follower = followIndex("current", Map.of());
     index = cluster.createIndex("{\"aliases\": {\"current\": {}}}");
     sendRequest("PUT", "/_doc/new?refresh", "{}");
-    assertThatIOException()
-        .isThrownBy(() -> followIndex("current", Map.of()))
-        .withMessageContaining("must resolve to one index");
+    assertThat(readRows(follower))
+        .containsExactlyInAnyOrder(createRow("old", "{}"), createRow("new", "{}"));
 
     cluster.sendRequest("DELETE", "/" + oldIndex, "");
 
     assertThat(readRows(follower)).containsExactly(createRow("new", "{}"));
-  }
-
-  @Test
-  void rejectsAliasThatHidesDocuments() throws Exception {
-    index =
-        cluster.createIndex(
-            "{\"aliases\": {\"filtered\": {\"filter\": {\"match_none\": {}}},"
-                + " \"routed\": {\"routing\": \"1\"}}}");
-
-    for (String alias : List.of("filtered", "routed")) {
-      assertThatIOException()
-          .isThrownBy(() -> followIndex(alias, Map.of()))
-          .withMessageContaining("has a filter or search routing");
-    }
   }
 
   @ParameterizedTest

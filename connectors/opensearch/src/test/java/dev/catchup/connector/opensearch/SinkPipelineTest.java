@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.CopyFollower;
-import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,25 +85,6 @@ class SinkPipelineTest extends IndexTestBase {
 
     assertThat(readRows(follower)).hasSize(2);
     assertThat(follower.getSink().getResetCount()).isOne();
-  }
-
-  @Test
-  void refusesAliasAfterRollover() throws Exception {
-    index = createIndex("");
-    String alias = index + "-alias";
-    sendRequest("PUT", "/_alias/" + alias, "{\"is_write_index\": true}");
-    writeDocuments(1);
-    CopyFollower follower = followIndex(alias, Map.of());
-    cluster.sendRequest("POST", "/%s/_rollover/%s-next".formatted(alias, index), "");
-    try {
-      cluster.sendRequest("PUT", "/" + alias + "/_doc/0?refresh", JSON);
-
-      assertThatThrownBy(follower::readChanges)
-          .isInstanceOf(ConfigurationMismatchException.class)
-          .hasMessageContaining(index + "-next");
-    } finally {
-      sendRequest("DELETE", "-next", "");
-    }
   }
 
   @Test

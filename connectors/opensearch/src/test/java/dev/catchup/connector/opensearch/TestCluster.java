@@ -26,8 +26,8 @@ import org.apache.commons.io.FileUtils;
 import tools.jackson.databind.JsonNode;
 
 /** Two OpenSearch nodes that all tests share. They stop when the JVM exits. */
-final class TestCluster {
-  static final TestCluster INSTANCE = new TestCluster();
+public final class TestCluster {
+  public static final TestCluster INSTANCE = new TestCluster();
 
   private static final String PROJECT_DIRECTORY = System.getProperty("catchup.home");
 
@@ -36,7 +36,7 @@ final class TestCluster {
   private String url;
   private RestClient client;
 
-  synchronized String getUrl() throws Exception {
+  public synchronized String getUrl() throws Exception {
     if (url == null) {
       startNodes();
     }
@@ -57,13 +57,13 @@ final class TestCluster {
     return directory;
   }
 
-  JsonNode sendRequest(String method, String path, String body) throws Exception {
+  public JsonNode sendRequest(String method, String path, String body) throws Exception {
     getUrl();
     return client.sendRequest(method, path, body);
   }
 
   /** Creates an index with a new name, and waits for all of its replicas. */
-  String createIndex(String definition) throws Exception {
+  public String createIndex(String definition) throws Exception {
     String index = "test-" + UUID.randomUUID();
     sendRequest("PUT", "/" + index + "?wait_for_active_shards=all", definition);
     return index;

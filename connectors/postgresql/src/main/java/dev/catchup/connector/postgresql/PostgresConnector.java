@@ -8,6 +8,7 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ReadBudget;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
@@ -60,23 +61,16 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
-    return PostgresCopy.parseOptions(options, fields);
+    return configure(options, new ViewDefinition(fields, false, 1));
   }
 
   @Override
   public Copy configure(Options options, ViewDefinition view) {
-    if (view.hasSeveralRowsPerRecord()) {
-      throw new InvalidOptionException(
-          "table",
-          "a table holds one row for each source key, so its view cannot have 'rows'; store the"
-              + " array in one column, and declare that as a field");
-    }
-    if (view.copyShardCount() != 1) {
-      throw new InvalidOptionException(
-          "table",
-          "a table holds one shard, but the copy lists %d; give each shard a table and a copy"
-              .formatted(view.copyShardCount()));
-    }
-    return configure(options, view.fields());
+    return PostgresCopy.parseOptions(options, view);
+  }
+
+  @Override
+  public ShardStorage getShardStorage(Options options, ViewDefinition view) {
+    return PostgresCopy.getShardStorage(options, view);
   }
 }

@@ -214,7 +214,7 @@ class ServerSafetyTest {
     assertThatThrownBy(() -> connector.configure(options, new ViewDefinition(List.of(), true, 1)))
         .hasMessageContaining("'rows'");
     assertThatThrownBy(() -> connector.configure(options, new ViewDefinition(List.of(), false, 2)))
-        .hasMessageContaining("one shard");
+        .hasMessageContaining("shard_column");
   }
 
   private static ServerStatus createStatus(long head, long slotPosition) {

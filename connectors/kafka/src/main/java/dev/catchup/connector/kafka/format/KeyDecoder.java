@@ -1,10 +1,11 @@
 package dev.catchup.connector.kafka.format;
 
-import static dev.catchup.connector.kafka.format.KeyTemplates.TEMPLATE_COLUMN;
+import static dev.catchup.spi.KeyTemplates.TEMPLATE_COLUMN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.KeyTemplates;
 import dev.catchup.spi.Options;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -173,10 +173,8 @@ public final class KeyDecoder {
 
   private String formatColumns(JsonNode columns) throws UndecodableException {
     if (template != null) {
-      Matcher matcher = TEMPLATE_COLUMN.matcher(template);
-      checkColumns(columns, matcher.results().map(column -> column.group(1)).toList());
-      return matcher.replaceAll(
-          column -> Matcher.quoteReplacement(formatValue(columns.get(column.group(1)))));
+      checkColumns(columns, KeyTemplates.listNames(template));
+      return KeyTemplates.formatKey(template, name -> formatValue(columns.get(name)));
     }
     if (keyColumns.isEmpty()) {
       return formatValue(columns.size() == 1 ? columns.iterator().next() : columns);

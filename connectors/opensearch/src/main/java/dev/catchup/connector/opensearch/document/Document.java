@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One live document.
  *
+ * @param key the key of its source record
+ * @param sourceShard {@link #EXCLUDED} if the copy's filter excludes it
  * @param defectiveField a compared field by whose value a search does not find the document
  * @param mismatch why the document cannot be judged with this configuration
  */
@@ -13,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 public record Document(
     long seqNo,
     String id,
+    String key,
     int sourceShard,
     byte[] json,
     @Nullable String defectiveField,
     @Nullable String mismatch) {
+  public static final int EXCLUDED = -1;
+
   /** States that the stored bytes break every response that includes them. */
   public Document markSourceMalformed() {
-    return new Document(seqNo, id, sourceShard, json, "_source", mismatch);
+    return new Document(seqNo, id, key, sourceShard, json, "_source", mismatch);
   }
 
   /** Unlike the row hash, this can be computed on the scrub's thread. */
@@ -27,6 +32,7 @@ public record Document(
     return Hashing.xxh3_64()
         .hashStream()
         .putString(id)
+        .putString(key)
         .putInt(sourceShard)
         .putByteArray(json)
         .putBoolean(defectiveField == null)

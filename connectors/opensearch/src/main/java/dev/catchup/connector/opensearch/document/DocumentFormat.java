@@ -1,11 +1,17 @@
 package dev.catchup.connector.opensearch.document;
 
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.RecordLayout;
+import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.ViewDefinition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +20,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param comparedFields empty if the view holds whole documents
  * @param storedOnlyFields the paths that need not be searchable
- * @param shardFunction derives the source shard from a document's ID
+ * @param shardFunction derives the source shard from a document's key
+ * @param defaultShard the source shard of a document that states none
  */
 public record DocumentFormat(
     List<Field> comparedFields,
     Set<String> storedOnlyFields,
     String positionField,
     @Nullable String routingField,
-    @Nullable String shardField,
-    @Nullable ToIntFunction<String> shardFunction) {
+    RecordLayout layout,
+    @Nullable ToIntFunction<String> shardFunction,
+    int defaultShard) {
   static final String ID_FIELD = "_id";
   static final String ROUTING_FIELD = "_routing";
   static final String VERSION_FIELD = "_version";
@@ -34,24 +42,45 @@ public record DocumentFormat(
       Set.of(ID_FIELD, ROUTING_FIELD, VERSION_FIELD, NO_POSITION_FIELD);
 
   public static DocumentFormat parseOptions(
-      Options options, List<Field> fields, @Nullable ToIntFunction<String> shardFunction) {
+      Options options, ViewDefinition view, @Nullable ToIntFunction<String> shardFunction) {
     return new DocumentFormat(
-        List.copyOf(fields),
-        Set.copyOf(options.getStringList("stored_only_fields")),
+        List.copyOf(view.fields()),
+        Stream.concat(
+                options.getStringList("stored_only_fields").stream(), view.ignoredFields().stream())
+            .collect(Collectors.toUnmodifiableSet()),
         options.findString("position_field").orElse(NO_POSITION_FIELD),
         options.findString("routing_field").orElse(null),
-        options.findString("shard_field").orElse(null),
-        shardFunction);
+        parseLayout(options),
+        shardFunction,
+        0);
+  }
+
+  public static RecordLayout parseLayout(Options options) {
+    return new RecordLayout(options, "field");
   }
 
   public boolean hasSourceShards() {
-    return shardField != null || shardFunction != null;
+    return layout.hasShards() || shardFunction != null;
+  }
+
+  /** Returns the format for a reader of {@code sourceShards}. */
+  public DocumentFormat bindToSource(Set<Integer> sourceShards, @Nullable SourceSchema schema)
+      throws ConfigurationMismatchException {
+    return new DocumentFormat(
+        comparedFields,
+        storedOnlyFields,
+        positionField,
+        routingField,
+        layout.alignKey(schema),
+        shardFunction,
+        hasSourceShards() ? 0 : Collections.min(sourceShards));
   }
 
   /** Returns the members of {@code _source} that the options name. */
   List<String> listOptionFields() {
-    return Stream.of(positionField, routingField, shardField)
-        .flatMap(name -> Optional.ofNullable(name).stream())
+    return Stream.concat(
+            Stream.ofNullable(routingField),
+            Stream.concat(Stream.of(positionField), layout.listMemberNames().stream()))
         .filter(name -> !METADATA_FIELDS.contains(name))
         .toList();
   }

@@ -3,7 +3,11 @@ package dev.catchup.connector.opensearch.document;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.RecordLayout;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
@@ -40,9 +44,9 @@ public final class DocumentParser {
   public Document parseHit(JsonNode hit) throws ConfigurationMismatchException {
     ObjectNode source = (ObjectNode) hit.required("_source");
     String id = hit.required(DocumentFormat.ID_FIELD).asString();
-    int sourceShard = findSourceShard(id, source);
+    RecordLayout.Identity identity = identifyDocument(id, source);
     boolean isMisrouted = isMisrouted(hit, id, source);
-    String shardField = format.shardField();
+    String shardField = format.layout().findShardMember().orElse(null);
     if (shardField != null && !format.isDeclared(shardField)) {
       MemberPaths.removeMember(source, shardField);
     }
@@ -59,22 +63,50 @@ public final class DocumentParser {
     return new Document(
         hit.required("_seq_no").asLong(),
         id,
-        sourceShard,
+        identity.key(),
+        identity.shard(),
         RestClient.JSON.writeValueAsBytes(source),
         isMisrouted ? DocumentFormat.ROUTING_FIELD : check.defectiveField,
         check.formatMismatch());
   }
 
-  private int findSourceShard(String id, JsonNode source) throws ConfigurationMismatchException {
-    ToIntFunction<String> shardFunction = format.shardFunction();
-    String shardField = format.shardField();
-    if (shardFunction != null) {
-      return shardFunction.applyAsInt(id);
+  /** Returns a query that omits the documents of {@code shards}, if a search can tell them. */
+  public Optional<String> formatShardExclusion(List<Integer> shards) {
+    return format
+        .layout()
+        .findShardMember()
+        .filter(
+            path ->
+                format.shardFunction() == null
+                    && !format.layout().hasShardInTemplate()
+                    && mapping.canSearchNumber(path))
+        .map(path -> Map.of("bool", Map.of("must_not", Map.of("terms", Map.of(path, shards)))))
+        .map(RestClient.JSON::writeValueAsString);
+  }
+
+  private RecordLayout.Identity identifyDocument(String id, JsonNode source)
+      throws ConfigurationMismatchException {
+    RecordLayout layout = format.layout();
+    RecordLayout.Identity identity =
+        layout.identifyRow(
+            id, layout.readsMembers() ? RestClient.JSON.writeValueAsBytes(source) : new byte[0]);
+    if (identity == null) {
+      return new RecordLayout.Identity(id, Document.EXCLUDED);
     }
-    // A document without a valid shard is reported in shard 0.
-    return shardField == null
-        ? 0
-        : Math.max(0, findOptionValue(source, "shard_field", shardField).asInt(0));
+    for (String path : layout.getKeyMembers()) {
+      findOptionValue(source, "key_fields", path);
+    }
+    ToIntFunction<String> shardFunction = format.shardFunction();
+    if (shardFunction != null) {
+      return new RecordLayout.Identity(identity.key(), shardFunction.applyAsInt(identity.key()));
+    }
+    if (identity.shard() != RecordLayout.NO_SHARD) {
+      return identity;
+    }
+    if (layout.findShardMember().isPresent()) {
+      findOptionValue(source, "shard_field", layout.findShardMember().orElseThrow());
+    }
+    return new RecordLayout.Identity(identity.key(), format.defaultShard());
   }
 
   /** A search that is routed by the field's value reads another index shard, or may. */

@@ -105,6 +105,14 @@ final class Mapping {
         : !hasFieldNames && !field.definition().path("doc_values").asBoolean(true);
   }
 
+  /** Returns whether a terms query on {@code path} finds exactly the given shard numbers. */
+  boolean canSearchNumber(String path) {
+    MappedField field = fieldsByPath.get(path);
+    return field != null
+        && field.isSearchable()
+        && Set.of("long", "integer", "short", "keyword", "text").contains(field.getType());
+  }
+
   boolean hasField(String path) {
     return fieldsByPath.containsKey(path);
   }

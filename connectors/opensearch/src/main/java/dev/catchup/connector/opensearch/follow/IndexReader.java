@@ -2,31 +2,39 @@ package dev.catchup.connector.opensearch.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.opensearch.document.DocumentFormat;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.IndexState;
 import dev.catchup.connector.opensearch.metadata.ReorderingWindow;
+import dev.catchup.connector.opensearch.search.SearchScope;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Follows every shard of an index, and starts again only if the index is replaced or restored. */
+/** Follows every searched shard of the indexes behind one name, while they come and go. */
 public final class IndexReader implements CopyReader {
   private interface Operation<T> {
     T run() throws IOException;
   }
+
+  private record ShardRead(ShardFollower follower, IndexState state) {}
 
   private final IndexOptions options;
   private final RestClient client;
@@ -34,8 +42,10 @@ public final class IndexReader implements CopyReader {
   private final SnapshotFactory snapshots;
   private final SnapshotFactory scrubSnapshots;
   private final ReorderingWindow windowSource;
+  private final Set<Integer> sourceShards;
+  private final Map<String, ShardFollower> shardsByHistoryId = new HashMap<>();
   private volatile List<ShardFollower> shards = List.of();
-  private List<String> historyIds = List.of();
+  private @Nullable SourceSchema sourceSchema;
   private boolean isLastReadComplete;
   private Duration reorderingWindow = Duration.ZERO;
   private @Nullable ScrubPass scrubPass;
@@ -43,10 +53,11 @@ public final class IndexReader implements CopyReader {
   public IndexReader(IndexOptions options, Set<Integer> sourceShards, RowHasher hasher)
       throws IOException {
     this.options = options;
+    this.sourceShards = Set.copyOf(sourceShards);
     client = new RestClient(options.endpoint());
     emitter = new RowEmitter(sourceShards, hasher, options.format().positionField());
-    snapshots = new SnapshotFactory(client, options.format());
-    scrubSnapshots = new SnapshotFactory(client, options.format());
+    snapshots = new SnapshotFactory(client);
+    scrubSnapshots = new SnapshotFactory(client);
     windowSource = new ReorderingWindow(client);
   }
 
@@ -67,6 +78,11 @@ public final class IndexReader implements CopyReader {
   }
 
   @Override
+  public void setSourceSchema(SourceSchema schema) {
+    sourceSchema = schema;
+  }
+
+  @Override
   public boolean hasReadWritesBefore(long nanos) {
     return isLastReadComplete
         && listReplicas().stream()
@@ -81,7 +97,7 @@ public final class IndexReader implements CopyReader {
   @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     if (scrubPass == null || scrubPass.isComplete()) {
-      scrubPass = new ScrubPass(scrubSnapshots, listReplicas());
+      scrubPass = new ScrubPass(scrubSnapshots, shards);
     }
     ScrubPass pass = scrubPass;
     return runChecked(() -> pass.scrubDocuments(maxByteCount));
@@ -111,27 +127,46 @@ public final class IndexReader implements CopyReader {
   }
 
   private boolean readShards(CopySink sink) throws IOException {
-    IndexSettings settings = options.fetchCheckedSettings(client);
-    snapshots.setMaxHitCount(settings.maxHitCount());
-    scrubSnapshots.setMaxHitCount(settings.maxHitCount());
-    reorderingWindow = windowSource.fetchWindow(settings);
-    IndexState state = new IndexState(client, settings, options.replicaNumber());
-    if (!state.listHistoryIds().equals(historyIds)) {
-      historyIds = state.listHistoryIds();
-      listReplicas().forEach(ReplicaFollower::markRetired);
-      emitter.resetShards(sink);
-      shards =
-          IntStream.range(0, settings.shardCount())
-              .mapToObj(shard -> new ShardFollower(shard, emitter, snapshots))
-              .toList();
+    DocumentFormat format = options.format().bindToSource(sourceShards, sourceSchema);
+    List<IndexSettings> indexes = options.fetchCheckedSettings(client, sourceShards);
+    reorderingWindow = windowSource.fetchWindow(indexes);
+    Map<String, ShardRead> reads = new LinkedHashMap<>();
+    for (IndexSettings settings : indexes) {
+      IndexState state = new IndexState(client, settings, options.replicaNumber());
+      for (int shard : settings.searchedShards()) {
+        String historyId = state.formatHistoryId(shard) + format.layout().getKeyNames();
+        ShardFollower follower = shardsByHistoryId.get(historyId);
+        reads.put(
+            historyId,
+            new ShardRead(
+                follower != null
+                    ? follower
+                    : new ShardFollower(
+                        shard, new SearchScope(settings, format), emitter, snapshots),
+                state));
+      }
     }
-    for (ShardFollower shard : shards) {
-      shard.readReplicas(state);
+    replaceFollowers(reads, sink);
+    for (ShardRead read : reads.values()) {
+      read.follower().readReplicas(read.state());
     }
-    for (ShardFollower shard : shards) {
-      shard.emitRows(state, sink);
+    for (ShardRead read : reads.values()) {
+      read.follower().emitRows(read.state(), sink);
     }
     return true;
+  }
+
+  private void replaceFollowers(Map<String, ShardRead> reads, CopySink sink) {
+    if (Collections.disjoint(reads.keySet(), shardsByHistoryId.keySet())) {
+      listReplicas().forEach(ReplicaFollower::markRetired);
+      emitter.resetShards(sink);
+    } else {
+      shardsByHistoryId.keySet().removeAll(reads.keySet());
+      shardsByHistoryId.values().forEach(shard -> shard.deleteRows(sink));
+    }
+    shardsByHistoryId.clear();
+    reads.forEach((historyId, read) -> shardsByHistoryId.put(historyId, read.follower()));
+    shards = reads.values().stream().map(ShardRead::follower).toList();
   }
 
   private List<ReplicaFollower> listReplicas() {

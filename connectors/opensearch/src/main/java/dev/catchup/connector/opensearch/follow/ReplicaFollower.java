@@ -123,7 +123,7 @@ final class ReplicaFollower {
     snapshot.scanDocuments(
         ranges,
         document -> {
-          Row row = emitter.createRow(getReplica().shard(), document);
+          Row row = emitter.createRow(getReplica().formatShardName(), document);
           table.putRow(row);
           changeListener.accept(row.rowId());
           highestSeqNo = Math.max(highestSeqNo, document.seqNo());

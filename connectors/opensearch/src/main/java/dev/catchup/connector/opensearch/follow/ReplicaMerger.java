@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,10 @@ final class ReplicaMerger {
 
   void markChanged(KeyId rowId) {
     deleteBounds.put(rowId, NO_BOUND);
+  }
+
+  Set<KeyId> listPendingRowIds() {
+    return deleteBounds.keySet();
   }
 
   /** Must follow a complete read of each of {@code replicas}. */

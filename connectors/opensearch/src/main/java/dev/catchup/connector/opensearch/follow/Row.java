@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is kept of a document.
  *
- * @param rowId the hash of the index shard and the ID
+ * @param rowId the hash of the index, the index shard and the ID
  * @param isDamaged whether the row is corrupt whatever its content
  * @param mismatch see {@link Document#mismatch}
  * @param checksum see {@link Document#computeChecksum}

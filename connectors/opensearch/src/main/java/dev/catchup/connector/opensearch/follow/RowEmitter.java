@@ -46,12 +46,15 @@ final class RowEmitter {
     sourceShards.forEach(sink::resetShard);
   }
 
-  /** Different routing values can put one ID into two index shards, which is a duplicate. */
-  KeyId computeRowId(int indexShard, String id) {
+  /**
+   * A rollover or different routing values can put one ID into two index shards, which is a
+   * duplicate.
+   */
+  KeyId computeRowId(String indexShard, String id) {
     return hashText(indexShard + "/" + id);
   }
 
-  Row createRow(int indexShard, Document document) {
+  Row createRow(String indexShard, Document document) {
     RowHasher.JsonRow content =
         sourceShards.contains(document.sourceShard())
             ? jsonHasher.hashRow(document.json(), 0, document.json().length)
@@ -67,7 +70,7 @@ final class RowEmitter {
     return new Row(
         document.seqNo(),
         computeRowId(indexShard, document.id()),
-        hashText(document.id()),
+        hashText(document.key()),
         document.sourceShard(),
         content.position(),
         content.hash(),
@@ -134,7 +137,7 @@ final class RowEmitter {
     }
   }
 
-  private KeyId hashText(String text) {
+  KeyId hashText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return hasher.hashKey(bytes, 0, bytes.length);
   }

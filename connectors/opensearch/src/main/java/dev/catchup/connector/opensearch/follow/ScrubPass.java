@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch.follow;
 
 import dev.catchup.connector.opensearch.search.DocumentSize;
 import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
+import dev.catchup.connector.opensearch.search.SearchScope;
 import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
 import dev.catchup.spi.CopyReader.ScrubStep;
@@ -15,17 +16,24 @@ import java.util.Queue;
  * reads later is newer than the pass, and needs no re-read.
  */
 final class ScrubPass {
-  private record Task(ReplicaFollower replica, long endSeqNo) {}
+  private record Task(ReplicaFollower replica, SearchScope scope, long endSeqNo) {}
 
   private final SnapshotFactory snapshots;
   private final Queue<Task> tasks = new ArrayDeque<>();
   private final long passByteCount;
   private long nextSeqNo;
 
-  ScrubPass(SnapshotFactory snapshots, List<ReplicaFollower> replicas) {
+  ScrubPass(SnapshotFactory snapshots, List<ShardFollower> shards) {
     this.snapshots = snapshots;
-    replicas.forEach(replica -> tasks.add(new Task(replica, replica.getHighestSeqNo() + 1)));
-    passByteCount = replicas.stream().mapToLong(replica -> replica.getTable().getByteCount()).sum();
+    for (ShardFollower shard : shards) {
+      shard
+          .getReplicas()
+          .forEach(
+              replica ->
+                  tasks.add(new Task(replica, shard.getScope(), replica.getHighestSeqNo() + 1)));
+    }
+    passByteCount =
+        tasks.stream().mapToLong(task -> task.replica().getTable().getByteCount()).sum();
   }
 
   boolean isComplete() {
@@ -45,7 +53,7 @@ final class ScrubPass {
                   .getTable()
                   .listDocuments(new SeqNoRange(nextSeqNo, task.endSeqNo()), maxByteCount);
       if (!documents.isEmpty()) {
-        compareDocuments(replica, documents);
+        compareDocuments(replica, task.scope(), documents);
         nextSeqNo = documents.getLast().seqNo() + 1;
       }
       byteCount = documents.stream().mapToLong(DocumentSize::byteCount).sum();
@@ -57,9 +65,9 @@ final class ScrubPass {
     return new ScrubStep(byteCount, passByteCount, isComplete());
   }
 
-  private void compareDocuments(ReplicaFollower replica, List<DocumentSize> documents)
-      throws IOException {
-    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica())) {
+  private void compareDocuments(
+      ReplicaFollower replica, SearchScope scope, List<DocumentSize> documents) throws IOException {
+    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica(), scope)) {
       snapshot.fetchDocuments(
           documents,
           document -> {

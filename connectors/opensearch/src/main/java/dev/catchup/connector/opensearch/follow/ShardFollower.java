@@ -5,6 +5,8 @@ import dev.catchup.connector.opensearch.metadata.IndexState;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
 import dev.catchup.connector.opensearch.search.DocumentSize;
 import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
+import dev.catchup.connector.opensearch.search.SearchScope;
+import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
@@ -12,10 +14,17 @@ import dev.catchup.spi.RowFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Follows the audited replicas of one index shard, while they come and go. */
 final class ShardFollower {
+  /** Keeps a request below the default limit of 1,024 clauses. */
+  private static final int MAX_DUPLICATE_COUNT = 256;
+
   private final int indexShard;
   private final RowEmitter emitter;
   private final SnapshotFactory snapshots;
@@ -24,7 +33,10 @@ final class ShardFollower {
   /** The primary comes first, if it is audited. */
   private volatile List<ReplicaFollower> replicas = List.of();
 
-  ShardFollower(int indexShard, RowEmitter emitter, SnapshotFactory snapshots) {
+  private volatile SearchScope scope;
+
+  ShardFollower(int indexShard, SearchScope scope, RowEmitter emitter, SnapshotFactory snapshots) {
+    this.scope = scope;
     this.indexShard = indexShard;
     this.emitter = emitter;
     this.snapshots = snapshots;
@@ -35,8 +47,22 @@ final class ShardFollower {
     return replicas;
   }
 
+  SearchScope getScope() {
+    return scope;
+  }
+
+  /** Removes the rows of a shard that the alias no longer searches. */
+  void deleteRows(CopySink sink) {
+    for (ReplicaFollower replica : replicas) {
+      replica.markRetired();
+      replica.getTable().listRows().forEach(row -> emitter.emitRow(row.rowId(), null, sink));
+    }
+    merger.listPendingRowIds().forEach(rowId -> emitter.emitRow(rowId, null, sink));
+  }
+
   void readReplicas(IndexState state) throws IOException {
-    List<ReplicaStats> stats = state.getStats().get(indexShard);
+    scope = new SearchScope(state.getSettings(), scope.format());
+    List<ReplicaStats> stats = state.getStats(indexShard);
     replaceFollowers(stats);
     for (int i = 0; i < stats.size(); i++) {
       readReplica(replicas.get(i), stats.get(i), state);
@@ -63,31 +89,70 @@ final class ShardFollower {
               .map(Row::getSize)
               .toList();
       if (!documents.isEmpty()) {
-        try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replicas.get(i).getReplica())) {
-          snapshot.fetchIds(documents, consumer);
+        try (ReplicaSnapshot snapshot =
+            snapshots.openSnapshot(replicas.get(i).getReplica(), scope)) {
+          snapshot.fetchKeys(documents, consumer);
         }
       }
     }
   }
 
-  /** Returns the oldest version that a replica shows; several if their contents differ. */
-  List<RowFields> readRecord(int sourceShard, String id) throws IOException {
-    KeyId rowId = emitter.computeRowId(indexShard, id);
+  /** Returns the oldest version of each document; several if the replicas' contents differ. */
+  List<RowFields> readRecord(int sourceShard, String key) throws IOException {
     List<Document> documents = new ArrayList<>();
     for (ReplicaFollower replica : replicas) {
-      if (replica.getTable().findRow(rowId) != null) {
-        try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica())) {
-          documents.addAll(snapshot.fetchDocumentsWithId(id));
-        }
-      }
+      documents.addAll(fetchDocumentsWithKey(replica, sourceShard, key));
     }
-    long oldestSeqNo = documents.stream().mapToLong(Document::seqNo).min().orElse(0);
+    Map<String, Long> oldestSeqNos =
+        documents.stream().collect(Collectors.toMap(Document::id, Document::seqNo, Math::min));
     return documents.stream()
         .filter(
-            document -> document.seqNo() == oldestSeqNo && document.sourceShard() == sourceShard)
-        .map(emitter::hashFields)
+            document ->
+                Objects.equals(document.seqNo(), oldestSeqNos.get(document.id()))
+                    && document.sourceShard() == sourceShard)
+        .map(document -> Map.entry(document.id(), emitter.hashFields(document)))
         .distinct()
+        .map(Map.Entry::getValue)
         .toList();
+  }
+
+  private List<Document> fetchDocumentsWithKey(ReplicaFollower replica, int sourceShard, String key)
+      throws IOException {
+    Optional<String> id = scope.format().layout().findStoredId(key, sourceShard);
+    if (id.isPresent()) {
+      if (replica
+              .getTable()
+              .findRow(emitter.computeRowId(replica.getReplica().formatShardName(), id.get()))
+          == null) {
+        return List.of();
+      }
+      try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica(), scope)) {
+        return snapshot.fetchDocumentsWithId(id.get());
+      }
+    }
+    // The key's fields need not be searchable. A document that changed since the last read has a
+    // later sequence number.
+    KeyId keyId = emitter.hashText(key);
+    List<SeqNoRange> ranges =
+        replica.getTable().listRows().stream()
+            .filter(row -> row.key().equals(keyId))
+            .limit(MAX_DUPLICATE_COUNT)
+            .map(row -> new SeqNoRange(row.seqNo(), row.seqNo() + 1))
+            .collect(Collectors.toCollection(ArrayList::new));
+    List<Document> documents = new ArrayList<>();
+    if (!ranges.isEmpty()) {
+      ranges.add(new SeqNoRange(replica.getHighestSeqNo() + 1, Long.MAX_VALUE));
+      try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica(), scope)) {
+        snapshot.scanDocuments(
+            ranges,
+            document -> {
+              if (document.key().equals(key)) {
+                documents.add(document);
+              }
+            });
+      }
+    }
+    return documents;
   }
 
   private void replaceFollowers(List<ReplicaStats> stats) {
@@ -120,7 +185,7 @@ final class ShardFollower {
         !copiesSegments
             && (tracker.isUnchanged(stats)
                 || (stats.isDrained() && state.getSegments().areSegmentsSearchable(stats)));
-    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(stats.replica())) {
+    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(stats.replica(), scope)) {
       replica.readChanges(snapshot, stats);
     }
     if (copiesSegments) {

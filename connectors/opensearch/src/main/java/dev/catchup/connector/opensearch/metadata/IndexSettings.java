@@ -5,16 +5,22 @@ import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
- * The concrete index behind the option {@code index}.
+ * One concrete index behind the option {@code index}.
  *
+ * @param searchedShards the index shards that a search through the alias reads
+ * @param filters the JSON queries that every audited document matches
  * @param refreshInterval null if the index uses the cluster's default; negative if it has no
  *     scheduled refresh
  * @param pipelines the IDs of its default and final ingest pipelines
@@ -24,13 +30,15 @@ import tools.jackson.databind.JsonNode;
 public record IndexSettings(
     String name,
     String uuid,
-    int shardCount,
+    List<Integer> searchedShards,
+    List<String> filters,
     @Nullable Duration refreshInterval,
     boolean hasSegmentReplication,
     List<String> pipelines,
     boolean hasDerivedSource,
     int maxHitCount) {
   private static final String NO_PIPELINE = "_none";
+  private static final String DATA_STREAM_PREFIX = ".ds-";
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
           "nanos", ChronoUnit.NANOS,
@@ -41,24 +49,58 @@ public record IndexSettings(
           "h", ChronoUnit.HOURS,
           "d", ChronoUnit.DAYS);
 
-  public static IndexSettings fetchSettings(RestClient client, String indexOrAlias)
+  /** Returns the indexes in the order of their names. */
+  public static List<IndexSettings> fetchSettings(RestClient client, String indexOrAlias)
       throws IOException {
     JsonNode indexes = client.fetchJson(formatPath(indexOrAlias) + "/_settings?flat_settings");
-    if (indexes.size() != 1) {
+    if (indexes.isEmpty()) {
       throw new ConfigurationMismatchException(
-          "the option index must resolve to one index, but %s resolves to %s"
-              .formatted(indexOrAlias, indexes.propertyNames()));
+          "the option index is %s, which resolves to no open index".formatted(indexOrAlias));
     }
-    String name = indexes.propertyNames().iterator().next();
-    if (!name.equals(indexOrAlias)) {
-      rejectRestrictedAlias(client, name, indexOrAlias);
+    JsonNode aliases =
+        indexes.has(indexOrAlias)
+            ? MissingNode.getInstance()
+            : client.fetchJson(formatPath(indexOrAlias) + "/_alias");
+    List<IndexSettings> settings = new ArrayList<>();
+    for (String name : new TreeSet<>(indexes.propertyNames())) {
+      if (!aliases.isMissingNode() && !aliases.has(name) && !name.startsWith(DATA_STREAM_PREFIX)) {
+        throw new IOException("the alias %s changed while it was read".formatted(indexOrAlias));
+      }
+      settings.add(
+          createSettings(
+              client,
+              name,
+              indexes.path(name).path("settings"),
+              aliases.path(name).path("aliases").path(indexOrAlias)));
     }
-    JsonNode settings = indexes.path(name).path("settings");
+    return settings;
+  }
+
+  public IndexSettings withFilter(String query) {
+    return new IndexSettings(
+        name,
+        uuid,
+        searchedShards,
+        Stream.concat(filters.stream(), Stream.of(query)).toList(),
+        refreshInterval,
+        hasSegmentReplication,
+        pipelines,
+        hasDerivedSource,
+        maxHitCount);
+  }
+
+  private static IndexSettings createSettings(
+      RestClient client, String name, JsonNode settings, JsonNode alias) throws IOException {
     JsonNode interval = settings.path("index.refresh_interval");
     return new IndexSettings(
         name,
         settings.required("index.uuid").asString(),
-        settings.required("index.number_of_shards").asInt(),
+        alias.has("search_routing")
+            ? fetchRoutedShards(client, name, alias.path("search_routing").asString())
+            : IntStream.range(0, settings.required("index.number_of_shards").asInt())
+                .boxed()
+                .toList(),
+        alias.has("filter") ? List.of(alias.path("filter").toString()) : List.of(),
         interval.isString() ? parseInterval(interval.asString()) : null,
         settings.path("index.replication.type").asString("").equalsIgnoreCase("SEGMENT"),
         Stream.of("index.default_pipeline", "index.final_pipeline")
@@ -82,15 +124,15 @@ public record IndexSettings(
     return Duration.of(amount > 0 ? amount : -1, UNITS.getOrDefault(unit, ChronoUnit.SECONDS));
   }
 
-  /** The whole index is read, so a verdict would not describe what such an alias returns. */
-  private static void rejectRestrictedAlias(RestClient client, String index, String alias)
+  private static List<Integer> fetchRoutedShards(RestClient client, String index, String routing)
       throws IOException {
-    JsonNode definition =
-        client.fetchJson(formatPath(index) + "/_alias").path(index).path("aliases").path(alias);
-    if (definition.has("filter") || definition.has("search_routing")) {
-      throw new ConfigurationMismatchException(
-          "the alias %s has a filter or search routing; set the option index to %s"
-              .formatted(alias, index));
-    }
+    return client
+        .fetchJson(
+            formatPath(index) + "/_search_shards?routing=" + RestClient.encodeComponent(routing))
+        .required("shards")
+        .valueStream()
+        .map(replicas -> replicas.requiredAt("/0/shard").asInt())
+        .sorted()
+        .toList();
   }
 }

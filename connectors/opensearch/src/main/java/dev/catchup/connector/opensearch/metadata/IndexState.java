@@ -1,8 +1,11 @@
 package dev.catchup.connector.opensearch.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.opensearch.http.RestClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The settings and statistics of an index at the start of one read. */
@@ -10,9 +13,9 @@ public final class IndexState {
   private final RestClient client;
   private final long startNanos;
   private final IndexSettings settings;
-  private final List<List<ReplicaStats>> stats;
+  private final Map<Integer, List<ReplicaStats>> stats;
   private final SegmentListing segments;
-  private @Nullable List<List<ReplicaStats>> laterStats;
+  private @Nullable Map<Integer, List<ReplicaStats>> laterStats;
 
   /** Fetches the statistics; see {@link ReplicaStats#fetchAll} for {@code replicaNumber}. */
   public IndexState(RestClient client, IndexSettings settings, @Nullable Long replicaNumber)
@@ -32,20 +35,25 @@ public final class IndexState {
     return settings;
   }
 
-  /** Returns the audited replicas of each shard. */
-  public List<List<ReplicaStats>> getStats() {
-    return stats;
+  /** Returns the audited replicas of a searched shard. */
+  public List<ReplicaStats> getStats(int shard) {
+    return requireNonNull(stats.get(shard));
   }
 
   public SegmentListing getSegments() {
     return segments;
   }
 
-  /** Returns what changes when the index is replaced, or restored from a snapshot. */
-  public List<String> listHistoryIds() {
-    return stats.stream()
-        .map(replicas -> settings.uuid() + "/" + replicas.getFirst().replica().historyUuid())
-        .toList();
+  /**
+   * Returns what changes when a shard is replaced or restored from a snapshot, or its filters do.
+   */
+  public String formatHistoryId(int shard) {
+    return String.join(
+        "/",
+        settings.uuid(),
+        Integer.toString(shard),
+        getStats(shard).getFirst().replica().historyUuid(),
+        settings.filters().toString());
   }
 
   /** Returns the highest sequence number of a shard as of the first call of this method. */
@@ -53,6 +61,9 @@ public final class IndexState {
     if (laterStats == null) {
       laterStats = ReplicaStats.fetchAll(client, settings, null);
     }
-    return laterStats.get(shard).stream().mapToLong(ReplicaStats::maxSeqNo).max().orElseThrow();
+    return requireNonNull(laterStats.get(shard)).stream()
+        .mapToLong(ReplicaStats::maxSeqNo)
+        .max()
+        .orElseThrow();
   }
 }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +30,17 @@ public final class ReorderingWindow {
   }
 
   /** Each index shard refreshes by itself, so only a single one shows its writes in order. */
-  public Duration fetchWindow(IndexSettings settings) throws IOException {
-    if (settings.shardCount() == 1) {
-      return Duration.ZERO;
+  public Duration fetchWindow(List<IndexSettings> indexes) throws IOException {
+    Duration window = Duration.ZERO;
+    if (indexes.stream().mapToInt(index -> index.searchedShards().size()).sum() > 1) {
+      for (IndexSettings index : indexes) {
+        window = Collections.max(List.of(window, fetchInterval(index)));
+      }
     }
+    return window;
+  }
+
+  private Duration fetchInterval(IndexSettings settings) throws IOException {
     Duration interval = settings.refreshInterval();
     if (interval == null) {
       if (defaultInterval == null || System.nanoTime() - fetchedNanos > CACHE_NANOS) {

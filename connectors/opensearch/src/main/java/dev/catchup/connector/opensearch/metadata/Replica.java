@@ -17,6 +17,10 @@ public record Replica(
     return node.equals(primaryNode);
   }
 
+  public String formatShardName() {
+    return index + "/" + shard;
+  }
+
   /** Returns the query parameter that confines a request to this replica. */
   public String formatPreference() {
     return "preference=" + RestClient.encodeComponent("_shards:" + shard + "|_only_nodes:" + node);

@@ -3,10 +3,11 @@ package dev.catchup.connector.opensearch.metadata;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -33,7 +34,7 @@ public record ReplicaStats(
    *
    * @param replicaNumber an index into that order, or null for all that serve searches
    */
-  public static List<List<ReplicaStats>> fetchAll(
+  public static Map<Integer, List<ReplicaStats>> fetchAll(
       RestClient client, IndexSettings settings, @Nullable Long replicaNumber) throws IOException {
     long requiredNumber = Objects.requireNonNullElse(replicaNumber, 0L);
     if (requiredNumber > 0 && settings.hasSegmentReplication()) {
@@ -49,8 +50,8 @@ public record ReplicaStats(
             .path("indices")
             .path(settings.name())
             .path("shards");
-    List<List<ReplicaStats>> stats = new ArrayList<>();
-    for (int shard = 0; shard < settings.shardCount(); shard++) {
+    Map<Integer, List<ReplicaStats>> stats = new TreeMap<>();
+    for (int shard : settings.searchedShards()) {
       List<ReplicaStats> replicas =
           parseShard(settings, shard, shards.path(Integer.toString(shard)));
       if (requiredNumber >= replicas.size()) {
@@ -58,7 +59,8 @@ public record ReplicaStats(
             "replica %d of shard %d of index %s is not started"
                 .formatted(requiredNumber, shard, settings.name()));
       }
-      stats.add(replicaNumber == null ? replicas : List.of(replicas.get((int) requiredNumber)));
+      stats.put(
+          shard, replicaNumber == null ? replicas : List.of(replicas.get((int) requiredNumber)));
     }
     return stats;
   }

@@ -67,19 +67,19 @@ final class DocumentLister {
   private JsonNode fetchHits(PointInTime pointInTime, String query) throws IOException {
     String request =
 """
-"query": %s, "size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false
+"size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false
 """
-            .formatted(query, limit);
+            .formatted(limit);
     if (!areScriptsAllowed) {
-      return pointInTime.sendSearch(request);
+      return pointInTime.sendSearch(query, request);
     }
     try {
-      return pointInTime.sendSearch(request + SIZE_SCRIPT);
+      return pointInTime.sendSearch(query, request + SIZE_SCRIPT);
     } catch (StatusException e) {
       if (e.getStatusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
         throw e;
       }
-      JsonNode response = pointInTime.sendSearch(request);
+      JsonNode response = pointInTime.sendSearch(query, request);
       // A script that fails on one document is tried again on the next listing.
       areScriptsAllowed = !String.valueOf(e.getMessage()).contains("script");
       LOGGER.warn("Cannot measure documents, and so reads them in small pages: {}", e.getMessage());

@@ -6,33 +6,39 @@ import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** An unchanging view of one replica, so that a concurrent update never looks like a delete. */
-record PointInTime(RestClient client, String id) {
+record PointInTime(RestClient client, String id, List<String> filters) {
   /** The cluster releases a point in time that was unused for this long, as after a crash. */
   private static final String KEEP_ALIVE = "1m";
 
-  static PointInTime createPointInTime(RestClient client, Replica replica) throws IOException {
+  static PointInTime createPointInTime(RestClient client, Replica replica, List<String> filters)
+      throws IOException {
     String path =
         "%s/_search/point_in_time?keep_alive=%s&allow_partial_pit_creation=false&%s"
             .formatted(
                 IndexSettings.formatPath(replica.index()), KEEP_ALIVE, replica.formatPreference());
     return new PointInTime(
-        client, client.sendRequest("POST", path, "").required("pit_id").asString());
+        client, client.sendRequest("POST", path, "").required("pit_id").asString(), filters);
   }
 
   /**
-   * Runs a search whose body has {@code members}. It has no filter_path, which would parse and
-   * rewrite each _source, and round its numbers. The default search pipeline is bypassed, since it
-   * may filter and rewrite hits.
+   * Runs {@code query} under the filters, with further {@code members}. It has no filter_path,
+   * which would parse and rewrite each _source, and round its numbers. The default search pipeline
+   * is bypassed, since it may filter and rewrite hits.
    */
-  JsonNode sendSearch(String members) throws IOException {
+  JsonNode sendSearch(String query, String members) throws IOException {
+    String filteredQuery =
+        filters.isEmpty()
+            ? query
+            : "{\"bool\": {\"must\": %s, \"filter\": %s}}".formatted(query, filters);
     return client.sendRequest(
         "POST",
         "/_search?allow_partial_search_results=false&search_pipeline=_none",
-        "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": false, %s}"
-            .formatted(id, KEEP_ALIVE, members));
+        "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": false, \"query\": %s, %s}"
+            .formatted(id, KEEP_ALIVE, filteredQuery, members));
   }
 
   /** Returns false if the cluster may still hold the point in time. */

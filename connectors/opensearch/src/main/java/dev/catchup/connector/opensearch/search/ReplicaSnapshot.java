@@ -33,16 +33,11 @@ public final class ReplicaSnapshot implements AutoCloseable {
   private @Nullable DocumentParser parser;
 
   ReplicaSnapshot(
-      PointInTime pointInTime,
-      String index,
-      int maxHitCount,
-      DocumentFormat format,
-      DocumentLister lister,
-      Runnable closeAction) {
+      PointInTime pointInTime, SearchScope scope, DocumentLister lister, Runnable closeAction) {
     this.pointInTime = pointInTime;
-    this.index = index;
-    this.maxHitCount = maxHitCount;
-    this.format = format;
+    index = scope.settings().name();
+    maxHitCount = scope.settings().maxHitCount();
+    format = scope.format();
     this.lister = lister;
     this.closeAction = closeAction;
   }
@@ -87,13 +82,17 @@ public final class ReplicaSnapshot implements AutoCloseable {
         RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", List.of(id)))));
   }
 
-  /** Passes the IDs of those of {@code documents} that are still live to {@code consumer}. */
-  public void fetchIds(List<DocumentSize> documents, Consumer<String> consumer) throws IOException {
+  /** Passes the keys of those of {@code documents} that are still live to {@code consumer}. */
+  public void fetchKeys(List<DocumentSize> documents, Consumer<String> consumer)
+      throws IOException {
+    if (!format.layout().isKeyStoredId()) {
+      fetchDocuments(documents, document -> consumer.accept(document.key()));
+      return;
+    }
     for (LongList page : splitIntoPages(documents)) {
-      String request =
-          "\"query\": %s, \"size\": %d, \"_source\": false"
-              .formatted(formatQuery(page), page.size());
-      for (JsonNode hit : pointInTime.sendSearch(request).requiredAt("/hits/hits")) {
+      String request = "\"size\": %d, \"_source\": false".formatted(page.size());
+      for (JsonNode hit :
+          pointInTime.sendSearch(formatQuery(page), request).requiredAt("/hits/hits")) {
         consumer.accept(hit.required("_id").asString());
       }
     }
@@ -104,14 +103,16 @@ public final class ReplicaSnapshot implements AutoCloseable {
       throws IOException {
     String request =
         """
-        "query": %s, "size": 0, "aggs": {"ranges": {
+        "size": 0, "aggs": {"ranges": {
           "histogram": {"field": "_seq_no", "interval": %s, "min_doc_count": 1},
           "aggs": {"sum": {"sum": {"field": "_seq_no"}}}}}
         """
-            .formatted(SeqNoRange.formatQuery(ranges), width);
+            .formatted(width);
     Map<Long, SeqNoRange.Summary> summaries = new HashMap<>();
     for (JsonNode bucket :
-        pointInTime.sendSearch(request).requiredAt("/aggregations/ranges/buckets")) {
+        pointInTime
+            .sendSearch(SeqNoRange.formatQuery(ranges), request)
+            .requiredAt("/aggregations/ranges/buckets")) {
       // A sum above 2^53 is rounded, which only makes the caller compare narrower buckets.
       summaries.put(
           (long) bucket.required("key").asDouble(),
@@ -162,14 +163,15 @@ public final class ReplicaSnapshot implements AutoCloseable {
       // Read after the point in time, so that it has every dynamically mapped field of the hits.
       parser = DocumentParser.fetchMapping(pointInTime.client(), index, format);
     }
+    String probedQuery =
+        "{\"bool\": {\"filter\": %s, \"should\": %s}}".formatted(query, parser.getProbes());
     String request =
         """
-        "query": {"bool": {"filter": %s, "should": %s}}, "size": %d, "sort": "_doc",
-        "seq_no_primary_term": true, "version": true, "_source": %s
+        "size": %d, "sort": "_doc", "seq_no_primary_term": true, "version": true, "_source": %s
         """
-            .formatted(query, parser.getProbes(), maxCount, sourceFilter);
+            .formatted(maxCount, sourceFilter);
     List<Document> documents = new ArrayList<>();
-    for (JsonNode hit : pointInTime.sendSearch(request).requiredAt("/hits/hits")) {
+    for (JsonNode hit : pointInTime.sendSearch(probedQuery, request).requiredAt("/hits/hits")) {
       documents.add(parser.parseHit(hit));
     }
     documents.sort(Comparator.comparingLong(Document::seqNo));

@@ -97,7 +97,9 @@ class ReplicaMergerTest {
     lastSeqNosByKey.forEach(
         (key, seqNo) -> {
           byte[] json = ("{\"v\": " + seqNo + "}").getBytes(UTF_8);
-          Row row = emitter.createRow(0, new Document(seqNo, key.toString(), 0, json, null, null));
+          Row row =
+              emitter.createRow(
+                  "i/0", new Document(seqNo, key.toString(), key.toString(), 0, json, null, null));
           Row previous = replica.getTable().findRow(row.rowId());
           if (!log.get(seqNo).isDelete()) {
             intactHashes.add(row.contentHash());

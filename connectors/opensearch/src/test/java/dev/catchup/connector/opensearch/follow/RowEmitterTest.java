@@ -38,7 +38,8 @@ class RowEmitterTest {
 
     for (String defectiveField : new String[] {null, "time"}) {
       Row row =
-          emitter.createRow(0, new Document(rowHashes.size(), "1", 0, json, defectiveField, null));
+          emitter.createRow(
+              "i/0", new Document(rowHashes.size(), "1", "1", 0, json, defectiveField, null));
       emitter.emitRow(row.rowId(), row, sink);
     }
 

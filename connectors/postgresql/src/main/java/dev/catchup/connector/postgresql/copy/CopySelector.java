@@ -6,16 +6,17 @@ import dev.catchup.connector.postgresql.table.ValueConversion;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.RecordLayout;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +29,29 @@ final class CopySelector implements TableSchema.Selector {
 
   private final List<Field> fields;
   private final String positionColumn;
+  private final Set<String> ignoredFields;
+  private final RecordLayout declaredLayout;
   private @Nullable SourceSchema source;
 
   /** As of the last selection. */
   private List<Column> allColumns = List.of();
 
-  CopySelector(List<Field> fields, String positionColumn) {
-    this.fields = fields;
-    this.positionColumn = positionColumn;
+  private Set<String> uncomparedNames = Set.of();
+
+  CopySelector(PostgresCopy copy) {
+    fields = copy.view().fields();
+    positionColumn = copy.positionColumn();
+    ignoredFields = Set.copyOf(copy.view().ignoredFields());
+    declaredLayout = copy.layout();
+  }
+
+  RecordLayout alignLayout() throws ConfigurationMismatchException {
+    return declaredLayout.alignKey(source);
+  }
+
+  /** Returns the columns that are read only to identify a row. */
+  Set<String> getUncomparedNames() {
+    return uncomparedNames;
   }
 
   void setSourceSchema(SourceSchema schema) {
@@ -61,7 +77,7 @@ final class CopySelector implements TableSchema.Selector {
       throws SQLException {
     ColumnCheck check =
         new ColumnCheck(
-            Objects.requireNonNullElse(source, UNKNOWN_SCHEMA),
+            source == null ? UNKNOWN_SCHEMA : omitIgnoredMembers(source),
             schema,
             catalog,
             !fields.isEmpty(),
@@ -83,14 +99,49 @@ final class CopySelector implements TableSchema.Selector {
           "position_column is '%s', but %s has no such column"
               .formatted(positionColumn, schema.name()));
     }
-    List<String> keyNames = chooseKey(schema);
-    List<Column> columns =
+    Set<String> layoutNames = declaredLayout.listMemberNames();
+    for (String name : layoutNames) {
+      if (!getColumnNames().contains(name)) {
+        throw new ConfigurationMismatchException(
+            "key_columns, shard_column or filter reads '%s', but %s has no such column"
+                .formatted(name, schema.name()));
+      }
+    }
+    List<String> keyNames =
+        declaredLayout.isKeyStoredId() ? chooseKey(schema) : schema.listKeyNames();
+    List<String> sourceKeyNames =
+        declaredLayout.isKeyStoredId()
+            ? keyNames
+            : declaredLayout.hasTemplate() ? List.of() : alignLayout().getKeyNames();
+    List<Column> readColumns =
         schema.columns().stream()
-            .filter(column -> keyNames.contains(column.name()) || isCompared(column))
-            .map(column -> convertColumn(column, keyNames))
+            .filter(
+                column ->
+                    keyNames.contains(column.name())
+                        || layoutNames.contains(column.name())
+                        || isCompared(column))
             .toList();
+    uncomparedNames =
+        readColumns.stream()
+            .filter(
+                column ->
+                    !isCompared(column)
+                        && !(declaredLayout.isKeyStoredId() && keyNames.contains(column.name())))
+            .map(Column::name)
+            .collect(Collectors.toUnmodifiableSet());
+    List<Column> columns =
+        readColumns.stream().map(column -> convertColumn(column, sourceKeyNames)).toList();
     return schema.withColumns(
         columns, keyNames, source == null || !fields.isEmpty() ? "" : source.initialValues());
+  }
+
+  private SourceSchema omitIgnoredMembers(SourceSchema schema) {
+    return new SourceSchema(
+        schema.storeId(),
+        schema.position(),
+        schema.members().stream().filter(member -> !ignoredFields.contains(member.name())).toList(),
+        schema.keyNames(),
+        schema.initialValues());
   }
 
   /** Returns the copy's key columns, in the order of the source's. */
@@ -106,8 +157,7 @@ final class CopySelector implements TableSchema.Selector {
     if (keyNames.size() != source.keyNames().size()
         || (fields.isEmpty() && getColumnNames().containsAll(source.keyNames()))) {
       throw new ConfigurationMismatchException(
-          ("the key of %s is %s, but the source's key is %s; make a unique index on the columns"
-                  + " that hold the source's key its REPLICA IDENTITY")
+          "the key of %s is %s, but the source's key is %s; set key_columns to the columns that hold the source's key"
               .formatted(schema.name(), keyNames, source.keyNames()));
     }
     return keyNames;
@@ -121,7 +171,10 @@ final class CopySelector implements TableSchema.Selector {
     if (!fields.isEmpty()) {
       return fields.stream().anyMatch(field -> holdsField(column, field));
     }
-    return source == null ? !column.isGenerated() : findMember(source, name).isPresent();
+    if (source == null) {
+      return !column.isGenerated() && !declaredLayout.findShardMember().equals(Optional.of(name));
+    }
+    return findMember(source, name).isPresent();
   }
 
   /** A declared field other than a key may come from a source column with another name. */
@@ -135,7 +188,9 @@ final class CopySelector implements TableSchema.Selector {
         .map(
             member ->
                 column.withSourceForm(
-                    fields.isEmpty() && member.name().equalsIgnoreCase(column.name())
+                    fields.isEmpty()
+                            && member.name().equalsIgnoreCase(column.name())
+                            && !declaredLayout.listMemberNames().contains(column.name())
                         ? member.name()
                         : column.name(),
                     ValueConversion.chooseConversion(column.type(), member.type())))

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -13,15 +14,11 @@ import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.connector.postgresql.table.JsonEncoder;
-import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
-import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
@@ -29,7 +26,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -41,10 +37,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows one table that holds one shard of a view. */
+/** Follows one table that holds shards of a view. */
 final class PostgresCopyReader implements CopyReader {
   /** A follower that has taken its snapshot, and its listener for the scrub. */
-  private record Feed(TableFollower follower, RowListener scrubListener) {}
+  private record Feed(TableFollower follower, RowMapper mapper, RowListener scrubListener) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCopyReader.class);
 
@@ -57,20 +53,19 @@ final class PostgresCopyReader implements CopyReader {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final PostgresCopy copy;
-  private final int shard;
+  private final Set<Integer> shards;
   private final RowHasher hasher;
-  private final RowHasher.JsonRowHasher rowHasher;
+
   private final CopySelector selector;
   private final SubscriptionProgress subscription = new SubscriptionProgress();
   private @Nullable TableSession session;
   private volatile @Nullable Feed feed;
 
-  PostgresCopyReader(PostgresCopy copy, int shard, RowHasher hasher) {
+  PostgresCopyReader(PostgresCopy copy, Set<Integer> shards, RowHasher hasher) {
     this.copy = copy;
-    this.shard = shard;
+    this.shards = Set.copyOf(shards);
     this.hasher = hasher;
-    rowHasher = hasher.createJsonRowHasher(copy.positionColumn(), new BitSet());
-    selector = new CopySelector(copy.fields(), copy.positionColumn());
+    selector = new CopySelector(copy);
   }
 
   @Override
@@ -110,13 +105,8 @@ final class PostgresCopyReader implements CopyReader {
 
   @Override
   public void listKeys(int requestedShard, Consumer<byte[]> consumer) throws IOException {
-    TableSchema keys = getSchema().selectKeyColumns();
-    try (Connection connection = copy.table().database().openScanConnection();
-        RowCursor cursor =
-            new RowCursor(connection, keys, keys.name(), RowCursor.BULK_FETCH_BYTE_COUNT)) {
-      for (StoredRow stored; (stored = cursor.readRow()) != null; ) {
-        consumer.accept(stored.row().encodeKey());
-      }
+    try (Connection connection = copy.table().database().openScanConnection()) {
+      getFeed().mapper().listKeys(connection, getSchema(), requestedShard, consumer);
     } catch (SQLException e) {
       throw Database.convertException(e);
     }
@@ -128,13 +118,11 @@ final class PostgresCopyReader implements CopyReader {
     Set<String> unreadNames =
         Sets.difference(
             Set.copyOf(selector.getColumnNames()), Set.copyOf(schema.listColumnNames()));
-    return copy
-        .table()
-        .database()
-        .runQueries(connection -> RowLookup.readRecord(connection, schema, key))
+    RowMapper mapper = getFeed().mapper();
+    return mapper
+        .readDocuments(copy.table().database(), schema, requestedShard, new String(key, UTF_8))
         .stream()
-        .map(new JsonEncoder()::encodeRow)
-        .map(document -> rowHasher.hashFields(document, 0, document.length))
+        .map(document -> mapper.getRowHasher().hashFields(document, 0, document.length))
         .map(
             row ->
                 new RowFields(row.hashesByName(), Sets.union(row.uncomparedNames(), unreadNames)))
@@ -154,12 +142,16 @@ final class PostgresCopyReader implements CopyReader {
     }
   }
 
+  private Feed getFeed() {
+    return requireNonNull(feed, "readChanges has not been called");
+  }
+
   private TableSchema getSchema() {
-    return requireNonNull(feed, "readChanges has not been called").follower().getSchema();
+    return getFeed().follower().getSchema();
   }
 
   private void readTable(CopySink sink) throws SQLException, IOException {
-    RowListener listener = new CopyListener(sink);
+
     if (session == null) {
       session = TableSession.openSession(copy.table(), selector);
     }
@@ -167,12 +159,16 @@ final class PostgresCopyReader implements CopyReader {
     if (current == null) {
       checkServer(session, session.readSchema(""), session.readStatus());
       long slotPosition = session.getSlot().createSlot(null, session.getConnection());
+      RowMapper mapper = new RowMapper(copy, shards, selector, hasher);
+      RowListener scanListener = new CopyListener(mapper, sink);
       current =
           new Feed(
-              TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, listener),
-              listener);
+              TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, scanListener),
+              mapper,
+              scanListener);
       feed = current;
     }
+    RowListener listener = new CopyListener(current.mapper(), sink);
     TableFollower follower = current.follower();
     if (!follower.finishSnapshot(READ_TIMEOUT, listener)) {
       throw new IOException("the change feed did not pass the snapshot within " + READ_TIMEOUT);
@@ -183,7 +179,10 @@ final class PostgresCopyReader implements CopyReader {
       Database.checkInterrupt();
       status = readToHead(session, follower, listener);
     }
-    reportWatermark(sink, follower, status);
+    if (!current.mapper().isCurrent(selector)) {
+      throw new SnapshotRequiredException("the source's key or columns changed");
+    }
+    reportWatermark(sink, follower, current.mapper(), status);
   }
 
   private ServerStatus readToHead(
@@ -213,7 +212,8 @@ final class PostgresCopyReader implements CopyReader {
     }
   }
 
-  private void reportWatermark(CopySink sink, TableFollower follower, ServerStatus status)
+  private void reportWatermark(
+      CopySink sink, TableFollower follower, RowMapper mapper, ServerStatus status)
       throws SQLException, IOException {
     OptionalLong watermark =
         switch (copy.watermarkSource()) {
@@ -222,31 +222,31 @@ final class PostgresCopyReader implements CopyReader {
           case REPLAY -> OptionalLong.of(follower.getFeed().getPosition());
           case INFERRED -> OptionalLong.empty();
         };
-    watermark.ifPresent(position -> sink.setWatermark(shard, position));
     TableSchema schema = follower.getSchema();
     var catalog = new ColumnCatalog(requireNonNull(session).getConnection(), schema.getOid());
     Optional<String> problem =
-        selector.findColumnProblem(schema, catalog, watermark, status.isStandby(), rowHasher);
-    if (problem.isPresent()) {
-      sink.markMisconfigured(shard, problem.get());
-    } else if (subscription.isProgressHidden()) {
-      sink.markUnavailable(
-          shard,
-          "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
-              + " pg_show_replication_origin_status() TO the agent's role");
+        selector
+            .findColumnProblem(
+                schema, catalog, watermark, status.isStandby(), mapper.getRowHasher())
+            .or(mapper::findMismatch);
+    for (int shard : shards) {
+      watermark.ifPresent(position -> sink.setWatermark(shard, position));
+      if (problem.isPresent()) {
+        sink.markMisconfigured(shard, problem.get());
+      } else if (subscription.isProgressHidden()) {
+        sink.markUnavailable(
+            shard,
+            "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
+                + " pg_show_replication_origin_status() TO the agent's role");
+      }
     }
   }
 
-  private final class CopyListener implements RowListener {
-    private final CopySink sink;
-
-    CopyListener(CopySink sink) {
-      this.sink = sink;
-    }
+  private record CopyListener(RowMapper mapper, CopySink sink) implements RowListener {
 
     @Override
     public void beginSnapshot(TableSnapshot snapshot) {
-      sink.resetShard(shard);
+      mapper.resetShards(sink);
     }
 
     @Override
@@ -254,13 +254,7 @@ final class PostgresCopyReader implements CopyReader {
 
     @Override
     public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
-      KeyId keyId = hasher.hashKey(key, 0, key.length);
-      if (document == null) {
-        sink.deleteRecord(shard, keyId);
-      } else {
-        RowHasher.JsonRow row = rowHasher.hashRow(document, 0, document.length);
-        sink.putRecord(shard, keyId, row.position(), row.hash());
-      }
+      mapper.putRow(key, document, sink);
     }
 
     /** A row of a copy may be newer than the watermark. */
@@ -272,7 +266,7 @@ final class PostgresCopyReader implements CopyReader {
 
     @Override
     public void deleteAllRows(Change.Commit commit) {
-      sink.resetShard(shard);
+      mapper.resetShards(sink);
     }
   }
 }

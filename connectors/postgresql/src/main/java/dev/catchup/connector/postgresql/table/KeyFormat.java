@@ -1,27 +1,16 @@
 package dev.catchup.connector.postgresql.table;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.ArrayList;
+import dev.catchup.spi.CompositeKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
-/**
- * The key of a row is the text of its key column. The values of several columns are joined by
- * commas, with a backslash before each comma and backslash that they contain.
- */
+/** The key of a row; see {@link CompositeKeys}. */
 public final class KeyFormat {
   private KeyFormat() {}
 
   public static byte[] joinValues(List<String> values) {
-    return (values.size() == 1
-            ? values.getFirst()
-            : values.stream()
-                .map(text -> text.replace("\\", "\\\\").replace(",", "\\,"))
-                .collect(Collectors.joining(",")))
-        .getBytes(UTF_8);
+    return CompositeKeys.joinValues(values);
   }
 
   /** Returns the values of {@code key} by column name; none if it has another number of values. */
@@ -36,23 +25,6 @@ public final class KeyFormat {
 
   /** The result has another size than {@code columnCount} if {@code key} does not fit. */
   public static List<String> splitKey(String key, int columnCount) {
-    if (columnCount == 1) {
-      return List.of(key);
-    }
-    List<String> values = new ArrayList<>();
-    StringBuilder value = new StringBuilder();
-    boolean isEscaped = false;
-    for (int index = 0; index < key.length(); index++) {
-      char next = key.charAt(index);
-      if (!isEscaped && next == ',') {
-        values.add(value.toString());
-        value.setLength(0);
-      } else if (isEscaped || next != '\\') {
-        value.append(next);
-      }
-      isEscaped = !isEscaped && next == '\\';
-    }
-    values.add(value.toString());
-    return values;
+    return CompositeKeys.splitKey(key, columnCount);
   }
 }

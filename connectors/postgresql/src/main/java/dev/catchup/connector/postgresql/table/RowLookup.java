@@ -20,19 +20,27 @@ import java.util.stream.IntStream;
 
 /** Reads rows by their keys. */
 public final class RowLookup {
+  private static final int MAX_RECORD_ROW_COUNT = 100_000;
+
   private RowLookup() {}
 
   /** Each element of {@code keys} has the stored text of each key column. */
   public static List<StoredRow> readRows(
       Connection connection, TableSchema schema, List<List<String>> keys) throws SQLException {
+    // The limit applies only to a table that has many rows with one key.
+    return readRows(connection, schema, keys, 2 * keys.size());
+  }
+
+  private static List<StoredRow> readRows(
+      Connection connection, TableSchema schema, List<List<String>> keys, int maxRowCount)
+      throws SQLException {
     String condition =
         schema.listKeyColumns().stream()
             .map(column -> column.quotedName() + " = ?")
             .collect(Collectors.joining(" AND ", "(", ")"));
     String conditions = String.join(" OR ", Collections.nCopies(keys.size(), condition));
-    // The limit applies only to a table that has many rows with one key.
     String query =
-        schema.formatSelect(schema.name() + " WHERE " + conditions + " LIMIT " + 2 * keys.size());
+        schema.formatSelect(schema.name() + " WHERE " + conditions + " LIMIT " + maxRowCount);
     try (PreparedStatement statement = connection.prepareStatement(query)) {
       int parameterNumber = 1;
       for (String value : Iterables.concat(keys)) {
@@ -59,7 +67,8 @@ public final class RowLookup {
             .mapToObj(index -> columns.get(index).conversion().listStoredForms(values.get(index)))
             .toList();
     try {
-      return readRows(connection, schema, Lists.cartesianProduct(storedForms)).stream()
+      return readRows(connection, schema, Lists.cartesianProduct(storedForms), MAX_RECORD_ROW_COUNT)
+          .stream()
           .map(StoredRow::row)
           .filter(row -> Arrays.equals(row.encodeKey(), key))
           .toList();

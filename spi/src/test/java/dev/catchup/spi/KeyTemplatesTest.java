@@ -1,4 +1,4 @@
-package dev.catchup.connector.kafka.format;
+package dev.catchup.spi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,167 @@
+package dev.catchup.connector.postgresql.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.catchup.connector.postgresql.scan.RowCursor;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.Row;
+import dev.catchup.connector.postgresql.table.RowLookup;
+import dev.catchup.connector.postgresql.table.StoredRow;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RecordLayout;
+import dev.catchup.spi.RecordLayout.Identity;
+import dev.catchup.spi.RowHasher;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the rows of a table to the shards and records that they belong to. */
+final class RowMapper {
+  /** What must stay the same while the sink holds the rows. */
+  private record Form(List<String> keyNames, Set<String> uncomparedNames) {}
+
+  private final Set<Integer> shards;
+  private final RecordLayout layout;
+  private final Form form;
+  private final RowHasher hasher;
+  private final RowHasher.JsonRowHasher rowHasher;
+
+  /** Receives the rows that state no shard. */
+  private final int defaultShard;
+
+  /** The feed has only the table's own key for a delete. Empty unless rows state shards. */
+  private final Object2IntOpenHashMap<KeyId> shardsByRowId = new Object2IntOpenHashMap<>();
+
+  private final Map<KeyId, String> mismatchesByRowId = new LinkedHashMap<>();
+
+  RowMapper(PostgresCopy copy, Set<Integer> shards, CopySelector selector, RowHasher hasher)
+      throws ConfigurationMismatchException {
+    this.shards = shards;
+    this.hasher = hasher;
+    layout = selector.alignLayout();
+    form = new Form(layout.getKeyNames(), selector.getUncomparedNames());
+    rowHasher =
+        hasher
+            .withIgnoredMembers(form.uncomparedNames())
+            .createJsonRowHasher(copy.positionColumn(), new BitSet());
+    defaultShard = layout.hasShards() ? 0 : Collections.min(shards);
+    shardsByRowId.defaultReturnValue(layout.hasShards() ? RecordLayout.NO_SHARD : defaultShard);
+  }
+
+  boolean isCurrent(CopySelector selector) throws ConfigurationMismatchException {
+    return form.equals(
+        new Form(selector.alignLayout().getKeyNames(), selector.getUncomparedNames()));
+  }
+
+  RowHasher.JsonRowHasher getRowHasher() {
+    return rowHasher;
+  }
+
+  /** Returns why some row cannot be identified. */
+  Optional<String> findMismatch() {
+    return mismatchesByRowId.values().stream().findFirst();
+  }
+
+  void resetShards(CopySink sink) {
+    shardsByRowId.clear();
+    mismatchesByRowId.clear();
+    shards.forEach(sink::resetShard);
+  }
+
+  /** Replaces the row whose key in the table is {@code storedKey}, or deletes it. */
+  void putRow(byte[] storedKey, byte @Nullable [] document, CopySink sink) {
+    KeyId rowId = hasher.hashKey(storedKey, 0, storedKey.length);
+    mismatchesByRowId.remove(rowId);
+    Identity identity = null;
+    try {
+      identity = document == null ? null : identifyRow(storedKey, document);
+    } catch (ConfigurationMismatchException e) {
+      mismatchesByRowId.put(rowId, String.valueOf(e.getMessage()));
+    }
+    int previousShard = shardsByRowId.removeInt(rowId);
+    if (shards.contains(previousShard) && (identity == null || identity.shard() != previousShard)) {
+      if (layout.isKeyStoredId()) {
+        sink.deleteRecord(previousShard, rowId);
+      } else {
+        sink.deleteRow(previousShard, rowId);
+      }
+    }
+    if (document == null || identity == null) {
+      return;
+    }
+    if (layout.hasShards()) {
+      shardsByRowId.put(rowId, identity.shard());
+    }
+    RowHasher.JsonRow row = rowHasher.hashRow(document, 0, document.length);
+    if (layout.isKeyStoredId()) {
+      sink.putRecord(identity.shard(), rowId, row.position(), row.hash());
+    } else {
+      byte[] key = identity.key().getBytes(UTF_8);
+      sink.putRow(
+          identity.shard(), rowId, hasher.hashKey(key, 0, key.length), row.position(), row.hash());
+    }
+  }
+
+  void listKeys(Connection connection, TableSchema schema, int shard, Consumer<byte[]> consumer)
+      throws SQLException, IOException {
+    TableSchema columns = layout.readsMembers() ? schema : schema.selectKeyColumns();
+    JsonEncoder encoder = new JsonEncoder();
+    try (RowCursor cursor =
+        new RowCursor(connection, columns, columns.name(), RowCursor.BULK_FETCH_BYTE_COUNT)) {
+      for (StoredRow stored; (stored = cursor.readRow()) != null; ) {
+        Identity identity = identifyRow(stored.row().encodeKey(), encoder.encodeRow(stored.row()));
+        if (identity != null && identity.shard() == shard) {
+          consumer.accept(identity.key().getBytes(UTF_8));
+        }
+      }
+    }
+  }
+
+  /** Returns the documents of the rows that {@code shard} has for {@code key}. */
+  List<byte[]> readDocuments(Database database, TableSchema schema, int shard, String key)
+      throws IOException {
+    Optional<String> storedId = layout.findStoredId(key, shard);
+    TableSchema lookupSchema =
+        storedId.isPresent()
+            ? schema
+            : schema.withColumns(schema.columns(), layout.getKeyMembers(), schema.initialValues());
+    byte[] lookupKey = storedId.orElseGet(() -> layout.formatStoredKey(key, shard)).getBytes(UTF_8);
+    List<byte[]> documents = new ArrayList<>();
+    for (Row row :
+        database.runQueries(
+            connection -> RowLookup.readRecord(connection, lookupSchema, lookupKey))) {
+      byte[] document = new JsonEncoder().encodeRow(row);
+      if (new Identity(key, shard)
+          .equals(identifyRow(row.convertTo(schema).encodeKey(), document))) {
+        documents.add(document);
+      }
+    }
+    return documents;
+  }
+
+  /** Returns null for a row that the filter excludes, or that belongs to another reader. */
+  private @Nullable Identity identifyRow(byte[] storedKey, byte[] document)
+      throws ConfigurationMismatchException {
+    Identity identity = layout.identifyRow(new String(storedKey, UTF_8), document);
+    if (identity == null) {
+      return null;
+    }
+    int shard = identity.shard() == RecordLayout.NO_SHARD ? defaultShard : identity.shard();
+    return shards.contains(shard) ? new Identity(identity.key(), shard) : null;
+  }
+}

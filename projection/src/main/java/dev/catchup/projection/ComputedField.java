@@ -1,0 +1,63 @@
+package dev.catchup.projection;
+
+import dev.catchup.projection.JsonDocument.Node;
+import dev.catchup.projection.value.InvalidValueException;
+import dev.catchup.projection.value.ValueHasher;
+import dev.cel.common.values.NullValue;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Evaluates the {@code expression} of a field to a JSON value. Confined to one thread. */
+final class ComputedField {
+  private static final String ROW_VARIABLE = "row";
+
+  private final CelExpression expression;
+  private final JsonDocument result;
+
+  ComputedField(String text, ValueHasher hasher) {
+    expression = compileExpression(text);
+    result = new JsonDocument(hasher);
+  }
+
+  static CelExpression compileExpression(String text) {
+    return new CelExpression("expression", text, false, ROW_VARIABLE);
+  }
+
+  static boolean readsRow(String text) {
+    return compileExpression(text).usesVariable(ROW_VARIABLE);
+  }
+
+  /** Returns one value, which is valid until the next call. */
+  List<Node> computeValues(Node document, Node row) {
+    Object value =
+        expression.evaluate(
+            document,
+            expression.usesVariable(ROW_VARIABLE)
+                ? Map.of(ROW_VARIABLE, CelExpression.convertValue(row))
+                : Map.of());
+    byte[] json = JsonMapper.shared().writeValueAsBytes(convertResult(value));
+    return List.of(result.parseValue(json, 0, json.length));
+  }
+
+  private static @Nullable Object convertResult(Object value) {
+    return switch (value) {
+      case NullValue _ -> null;
+      case String _, Boolean _, Long _, Double _ -> value;
+      case Number unsigned -> new BigDecimal(unsigned.toString());
+      case Instant time -> time.toString();
+      case List<?> elements -> elements.stream().map(ComputedField::convertResult).toList();
+      case Map<?, ?> members -> {
+        Map<String, @Nullable Object> converted = new HashMap<>();
+        members.forEach((name, member) -> converted.put(name.toString(), convertResult(member)));
+        yield converted;
+      }
+      default ->
+          throw new InvalidValueException("expression did not return a JSON value or a timestamp");
+    };
+  }
+}

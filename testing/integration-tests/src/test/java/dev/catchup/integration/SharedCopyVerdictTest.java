@@ -1,0 +1,142 @@
+package dev.catchup.integration;
+
+import dev.catchup.connector.kafka.TestAuditor;
+import dev.catchup.connector.kafka.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Audits one table or index that several Kafka partitions feed. */
+class SharedCopyVerdictTest extends SinkTestBase {
+  private static TestCluster kafka;
+  private static Admin admin;
+  private static KafkaProducer<String, String> producer;
+
+  private final String topic = "topic-" + UUID.randomUUID();
+
+  @BeforeAll
+  static void startKafka(@TempDir Path serverDirectory) throws Exception {
+    kafka = new TestCluster(serverDirectory, 1);
+    admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()));
+    producer = kafka.createProducer(Map.of());
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    producer.close();
+    admin.close(Duration.ZERO);
+    kafka.close();
+  }
+
+  @BeforeEach
+  void createTopic() throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, 3, (short) 1))).all().get();
+  }
+
+  @Test
+  void auditsTableThatStoresEachRowsShard() throws Exception {
+    postgres.executeSql(
+        "CREATE TABLE sink (part int, id text, title text, PRIMARY KEY (part, id))");
+    for (int shard = 0; shard < 3; shard++) {
+      produceRecord(shard, "same", "title " + shard);
+      postgres.executeSql("INSERT INTO sink VALUES (%d, 'same', 'title %1$d')".formatted(shard));
+    }
+    commitOffsets(3);
+    startAuditor(3, formatTableCopy("shard_column: part, key_columns: [id]"));
+    waitUntilCaughtUp(3);
+
+    postgres.executeSql(
+        "DELETE FROM sink WHERE part = 2", "UPDATE sink SET title = 'x' WHERE part = 1");
+
+    waitForFindings("1:corrupt:same", "2:absent:same");
+    auditor.waitForStatus("sink", 0, "CAUGHT_UP", _ -> true);
+  }
+
+  @Test
+  void auditsIndexWhoseIdsHoldTheShard() throws Exception {
+    createIndex();
+    for (int shard = 0; shard < 3; shard++) {
+      produceRecord(shard, "same", "title " + shard);
+      putDocument(shard + ":same", "{'id': 'same', 'title': 'title %d'}".formatted(shard));
+    }
+    commitOffsets(3);
+    startAuditor(3, formatIndexCopy("key_template: '{_shard}:{key}'"));
+    waitUntilCaughtUp(3);
+
+    deleteDocument("2:same");
+
+    waitForFindings("2:absent:same");
+  }
+
+  /** A null {@code title} is a tombstone. */
+  private void produceRecord(int partition, String key, String title) throws Exception {
+    producer
+        .send(
+            new ProducerRecord<>(
+                topic,
+                partition,
+                key,
+                title == null ? null : "{\"id\": \"%s\", \"title\": \"%s\"}".formatted(key, title)))
+        .get();
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> fetchEndOffsets(int partitionCount)
+      throws Exception {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    for (int number = 0; number < partitionCount; number++) {
+      TopicPartition partition = new TopicPartition(topic, number);
+      long offset =
+          admin
+              .listOffsets(Map.of(partition, OffsetSpec.latest()))
+              .partitionResult(partition)
+              .get()
+              .offset();
+      offsets.put(partition, new OffsetAndMetadata(offset));
+    }
+    return offsets;
+  }
+
+  private void commitOffsets(int partitionCount) throws Exception {
+    admin.alterConsumerGroupOffsets(topic, fetchEndOffsets(partitionCount)).all().get();
+  }
+
+  private void waitUntilCaughtUp(int partitionCount) throws Exception {
+    fetchEndOffsets(partitionCount)
+        .forEach(
+            (partition, end) ->
+                auditor.waitForStatus(
+                    "sink",
+                    partition.partition(),
+                    "CAUGHT_UP",
+                    verdict -> verdict.path("verified_position").asLong(-2) == end.offset() - 1));
+    auditor.assertNoFinding("sink", Duration.ZERO);
+  }
+
+  private void startAuditor(int shardCount, String copy) throws IOException {
+    String topicOptions =
+        "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), topic);
+    auditor =
+        new TestAuditor(
+            directory,
+            "{connector: kafka, shards: %d, options: {%s}}".formatted(shardCount, topicOptions),
+            "{sink: {watermark: contiguous, gap_timeout: 2s, max_lag: 1s}}",
+            "[{view: sink, %s, watermark_source: {connector: kafka, options: {group: %s, %s}}}]"
+                .formatted(copy, topic, topicOptions));
+  }
+}
