@@ -143,20 +143,14 @@ final class DetectionClocks {
     if (isRestarted || watermark < previous.getJudgedThrough()) {
       clock.verifiedThrough = Positions.NONE;
     }
-    if (!previous.log().equals(read.log())
-        || read.outcome().bounds().getFloor()
-            > Math.max(watermark, previous.outcome().bounds().getFloor())) {
+    if (!previous.log().equals(read.log())) {
       clock.heldSinceMillis = -1;
     }
     Row row = read.getRead().rows().get(key);
     // A source write can make the content of a read correct after the copy has replaced it.
     boolean isCorrect =
         read.isCorrectThrough(key, watermark) && !read.getRead().lostKeys().get(key);
-    boolean mayHaveAdvanced =
-        decidability.findFloor(read.outcome().bounds())
-                > Math.min(watermark, previous.getJudgedThrough())
-            && !row.hasContentOf(previous.getRead().rows().get(key));
-    if (isCorrect || mayHaveAdvanced) {
+    if (isCorrect) {
       long roundMillis = read.millis() - read.getRead().millis();
       clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
       clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
