@@ -10,6 +10,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
+| Simulation seed 6187: wrong content changes while the history has a hole | Starts the gap's age again | [Simulation](simulation.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
 
 The two reviews list further cases, and the refusals that remain.

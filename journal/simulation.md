@@ -126,6 +126,8 @@ These remain, and are listed in [open faults](open-faults.md):
 - **Without a claim, what the auditor no longer knows the copy to have held.** That is a record first seen in the seconds
   before a crash of the copy agent, one from before a hole in the history, and one that was corrupt above the inferred
   watermark. Its loss is `record_overdue`.
+- **Wrong content that changes while the history has a hole.** It may be a newer version from within the hole, so its gap starts
+  again, unless its position has not risen. Keeping the age would confirm a hot key that only trails.
 - **A key of a trimmed log whose delete has left the history.** It looks like a key of which the log says nothing, so
   an unconfirmed gap in it ends. That needs a history shorter than `gap_timeout`, or an outage.
 - **Without a watermark, a replay from before the history** looks like damage, even if the copy never matched entirely.

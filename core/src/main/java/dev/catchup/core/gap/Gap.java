@@ -8,6 +8,7 @@ import dev.catchup.core.report.GapKind;
  *
  * @param validUntil as of the last incorrect read
  * @param fingerprint of the record that this read found
+ * @param heldPosition which that record claims; negative without one
  * @param isOlderVersion that record was once seen to be an older version, which the history may
  *     have dropped since
  * @param groupId {@link GapGroup#NO_ID} until the gap is confirmed
@@ -18,6 +19,7 @@ record Gap(
     long position,
     long validUntil,
     long fingerprint,
+    long heldPosition,
     boolean isOlderVersion,
     long ageNanos,
     long groupId) {
@@ -38,16 +40,40 @@ record Gap(
 
   Gap withStage(Stage newStage) {
     return new Gap(
-        newStage, kind, position, validUntil, fingerprint, isOlderVersion, ageNanos, groupId);
+        newStage,
+        kind,
+        position,
+        validUntil,
+        fingerprint,
+        heldPosition,
+        isOlderVersion,
+        ageNanos,
+        groupId);
   }
 
   Gap withGroupId(long newGroupId) {
     return new Gap(
-        stage, kind, position, validUntil, fingerprint, isOlderVersion, ageNanos, newGroupId);
+        stage,
+        kind,
+        position,
+        validUntil,
+        fingerprint,
+        heldPosition,
+        isOlderVersion,
+        ageNanos,
+        newGroupId);
   }
 
   Gap withPosition(long newPosition, long newValidUntil) {
     return new Gap(
-        stage, kind, newPosition, newValidUntil, fingerprint, isOlderVersion, ageNanos, groupId);
+        stage,
+        kind,
+        newPosition,
+        newValidUntil,
+        fingerprint,
+        heldPosition,
+        isOlderVersion,
+        ageNanos,
+        groupId);
   }
 }

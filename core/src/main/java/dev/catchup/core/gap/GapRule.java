@@ -86,8 +86,11 @@ record GapRule(
 
   /** Contents cannot replace {@code wasWritten}: a key can go from A to B to A between reads. */
   private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
+    long heldPosition = state.held().position();
     boolean mayBeHiddenVersion =
-        hasHiddenEntries && state.held().fingerprint() != gap.fingerprint();
+        hasHiddenEntries
+            && (heldPosition < 0 || heldPosition > gap.heldPosition())
+            && state.held().fingerprint() != gap.fingerprint();
     return !gap.hasGroup()
         && facts.wasWritten()
         && (state.validUntil() > gap.validUntil() || mayBeHiddenVersion);
@@ -100,6 +103,7 @@ record GapRule(
         state.position(),
         state.validUntil(),
         state.held().fingerprint(),
+        state.held().position(),
         isKnownVersion(state),
         -readNanos,
         GapGroup.NO_ID);
@@ -118,6 +122,7 @@ record GapRule(
             // Another source agent may know less about the same record.
             isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
             state.held().fingerprint(),
+            state.held().position(),
             isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),
             gap.ageNanos() + stepNanos,
             gap.groupId());

@@ -382,6 +382,7 @@ public final class GapTable {
                 group.toPosition(),
                 own == null ? Positions.NONE : own.validUntil(),
                 own == null ? Fingerprints.ABSENT : own.fingerprint(),
+                own == null ? Positions.NONE : own.heldPosition(),
                 own != null && own.isOlderVersion(),
                 own == null ? 0 : own.ageNanos(),
                 group.id())));

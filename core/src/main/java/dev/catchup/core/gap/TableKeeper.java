@@ -21,7 +21,7 @@ public final class TableKeeper {
   /** Of a backup. An agent ignores any other version, and finds the gaps again. */
   private static final int FORMAT_VERSION = 2;
 
-  /** Bounds a backup to about 450 KiB. A larger table survives only in its file. */
+  /** Bounds a backup to about 490 KiB. A larger table survives only in its file. */
   private static final int MAX_BACKUP_KEY_COUNT = 4096;
 
   private static final long BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);

@@ -35,7 +35,8 @@ final class TrackedKeyStore {
   private static final int GAP_FINGERPRINT = 9;
   private static final int GAP_AGE = 10;
   private static final int GAP_GROUP_ID = 11;
-  private static final int COLUMN_COUNT = 12;
+  private static final int GAP_HELD_POSITION = 12;
+  private static final int COLUMN_COUNT = 13;
 
   /** With the key ID, and the empty slots of the hash table. */
   static final long BYTES_PER_ROW = (COLUMN_COUNT + 2L) * Long.BYTES * 4 / 3;
@@ -179,6 +180,7 @@ final class TrackedKeyStore {
         table.getColumn(slot, GAP_POSITION),
         table.getColumn(slot, GAP_VALID_UNTIL),
         table.getColumn(slot, GAP_FINGERPRINT),
+        table.getColumn(slot, GAP_HELD_POSITION),
         (flags & IS_OLDER_VERSION) != 0,
         table.getColumn(slot, GAP_AGE),
         table.getColumn(slot, GAP_GROUP_ID));
@@ -210,6 +212,7 @@ final class TrackedKeyStore {
     table.setColumn(slot, GAP_POSITION, gap.position());
     table.setColumn(slot, GAP_VALID_UNTIL, gap.validUntil());
     table.setColumn(slot, GAP_FINGERPRINT, gap.fingerprint());
+    table.setColumn(slot, GAP_HELD_POSITION, gap.heldPosition());
     table.setColumn(slot, GAP_AGE, gap.ageNanos());
     table.setColumn(slot, GAP_GROUP_ID, gap.groupId());
     return HAS_GAP
