@@ -2,9 +2,9 @@ package dev.catchup.testbed.checker;
 
 import dev.catchup.testbed.checker.recording.RecordingClients;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
+import dev.catchup.testbed.checker.rules.PartialResult;
 import dev.catchup.testbed.checker.rules.RunCheck;
-import dev.catchup.testbed.checker.truth.FaultLog;
-import dev.catchup.testbed.checker.truth.GroundTruthCollector;
+import dev.catchup.testbed.checker.truth.LogObserver;
 import dev.catchup.testbed.common.MonitorAccess;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.RunEvent;
@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ public final class Checker implements AutoCloseable {
   private final RunSpec spec;
   private final WallClockOrigin origin = WallClockOrigin.readClocks();
 
-  private final GroundTruthCollector collector;
+  private final LogObserver observer;
   private final RecordingClients clients;
   private final Queue<RunEvent> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -34,7 +36,7 @@ public final class Checker implements AutoCloseable {
 
   private Checker(RunSpec spec, MonitorAccess access) throws IOException {
     this.spec = spec;
-    collector = new GroundTruthCollector(spec, origin, events::add);
+    observer = new LogObserver(spec, origin, events::add);
     clients = RecordingClients.start(spec, origin, access);
   }
 
@@ -46,21 +48,29 @@ public final class Checker implements AutoCloseable {
 
   /** Checks the files that {@link #finish} left in {@code directory}; needs no running node. */
   public static CheckResult recheck(Path directory) throws IOException {
-    return RunCheck.checkRun(RunManifest.readFile(directory));
+    return recheckManifest(RunManifest.readFile(directory));
   }
 
   /** Like {@link #recheck(Path)}, with the outages of the {@link ExternalFaultLog} {@code file}. */
   public static CheckResult recheck(Path directory, Path file) throws IOException {
     RunManifest manifest = RunManifest.readFile(directory);
-    return RunCheck.checkRun(
-        manifest.addEvents(ExternalFaultLog.readFile(file, manifest.origin())));
+    return recheckManifest(manifest.addEvents(ExternalFaultLog.readFile(file, manifest.origin())));
+  }
+
+  private static CheckResult recheckManifest(RunManifest manifest) throws IOException {
+    return PartialResult.summarizeRun(manifest, RunCheck.checkBatches(manifest));
+  }
+
+  /** Replaces {@link #recordEntry} for an uncompacted shard that another machine writes. */
+  public void recordHead(int shard, long position) {
+    observer.recordHead(shard, position);
   }
 
   /** Call for every write that the source acknowledges; {@code json} is null for a delete. */
   public void recordEntry(
       int shard, long position, long createEpochMillis, String key, byte @Nullable [] json) {
 
-    collector.recordEntry(shard, position, createEpochMillis, key, json);
+    observer.recordEntry(shard, position, createEpochMillis, key, json);
   }
 
   public void recordEvent(RunEvent event) {
@@ -70,16 +80,41 @@ public final class Checker implements AutoCloseable {
   /** Stops recording and checks the run. The source and the copy hosts must be up and at rest. */
   public CheckResult finish() throws IOException {
     close();
-    RunManifest manifest =
-        new RunManifest(
-            spec,
-            origin,
-            List.copyOf(events),
-            recordingEndTime,
-            clients.getFirstError().orElse(null));
-    manifest.writeFile();
-    collector.collectShards(new FaultLog(spec, manifest.events()));
-    return RunCheck.checkRun(manifest);
+    CheckTask task = createTask(listShards(), 0);
+    return summarizeResults(task.checkShards(spec, observer.getObservations()));
+  }
+
+  /**
+   * Returns the check of {@code shards} for another machine. Call after {@link #close}.
+   *
+   * @param producerOffsetNanos a lower bound of this machine's wall clock minus the producer's
+   */
+  public CheckTask createTask(List<Integer> shards, long producerOffsetNanos) {
+    return new CheckTask(
+        createManifest(),
+        new WallClockOrigin(origin.epochMillis(), origin.time() + producerOffsetNanos),
+        shards.stream()
+            .collect(
+                Collectors.toMap(shard -> shard, observer.getObservations().ackTimes::listAcks)));
+  }
+
+  /** Returns the result of the run from those of tasks that cover each shard once. */
+  public CheckResult summarizeResults(List<PartialResult> results) {
+    return PartialResult.summarizeRun(createManifest(), results);
+  }
+
+  private RunManifest createManifest() {
+    return new RunManifest(
+        spec,
+        origin,
+        List.copyOf(events),
+        recordingEndTime,
+        clients.getFirstError().orElse(null),
+        List.of(listShards()));
+  }
+
+  private List<Integer> listShards() {
+    return IntStream.range(0, spec.shardCount()).boxed().toList();
   }
 
   /** Stops recording. {@link #finish} may precede or follow it. */
@@ -88,7 +123,7 @@ public final class Checker implements AutoCloseable {
     if (!isClosed.getAndSet(true)) {
       recordingEndTime = MonotonicClock.getNanos();
       clients.close();
-      collector.close();
+      observer.close();
     }
   }
 }

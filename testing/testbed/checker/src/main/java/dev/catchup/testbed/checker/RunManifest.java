@@ -2,6 +2,8 @@ package dev.catchup.testbed.checker;
 
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.common.events.RunEvent;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,16 +14,23 @@ import tools.jackson.databind.json.JsonMapper;
  * The description of a finished run, from which its other files can be checked again.
  *
  * @param replyError the first reply that could not be decoded or stored, if any
+ * @param shardBatches the shards that the files cover, in batches that fit in memory
  */
 public record RunManifest(
     RunSpec spec,
     WallClockOrigin origin,
     List<RunEvent> events,
     long recordingEndTime,
-    @Nullable String replyError) {
-  private static final String FILE_NAME = "run-v1.json";
+    @Nullable String replyError,
+    List<List<Integer>> shardBatches) {
+  private static final String FILE_NAME = "run-v2.json";
 
-  static RunManifest readFile(Path directory) {
+  static RunManifest readFile(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(FILE_NAME))) {
+      throw new IOException(
+          directory.resolve(FILE_NAME)
+              + " does not exist; the run did not finish, or other machines checked its shards");
+    }
     return JsonMapper.shared().readValue(directory.resolve(FILE_NAME), RunManifest.class);
   }
 
@@ -31,7 +40,14 @@ public record RunManifest(
         origin,
         Stream.concat(events.stream(), additionalEvents.stream()).toList(),
         recordingEndTime,
-        replyError);
+        replyError,
+        shardBatches);
+  }
+
+  /** Leaves out the views of the source's own replicas. */
+  public int countCopyViewShards() {
+    int shardCount = shardBatches.stream().mapToInt(List::size).sum();
+    return spec.countCopyViewShards() / spec.shardCount() * shardCount;
   }
 
   void writeFile() {

@@ -34,6 +34,23 @@ public record RunSpec(
   /** An audited view; {@code isContiguous} is its declared watermark mode. */
   public record View(String name, boolean isContiguous) {}
 
+  /** Returns the same run with its files in other directories. */
+  public RunSpec withDirectories(Path newDirectory, Path newJournalDirectory) {
+    return new RunSpec(
+        newDirectory,
+        newJournalDirectory,
+        bootstrapServers,
+        topic,
+        shardCount,
+        logRetention,
+        views,
+        monitorUrls,
+        copyHostUrls,
+        brokerCount,
+        sourceAgentCount,
+        statusQueriesPerSecond);
+  }
+
   public boolean hasCompaction() {
     return logRetention != null;
   }

@@ -266,7 +266,10 @@ final class GroundTruthTest {
   private ViewShardTruth deriveTruth(Duration logRetention, Map<String, List<String>> finalRows) {
     ShardLogBuilder builder = new ShardLogBuilder();
     builder.addEntries(entries);
-    builder.compareStore(VIEW.name(), Projection.PERMISSIONS, finalRows);
+    builder.compareStore(
+        VIEW.name(),
+        Projection.PERMISSIONS,
+        sink -> finalRows.forEach((key, rows) -> rows.forEach(row -> sink.accept(key, row))));
     List<URI> unusedUrls = Collections.nCopies(2, URI.create("http://127.0.0.1:0"));
     RunSpec spec =
         new RunSpec(
@@ -282,7 +285,7 @@ final class GroundTruthTest {
             3,
             2,
             0);
-    return new GroundTruth(spec, new FaultLog(spec, events))
+    return new GroundTruth(spec, new FaultLog(spec, events), List.of(0))
         .deriveTruth(VIEW, 0, builder.build(_ -> 0, removals));
   }
 

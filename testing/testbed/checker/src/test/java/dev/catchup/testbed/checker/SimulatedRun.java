@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 
 /** A run of one view-shard in virtual time, which leaves the same files as a real one. */
 final class SimulatedRun {
@@ -139,15 +138,12 @@ final class SimulatedRun {
     writer.close();
     ShardLogBuilder builder = new ShardLogBuilder();
     builder.addEntries(copy.log);
-    builder.compareStore(
-        VIEW,
-        Projection.WHOLE_DOCUMENT,
-        copy.rows.entrySet().stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, row -> List.of(row.getValue()))));
+    builder.compareStore(VIEW, Projection.WHOLE_DOCUMENT, copy.rows::forEach);
     builder
         .build(position -> copy.log.get((int) position).createTime(), new RemovalTimes())
         .writeFile(spec.directory(), 0);
-    new RunManifest(spec, new WallClockOrigin(0, 0), events, time, null).writeFile();
+    new RunManifest(spec, new WallClockOrigin(0, 0), events, time, null, List.of(List.of(0)))
+        .writeFile();
     return Checker.recheck(spec.directory());
   }
 

@@ -8,20 +8,23 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Chooses the ports of the servers that tests and benchmarks start. Thread-safe. */
 public final class LoopbackPorts {
-  /** Lies below the ephemeral range, where a connection could take a port before it is bound. */
   private static final int FIRST_PORT = 10_000;
 
-  private static final int PORT_COUNT = 5_000;
+  private static final int PORT_COUNT = 9_000;
   private static final PortReservations RESERVATIONS = new PortReservations();
 
   private LoopbackPorts() {}
 
   /** Returns a port that stays reserved until this process exits. */
   public static synchronized int findFreePort() {
-    int firstIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-    for (int index = firstIndex; index < firstIndex + PORT_COUNT; index++) {
-      // `catchup init` gives a monitor the following port too.
-      int port = FIRST_PORT + 2 * (index % PORT_COUNT);
+    EphemeralPorts ephemeralPorts = EphemeralPorts.readRange();
+    int startPort = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORT_COUNT);
+    // `catchup init` gives a monitor the following port too.
+    for (int port :
+        ephemeralPorts
+            .streamOtherPorts(startPort)
+            .filter(port -> port % 2 == 0 && !ephemeralPorts.containsPort(port + 1))
+            .toArray()) {
       try {
         if (RESERVATIONS.tryReservePort(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port))) {
@@ -31,7 +34,6 @@ public final class LoopbackPorts {
         throw new UncheckedIOException("cannot reserve port " + port, e);
       }
     }
-    throw new IllegalStateException(
-        "none of " + PORT_COUNT + " ports from " + FIRST_PORT + " is free");
+    throw new IllegalStateException("no port is free outside " + ephemeralPorts);
   }
 }

@@ -7,14 +7,20 @@ import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.ClusterStartup;
 import dev.catchup.testbed.runner.cluster.Machine;
+import dev.catchup.testbed.runner.cluster.ResourceCheck;
 import dev.catchup.testbed.runner.fault.FaultSchedule;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadGenerator;
+import dev.catchup.testbed.runner.load.SourceLoad;
+import dev.catchup.testbed.runner.multihost.RemoteLoad;
+import dev.catchup.testbed.runner.multihost.RemoteMachines;
 import dev.catchup.testbed.runner.process.LocalLauncher;
 import dev.catchup.testbed.runner.process.NodeLauncher;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +33,7 @@ public final class Testbed implements AutoCloseable {
 
   private final Cluster cluster;
   private final FaultSchedule schedule;
-  private final LoadGenerator load;
+  private final SourceLoad load;
   private @Nullable FaultScheduler faults;
 
   public Testbed(Scenario scenario, ClusterOptions options)
@@ -36,21 +42,26 @@ public final class Testbed implements AutoCloseable {
     this(
         scenario,
         options,
-        Duration.ofMillis(Machine.detectMachine().isSmall() ? 250 : 20),
+        Machine.detectMachine().isSmall() ? Duration.ofMillis(250) : LoadGenerator.DEFAULT_LINGER,
         new LocalLauncher());
   }
 
   /** Creates a testbed whose producers have {@code linger} as their {@code linger.ms}. */
   public Testbed(Scenario scenario, ClusterOptions options, Duration linger, NodeLauncher launcher)
       throws IOException, InterruptedException {
+    ResourceCheck.requireResources(scenario, options);
     cluster = new Cluster(scenario, options, launcher);
     schedule = new FaultSchedule(scenario);
+    Optional<RemoteMachines> machines = cluster.findRemoteMachines();
     load =
-        new LoadGenerator(
-            scenario,
-            schedule.findChangedRates(),
-            cluster.getLayout().getBootstrapServers(),
-            linger);
+        machines.isPresent() && scenario.topology().loadGeneratorCount() > 0
+            ? new RemoteLoad(machines.get(), scenario.topology())
+            : new LoadGenerator(
+                scenario,
+                IntStream.range(0, scenario.topology().shardCount()).boxed().toList(),
+                schedule.findChangedRates(),
+                cluster.getLayout().getBootstrapServers(),
+                linger);
   }
 
   /** Starts the stores, and returns when every copy holds the initial records. */
@@ -92,7 +103,7 @@ public final class Testbed implements AutoCloseable {
     return cluster;
   }
 
-  public LoadGenerator getLoad() {
+  public SourceLoad getLoad() {
     return load;
   }
 

@@ -74,20 +74,22 @@ class ScenarioIT {
     assertThat(readOutput()).contains("invalid.yaml:2: scenario: unknown field 'shards'");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void passesOnSeveralMachines() throws IOException, InterruptedException {
+  void passesOnSeveralMachines(int loadGeneratorCount) throws IOException, InterruptedException {
     Path scenarioFile =
         Files.writeString(
             directory.resolve("scenario.yaml"),
             """
             duration: 10s
-            topology: {shards: 4, source_nodes: 1, copy_hosts: 1, monitors: 1}
+            topology: {shards: 4, source_nodes: 1, copy_hosts: 1, monitors: 1, load_generators: %d}
             workload: {initial_records: 400, writes_per_second: 100}
             faults:
               - {at: 1s, kind: skip_entry, view: search, shard: 1, pick: cold}
               - {at: 8s, kind: kill, target: "copy_host:0"}
-            """);
+            """
+                .formatted(loadGeneratorCount));
     List<Process> machines = new ArrayList<>();
     try (PortAllocator ports = new PortAllocator()) {
       String firstPort = "--first-port=" + allocateRange(ports, 16);

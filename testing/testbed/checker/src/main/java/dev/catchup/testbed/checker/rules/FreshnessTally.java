@@ -25,6 +25,10 @@ final class FreshnessTally {
   private final Map<String, Long> staleCountByCause = new ConcurrentHashMap<>();
   private final Map<Long, Long> staleCountByPeriod = new ConcurrentSkipListMap<>();
 
+  /** The counts of a tally, as another machine can receive them. */
+  record Snapshot(
+      long freshCount, Map<String, Long> staleCountByCause, Map<Long, Long> staleCountByPeriod) {}
+
   FreshnessTally(FaultLog faultLog) {
     this.faultLog = faultLog;
   }
@@ -46,6 +50,21 @@ final class FreshnessTally {
         freshCount.increment();
       }
     }
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(
+        freshCount.sum(), Map.copyOf(staleCountByCause), Map.copyOf(staleCountByPeriod));
+  }
+
+  void addSnapshot(Snapshot snapshot) {
+    freshCount.add(snapshot.freshCount());
+    snapshot
+        .staleCountByCause()
+        .forEach((key, count) -> staleCountByCause.merge(key, count, Long::sum));
+    snapshot
+        .staleCountByPeriod()
+        .forEach((key, count) -> staleCountByPeriod.merge(key, count, Long::sum));
   }
 
   /** Returns 1 if faults left no sample eligible. */

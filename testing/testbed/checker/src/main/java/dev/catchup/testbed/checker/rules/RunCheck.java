@@ -1,9 +1,7 @@
 package dev.catchup.testbed.checker.rules;
 
-import dev.catchup.testbed.checker.CheckResult;
 import dev.catchup.testbed.checker.RunManifest;
 import dev.catchup.testbed.checker.RunSpec;
-import dev.catchup.testbed.checker.Violation;
 import dev.catchup.testbed.checker.recording.Recording;
 import dev.catchup.testbed.checker.recording.Recording.ViewShardReplies;
 import dev.catchup.testbed.checker.rules.DetectionLog.FaultResult;
@@ -14,7 +12,7 @@ import dev.catchup.testbed.checker.truth.ViewShardTruth;
 import dev.catchup.testbed.common.events.RunEvent.FaultRequested;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -23,7 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Applies every rule to every view-shard of a finished run, from its files alone. */
+/** Applies every rule to the view-shards of some shards of a finished run, from its files alone. */
 public final class RunCheck {
   private final RunManifest manifest;
   private final RunSpec spec;
@@ -36,11 +34,11 @@ public final class RunCheck {
   private final Queue<FaultResult> faultResults = new ConcurrentLinkedQueue<>();
   private final LongAdder sampleCount = new LongAdder();
 
-  private RunCheck(RunManifest manifest) throws IOException {
+  private RunCheck(RunManifest manifest, List<Integer> shards) throws IOException {
     this.manifest = manifest;
     spec = manifest.spec();
     faultLog = new FaultLog(spec, manifest.events());
-    groundTruth = new GroundTruth(spec, faultLog);
+    groundTruth = new GroundTruth(spec, faultLog, shards);
     recording = new Recording(spec.directory());
     faultsByShard =
         faultLog.getEvents(FaultRequested.class).stream()
@@ -48,10 +46,20 @@ public final class RunCheck {
     freshness = new FreshnessTally(faultLog);
   }
 
-  public static CheckResult checkRun(RunManifest manifest) throws IOException {
-    RunCheck check = new RunCheck(manifest);
-    IntStream.range(0, manifest.spec().shardCount()).parallel().forEach(check::checkShard);
-    return check.summarizeRun();
+  /** Checks the batches of {@code manifest} one after another, which bounds the memory. */
+  public static List<PartialResult> checkBatches(RunManifest manifest) throws IOException {
+    List<PartialResult> results = new ArrayList<>();
+    for (List<Integer> shards : manifest.shardBatches()) {
+      RunCheck check = new RunCheck(manifest, shards);
+      shards.parallelStream().forEach(check::checkShard);
+      results.add(
+          new PartialResult(
+              check.violations.takeSnapshot(),
+              check.freshness.takeSnapshot(),
+              List.copyOf(check.faultResults),
+              check.sampleCount.sum()));
+    }
+    return results;
   }
 
   private void checkShard(int shard) {
@@ -93,27 +101,5 @@ public final class RunCheck {
         .forEach(request -> faultResults.add(detections.getResult(request, view.isContiguous())));
     freshness.addReplies(truth, replies);
     sampleCount.add(replies.samples().size());
-  }
-
-  private CheckResult summarizeRun() {
-    freshness.checkFraction(violations);
-    String replyError = manifest.replyError();
-    if (replyError != null) {
-      violations.addViolation(Rule.UNDECODABLE_REPLY, "", -1, () -> replyError);
-    }
-    List<FaultResult> results =
-        faultResults.stream()
-            .sorted(Comparator.comparingLong(result -> result.request().time()))
-            .toList();
-    List<Violation> examples = violations.getExamples();
-    return new CheckResult(
-        examples.isEmpty(),
-        examples,
-        violations.getCounts(),
-        spec.countCopyViewShards(),
-        sampleCount.sum(),
-        freshness.getFreshFraction(),
-        DetectionLog.summarizeDetectionTimes(results),
-        DetectionLog.summarizeOutcomes(results, faultLog.getLoadStartTime()));
   }
 }

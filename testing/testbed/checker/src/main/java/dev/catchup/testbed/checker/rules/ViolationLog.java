@@ -15,6 +15,25 @@ final class ViolationLog {
   private final Map<Rule, List<Violation>> examples = new EnumMap<>(Rule.class);
   private final Map<Rule, Long> counts = new EnumMap<>(Rule.class);
 
+  /** The contents of a log, as another machine can receive them. */
+  record Snapshot(Map<Rule, List<Violation>> examples, Map<Rule, Long> counts) {}
+
+  synchronized Snapshot takeSnapshot() {
+    return new Snapshot(Map.copyOf(examples), Map.copyOf(counts));
+  }
+
+  /** Adds the violations of other view-shards. */
+  synchronized void addSnapshot(Snapshot snapshot) {
+    snapshot.counts().forEach((rule, count) -> counts.merge(rule, count, Long::sum));
+    snapshot
+        .examples()
+        .forEach(
+            (rule, added) -> {
+              List<Violation> kept = examples.computeIfAbsent(rule, _ -> new ArrayList<>());
+              kept.addAll(added.stream().limit(MAX_EXAMPLES_PER_RULE - kept.size()).toList());
+            });
+  }
+
   synchronized void addViolation(Rule rule, String view, int shard, Supplier<String> message) {
     counts.merge(rule, 1L, Long::sum);
     List<Violation> kept = examples.computeIfAbsent(rule, _ -> new ArrayList<>());

@@ -3,15 +3,20 @@ package dev.catchup.testbed.checker.truth;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Upper bounds of commit times, from the producer's acknowledgements. Thread-safe. */
-final class AckTimes {
+public final class AckTimes {
   /** Acknowledgements are rounded up to this resolution, which bounds the memory per shard. */
   private static final long RESOLUTION_NANOS = 50_000_000;
 
   private final ShardAcks[] shards;
 
-  AckTimes(int shardCount) {
+  /** All entries through {@code position} were committed by {@code time}. */
+  public record Ack(long position, long time) {}
+
+  public AckTimes(int shardCount) {
     shards = new ShardAcks[shardCount];
     Arrays.setAll(shards, _ -> new ShardAcks());
   }
@@ -21,8 +26,17 @@ final class AckTimes {
     shards[shard].addAck(position, MonotonicClock.getNanos());
   }
 
+  public List<Ack> listAcks(int shard) {
+    return shards[shard].listAcks();
+  }
+
+  /** Fills a shard that has no acknowledgement with a result of {@link #listAcks}. */
+  public void restoreAcks(int shard, List<Ack> acks) {
+    acks.forEach(ack -> shards[shard].addAck(ack.position(), ack.time() - RESOLUTION_NANOS));
+  }
+
   /** Returns the highest acknowledged position of each shard, or -1. */
-  long[] listHeads() {
+  public long[] listHeads() {
     return Arrays.stream(shards).mapToLong(ShardAcks::getHead).toArray();
   }
 
@@ -44,6 +58,12 @@ final class AckTimes {
         positions.add(position);
         times.add(time + RESOLUTION_NANOS);
       }
+    }
+
+    synchronized List<Ack> listAcks() {
+      return IntStream.range(0, positions.size())
+          .mapToObj(index -> new Ack(positions.getLong(index), times.getLong(index)))
+          .toList();
     }
 
     synchronized long getHead() {

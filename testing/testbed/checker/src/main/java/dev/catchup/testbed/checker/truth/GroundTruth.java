@@ -10,6 +10,8 @@ import dev.catchup.testbed.common.events.RunEvent.SourceReplicaDamaged;
 import dev.catchup.testbed.common.events.RunEvent.SourceReplicaRepaired;
 import dev.catchup.testbed.common.events.RunEvent.SourceReplicasSampled;
 import dev.catchup.testbed.common.events.StoreJournal;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
 public final class GroundTruth {
   private final RunSpec spec;
   private final FaultLog faultLog;
+  private final IntSet shards;
   private final Map<Store, StoreHistory> histories;
   private final List<SourceReplicaDamaged> replicaDamage;
   private final Map<Integer, List<SourceReplicasSampled>> samplesByBroker;
@@ -42,7 +45,9 @@ public final class GroundTruth {
       long firstBitFlipTime,
       List<String> contradictions) {}
 
-  public GroundTruth(RunSpec spec, FaultLog faultLog) {
+  /** Loads the journals of {@code shards} only. */
+  public GroundTruth(RunSpec spec, FaultLog faultLog, List<Integer> shards) {
+    this.shards = new IntOpenHashSet(shards);
     this.spec = spec;
     this.faultLog = faultLog;
     replicaDamage = faultLog.getEvents(SourceReplicaDamaged.class);
@@ -117,7 +122,8 @@ public final class GroundTruth {
           StoreJournal.listFiles(spec.journalDirectory(), store.host(), store.view()),
           faultLog.getEvents(DiskReplaced.class).stream()
               .filter(event -> event.node().equals(node))
-              .toList());
+              .toList(),
+          shards::contains);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,17 +2,13 @@ package dev.catchup.testbed.checker.truth;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * The checker's own definition of each view. The content of a key is a canonical text of all its
- * rows, which is empty if it has none.
- */
+/** The checker's own definition of each view. A row's content is a canonical text. */
 public enum Projection {
   WHOLE_DOCUMENT(),
   LISTING("folder", "title", "updated_at"),
@@ -44,22 +40,24 @@ public enum Projection {
     return MAPPER.readTree(json);
   }
 
-  /** Returns the content that the view must hold for a source document. */
-  String projectDocument(JsonNode document) {
-    return switch (this) {
-      case WHOLE_DOCUMENT, SEARCH -> formatRow(document);
-      case LISTING ->
-          document.path("state").asString("").equals("archived") ? "" : formatRow(document);
-      case PERMISSIONS -> joinRows(document.path("acl").valueStream().map(this::formatRow));
-    };
+  /** Returns the rows that the view must hold for a source document. */
+  Stream<String> projectDocument(JsonNode document) {
+    Stream<JsonNode> rows =
+        switch (this) {
+          case WHOLE_DOCUMENT, SEARCH -> Stream.of(document);
+          case LISTING ->
+              Stream.of(document).filter(row -> !row.path("state").asString("").equals("archived"));
+          case PERMISSIONS -> document.path("acl").valueStream();
+        };
+    return rows.map(this::formatRow);
   }
 
-  /** Returns the content that a key's stored rows, each a JSON object, amount to. */
-  String formatStoredRows(List<String> rows) {
+  /** Returns the content of a stored row, which should be a JSON object. */
+  String formatStoredRow(String json) {
     try {
-      return joinRows(rows.stream().map(row -> formatRow(MAPPER.readTree(row))));
+      return formatRow(MAPPER.readTree(json));
     } catch (JacksonException e) {
-      return "undecodable: " + rows;
+      return "undecodable: " + json;
     }
   }
 
@@ -74,9 +72,5 @@ public enum Projection {
       text.append(value.length()).append(':').append(value);
     }
     return text.toString();
-  }
-
-  private static String joinRows(Stream<String> rows) {
-    return rows.sorted().collect(Collectors.joining("\n"));
   }
 }

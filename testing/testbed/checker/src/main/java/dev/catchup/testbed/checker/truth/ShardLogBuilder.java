@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -12,13 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Builds a {@link ShardLog} from a shard's entries and then its copies' final rows. It keeps each
- * key's last document, and only a 64-bit fingerprint of each overwritten one.
+ * Builds a {@link ShardLog} from streams of a shard's entries and then its copies' final rows. It
+ * keeps no document. A version's fingerprint is the sum of its rows' 64-bit hashes, so the rows of
+ * a key may arrive in any order.
  */
 public final class ShardLogBuilder {
   private static final List<Projection> PROJECTIONS = List.of(Projection.values());
@@ -29,7 +32,7 @@ public final class ShardLogBuilder {
   private final LongArrayList createTimes = new LongArrayList();
   private final List<String> keys = new ArrayList<>();
   private final Object2IntOpenHashMap<String> keyIds = new Object2IntOpenHashMap<>();
-  private final List<Entry> lastEntries = new ArrayList<>();
+  private final IntArrayList lastEntryByKey = new IntArrayList();
   private final IntArrayList[] versions = new IntArrayList[PROJECTIONS.size()];
   private final Long2IntOpenHashMap[] versionByFingerprint =
       new Long2IntOpenHashMap[PROJECTIONS.size()];
@@ -37,10 +40,17 @@ public final class ShardLogBuilder {
   private final Map<String, String> readErrors = new ConcurrentHashMap<>();
 
   /** A committed entry; {@code json} is null for a delete. It was sent at {@code createTime}. */
-  @SuppressWarnings("ArrayRecordComponent") // Millions are held; they are never compared.
+  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   public record Entry(long position, long createTime, String key, byte @Nullable [] json) {}
 
+  /** The final rows of one view-shard. */
+  public interface RowStream {
+    /** Passes each row's key and JSON object to {@code sink}. */
+    void forEachRow(BiConsumer<String, String> sink) throws IOException;
+  }
+
   public ShardLogBuilder() {
+    keyIds.defaultReturnValue(-1);
     Arrays.setAll(versions, _ -> new IntArrayList());
     Arrays.setAll(versionByFingerprint, _ -> new Long2IntOpenHashMap());
     for (Long2IntOpenHashMap map : versionByFingerprint) {
@@ -63,34 +73,34 @@ public final class ShardLogBuilder {
   }
 
   /**
-   * Compares a store's rows, as JSON objects by key, with the projection of each key's last entry.
-   * Calls for different views may run concurrently, after all entries were added.
+   * Compares a store's rows with the projection of each key's last entry. Calls for different views
+   * may run concurrently, after all entries were added.
    */
-  public void compareStore(String view, Projection projection, Map<String, List<String>> rows) {
-    Map<String, Integer> differences = new ConcurrentHashMap<>();
-    lastEntries.parallelStream()
-        .forEach(
-            entry -> {
-              String stored =
-                  projection.formatStoredRows(rows.getOrDefault(entry.key(), List.of()));
-              byte[] json = entry.json();
-              String expected =
-                  json == null ? "" : projection.projectDocument(Projection.parseDocument(json));
-              if (!stored.equals(expected)) {
-                differences.put(
-                    entry.key(),
-                    versionByFingerprint[PROJECTIONS.indexOf(projection)].getOrDefault(
-                        computeFingerprint(entry.key(), stored), ShardLog.FOREIGN));
-              }
-            });
-    rows.keySet().stream()
-        .filter(key -> !keyIds.containsKey(key))
-        .forEach(key -> differences.put(key, ShardLog.FOREIGN));
-    finalDifferences.put(view, new HashMap<>(differences));
-  }
-
-  public void addReadError(String view, String message) {
-    readErrors.put(view, message);
+  public void compareStore(String view, Projection projection, RowStream rows) {
+    Map<String, Integer> differences = new HashMap<>();
+    long[] fingerprints = new long[keys.size()];
+    try {
+      rows.forEachRow(
+          (key, json) -> {
+            int keyId = keyIds.getInt(key);
+            if (keyId < 0) {
+              differences.put(key, ShardLog.FOREIGN);
+            } else {
+              fingerprints[keyId] += hashRow(key, projection.formatStoredRow(json));
+            }
+          });
+    } catch (IOException e) {
+      readErrors.put(view, e.toString());
+      return;
+    }
+    int index = PROJECTIONS.indexOf(projection);
+    for (int keyId = 0; keyId < keys.size(); keyId++) {
+      int version = versionByFingerprint[index].getOrDefault(fingerprints[keyId], ShardLog.FOREIGN);
+      if (version != versions[index].getInt(lastEntryByKey.getInt(keyId))) {
+        differences.put(keys.get(keyId), version);
+      }
+    }
+    finalDifferences.put(view, differences);
   }
 
   /** {@code ackTimeByPosition} gives a non-decreasing time by which a position was committed. */
@@ -121,9 +131,9 @@ public final class ShardLogBuilder {
     int keyId = keyIds.computeIfAbsent(entry.key(), _ -> keys.size());
     if (keyId == keys.size()) {
       keys.add(entry.key());
-      lastEntries.add(entry);
+      lastEntryByKey.add(entryIndex);
     } else {
-      lastEntries.set(keyId, entry);
+      lastEntryByKey.set(keyId, entryIndex);
     }
     positions.add(entry.position());
     entryKeyIds.add(keyId);
@@ -144,14 +154,16 @@ public final class ShardLogBuilder {
       Arrays.setAll(
           fingerprints,
           index ->
-              computeFingerprint(entry.key(), PROJECTIONS.get(index).projectDocument(document)));
+              PROJECTIONS
+                  .get(index)
+                  .projectDocument(document)
+                  .mapToLong(row -> hashRow(entry.key(), row))
+                  .sum());
     }
     return fingerprints;
   }
 
-  private static long computeFingerprint(String key, String content) {
-    return content.isEmpty()
-        ? ABSENT_FINGERPRINT
-        : Hashing.komihash5_0().hashStream().putString(key).putString(content).getAsLong();
+  private static long hashRow(String key, String content) {
+    return Hashing.komihash5_0().hashStream().putString(key).putString(content).getAsLong();
   }
 }

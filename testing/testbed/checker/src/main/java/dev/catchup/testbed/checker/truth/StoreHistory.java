@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 
 /** All writes to one view's store on one host, across restarts, grouped by shard. */
 final class StoreHistory {
@@ -32,6 +33,7 @@ final class StoreHistory {
   private final Int2ObjectOpenHashMap<LongArrayList> operationsByShard =
       new Int2ObjectOpenHashMap<>();
   private final List<Long> snapshotTimes = new ArrayList<>();
+  private final IntPredicate isIncludedShard;
   private long firstBitFlipTime = Limits.NEVER;
 
   /** An operation that is too rare to need a compact encoding. */
@@ -57,7 +59,10 @@ final class StoreHistory {
     void endWrite();
   }
 
-  StoreHistory(List<Path> journalFiles, List<DiskReplaced> diskReplacements) throws IOException {
+  StoreHistory(
+      List<Path> journalFiles, List<DiskReplaced> diskReplacements, IntPredicate isIncludedShard)
+      throws IOException {
+    this.isIncludedShard = isIncludedShard;
     Loader loader = new Loader(diskReplacements);
     for (Path file : journalFiles) {
       loader.startProcess();
@@ -194,6 +199,9 @@ final class StoreHistory {
     }
 
     private void addOperation(int shard, int tag, long value) {
+      if (!isIncludedShard.test(shard)) {
+        return;
+      }
       LongArrayList operations = operationsByShard.computeIfAbsent(shard, _ -> new LongArrayList());
       int write = beginTimes.size() - 1;
       if (lastWriteByShard.put(shard, write) != write) {

@@ -59,7 +59,8 @@ final class SourceReplicaRulesTest {
     RunSpec spec =
         new RunSpec(directory, directory, "", "", 1, null, List.of(VIEW), urls, urls, 3, 3, 0);
     FaultLog faultLog = new FaultLog(spec, createEvents());
-    ViewShardTruth truth = new GroundTruth(spec, faultLog).deriveTruth(VIEW, 0, createLog());
+    ViewShardTruth truth =
+        new GroundTruth(spec, faultLog, List.of(0)).deriveTruth(VIEW, 0, createLog());
     ViolationLog violations = new ViolationLog();
 
     new VerdictRules(

@@ -86,13 +86,29 @@ public final class ScenarioParser {
   private static Topology parseTopology(YamlValue value) {
     YamlMapping fields =
         value.asMapping(
-            List.of("shards", "source_nodes", "copy_hosts", "monitors", "log_retention"));
+            List.of(
+                "shards",
+                "source_nodes",
+                "copy_hosts",
+                "monitors",
+                "log_retention",
+                "load_generators"));
+    int shardCount = fields.getField("shards").asInt(1, MAX_SHARD_COUNT);
+    int sourceNodeCount = fields.getInt("source_nodes", 1, MAX_NODE_COUNT, 3);
+    int loadGeneratorCount =
+        fields.getInt("load_generators", 0, Math.min(shardCount, sourceNodeCount), 0);
+    if (loadGeneratorCount > 0 && fields.findField("log_retention").isPresent()) {
+      throw fields
+          .getField("load_generators")
+          .createError("a log with log_retention must be written and checked by the coordinator");
+    }
     return new Topology(
-        fields.getField("shards").asInt(1, MAX_SHARD_COUNT),
-        fields.getInt("source_nodes", 1, MAX_NODE_COUNT, 3),
+        shardCount,
+        sourceNodeCount,
         fields.getInt("copy_hosts", 1, MAX_NODE_COUNT, 2),
         fields.getInt("monitors", 1, MAX_NODE_COUNT, 3),
-        fields.findField("log_retention").map(YamlValue::asPositiveDuration).orElse(null));
+        fields.findField("log_retention").map(YamlValue::asPositiveDuration).orElse(null),
+        loadGeneratorCount);
   }
 
   private static Workload parseWorkload(YamlValue value, Topology topology) {

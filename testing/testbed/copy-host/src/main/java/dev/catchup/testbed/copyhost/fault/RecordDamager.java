@@ -25,9 +25,11 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -43,12 +45,16 @@ final class RecordDamager {
    */
   private static final int SPARE_CANDIDATE_COUNT = 16;
 
+  /** A shard with this many cold keys takes too long to be scanned for each small fault. */
+  private static final int MIN_CACHED_KEY_COUNT = 10_000;
+
   private static final String CORRUPTION_TEXT = "corrupt";
 
   private final ViewApplier applier;
   private final ViewStore store;
   private final DamageRegistry damage;
   private final KeyMatcher keyMatcher;
+  private final Map<Integer, List<String>> coldKeysByShard = new ConcurrentHashMap<>();
 
   RecordDamager(ViewApplier applier, KeyMatcher keyMatcher) {
     this.applier = applier;
@@ -110,21 +116,34 @@ final class RecordDamager {
     if (request.pick() == KeyPick.HOT) {
       return List.of(KeyKind.HOT.createKey(shard, 0));
     }
-    Predicate<String> isEligible =
-        keyMatcher
-            .createPredicate(shard, request.pick(), Set.of())
-            .and(key -> request.pick() == KeyPick.SAME || !isDamaged(shard, key));
-    Set<String> eligibleKeys = new LinkedHashSet<>();
+    List<String> keys = new ArrayList<>(listMatchingKeys(request, shard));
+    if (request.pick() != KeyPick.SAME) {
+      keys.removeIf(key -> isDamaged(shard, key));
+    }
+    Collections.shuffle(keys, new SplittableRandom(((long) request.faultId() << 32) + shard));
+    return keys.stream().limit((long) request.count() + SPARE_CANDIDATE_COUNT).toList();
+  }
+
+  private List<String> listMatchingKeys(FaultRequest request, int shard) throws IOException {
+    boolean isCold = request.pick() == KeyPick.COLD;
+    List<String> cachedKeys = isCold ? coldKeysByShard.get(shard) : null;
+    if (cachedKeys != null && request.count() < MIN_CACHED_KEY_COUNT / 100) {
+      return cachedKeys;
+    }
+    Predicate<String> isMatching = keyMatcher.createPredicate(shard, request.pick(), Set.of());
+    Set<String> matchingKeys = new LinkedHashSet<>();
     store.scanShard(
         shard,
         row -> {
-          if (isEligible.test(row.key())) {
-            eligibleKeys.add(row.key());
+          if (isMatching.test(row.key())) {
+            matchingKeys.add(row.key());
           }
         });
-    List<String> keys = new ArrayList<>(eligibleKeys);
-    Collections.shuffle(keys, new SplittableRandom(((long) request.faultId() << 32) + shard));
-    return keys.stream().limit((long) request.count() + SPARE_CANDIDATE_COUNT).toList();
+    List<String> keys = List.copyOf(matchingKeys);
+    if (isCold && keys.size() >= MIN_CACHED_KEY_COUNT) {
+      coldKeysByShard.put(shard, keys);
+    }
+    return keys;
   }
 
   private int damageKeys(FaultRequest request, int shard, List<String> keys) throws IOException {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of a testbed, with their ports and their files in the work directory. Immutable. */
 public final class ClusterLayout {
+  public static final String CHECKER_DIRECTORY = "checker";
   private static final int SHARDS_PER_FETCHER = 2_000;
 
   private final Topology topology;
@@ -140,6 +141,10 @@ public final class ClusterLayout {
 
   public Path getJournalDirectory() {
     return workDirectory.resolve("journal");
+  }
+
+  public Path getCheckerDirectory() {
+    return workDirectory.resolve(CHECKER_DIRECTORY);
   }
 
   public Path getLogDirectory() {

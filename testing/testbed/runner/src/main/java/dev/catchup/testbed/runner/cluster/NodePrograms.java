@@ -93,8 +93,8 @@ public final class NodePrograms implements NodeStarter {
     }
   }
 
-  public Path getJournalDirectory() {
-    return layout.getJournalDirectory();
+  public ClusterLayout getLayout() {
+    return layout;
   }
 
   @Override

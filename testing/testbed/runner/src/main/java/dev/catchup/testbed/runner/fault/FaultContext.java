@@ -6,7 +6,7 @@ import dev.catchup.testbed.common.events.RunEvent;
 import dev.catchup.testbed.common.scenario.Fault;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.Cluster;
-import dev.catchup.testbed.runner.load.LoadGenerator;
+import dev.catchup.testbed.runner.load.SourceLoad;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -15,8 +15,7 @@ import java.util.function.Consumer;
  *
  * @param events receives the fault log
  */
-record FaultContext(
-    Cluster cluster, LoadGenerator load, Consumer<RunEvent> events, FaultTasks tasks) {
+record FaultContext(Cluster cluster, SourceLoad load, Consumer<RunEvent> events, FaultTasks tasks) {
   /** Returns the fault's duration, or one that outlasts the run if it has none. */
   Duration getDurationOrRestOfRun(Fault fault) {
     return requireNonNullElse(

@@ -6,8 +6,8 @@ import dev.catchup.testbed.common.events.RunEvent;
 import dev.catchup.testbed.common.scenario.Fault;
 import dev.catchup.testbed.common.scenario.FaultKind;
 import dev.catchup.testbed.runner.cluster.Cluster;
-import dev.catchup.testbed.runner.load.LoadGenerator;
 import dev.catchup.testbed.runner.load.RateChange;
+import dev.catchup.testbed.runner.load.SourceLoad;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class FaultScheduler implements AutoCloseable {
 
   private final FaultSchedule schedule;
   private final FaultTasks tasks = new FaultTasks();
-  private final LoadGenerator load;
+  private final SourceLoad load;
   private final NodeFaults nodeFaults;
   private final DiskFaults diskFaults;
   private final DataFaults dataFaults;
@@ -45,7 +45,7 @@ public final class FaultScheduler implements AutoCloseable {
 
   /** Creates a scheduler whose time 0 is now; {@code events} receives the fault log. */
   public FaultScheduler(
-      FaultSchedule schedule, Cluster cluster, LoadGenerator load, Consumer<RunEvent> events) {
+      FaultSchedule schedule, Cluster cluster, SourceLoad load, Consumer<RunEvent> events) {
     this.schedule = schedule;
     this.load = load;
     FaultContext context = new FaultContext(cluster, load, events, tasks);

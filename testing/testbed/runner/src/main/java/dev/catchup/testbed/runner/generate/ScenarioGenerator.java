@@ -39,7 +39,12 @@ final class ScenarioGenerator {
     random = new SplittableRandom(seed);
     topology =
         new Topology(
-            SHARD_COUNT, chooseValue(1, 3, 3), chooseValue(1, 2, 3), chooseValue(1, 3, 3, 5), null);
+            SHARD_COUNT,
+            chooseValue(1, 3, 3),
+            chooseValue(1, 2, 3),
+            chooseValue(1, 3, 3, 5),
+            null,
+            0);
     isWidened = seed > MAX_PLAIN_SEED;
     damagedBrokerTarget =
         topology.sourceNodeCount() == 3 && chooseWidening() ? generateNode(Role.SOURCE) : null;

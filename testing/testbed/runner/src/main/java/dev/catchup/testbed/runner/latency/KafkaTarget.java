@@ -5,6 +5,7 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.Testbed;
 import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
+import dev.catchup.testbed.runner.load.LoadGenerator;
 import dev.catchup.testbed.runner.load.LoadGenerator.LatencyListener;
 import dev.catchup.testbed.runner.load.LoadResult;
 import dev.catchup.testbed.runner.process.NodeLauncher;
@@ -48,7 +49,7 @@ final class KafkaTarget implements LatencyTarget {
 
   @Override
   public void startWorkload(LatencyListener listener) {
-    testbed.getLoad().setLatencyListener(listener);
+    ((LoadGenerator) testbed.getLoad()).setLatencyListener(listener);
     testbed.startWorkload((_, _, _, _, _) -> {}, _ -> {});
   }
 

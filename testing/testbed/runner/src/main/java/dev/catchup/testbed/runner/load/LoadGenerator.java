@@ -18,8 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a scenario's workload to the source: first the initial records, then the timed load. */
-public final class LoadGenerator implements AutoCloseable {
+/** The load of some shards, from producers in this process. */
+public final class LoadGenerator implements SourceLoad {
+  /** The {@code linger.ms} of the producers, unless the machine is too small for it. */
+  public static final Duration DEFAULT_LINGER = Duration.ofMillis(20);
+
   private final Scenario scenario;
   private final List<ShardLoad> shards = new ArrayList<>();
   private final List<LoadWorker> workers = new ArrayList<>();
@@ -46,6 +49,7 @@ public final class LoadGenerator implements AutoCloseable {
    */
   public LoadGenerator(
       Scenario scenario,
+      List<Integer> ownShards,
       Map<Integer, Double> changedRates,
       String bootstrapServers,
       Duration linger) {
@@ -63,18 +67,21 @@ public final class LoadGenerator implements AutoCloseable {
       peakBytesPerSecond[shard] =
           meanValueBytes * Math.max(rates[shard], changedRates.getOrDefault(shard, 0.0));
     }
-    for (ProducerGroup group : ProducerGroup.groupShards(peakBytesPerSecond)) {
+    for (ProducerGroup group :
+        ProducerGroup.groupShards(
+            ownShards.stream().mapToDouble(shard -> peakBytesPerSecond[shard]).toArray())) {
+      List<Integer> groupShards = group.shards().stream().map(ownShards::get).toList();
       LoadWorker worker =
           new LoadWorker(
               group.createProducer(bootstrapServers, linger),
-              group.shards().stream().map(shards::get).toList(),
+              groupShards.stream().map(shards::get).toList(),
               failure -> firstFailure.compareAndSet(null, failure));
       workers.add(worker);
-      group.shards().forEach(shard -> workersByShard.put(shard, worker));
+      groupShards.forEach(shard -> workersByShard.put(shard, worker));
     }
   }
 
-  /** Returns when all initial records are acknowledged. */
+  @Override
   public void writeInitialRecords() throws IOException, InterruptedException {
     Concurrency.runForEach(
         workers,
@@ -83,7 +90,7 @@ public final class LoadGenerator implements AutoCloseable {
     requireNoFailure();
   }
 
-  /** Starts the timed load. Requested writes are served until {@link #stopLoad}. */
+  @Override
   public void startLoad(CommitListener commitListener) {
     LoadMeter newMeter = new LoadMeter(scenario.duration(), commitListener, latencyListener);
     meter = newMeter;
@@ -95,18 +102,19 @@ public final class LoadGenerator implements AutoCloseable {
     latencyListener = listener;
   }
 
+  @Override
   public void changeRate(int shard, RateChange change) {
     submitAction(shard, (load, time) -> load.schedule.changeRate(change, time));
   }
 
-  /** Requests writes, and returns the position of the last one, or -1 if {@code count} is 0. */
+  @Override
   public CompletableFuture<Long> requestWrites(int shard, WriteKind kind, int count) {
     CompletableFuture<Long> lastPosition = new CompletableFuture<>();
     submitAction(shard, (load, time) -> load.addRequest(kind, count, time, lastPosition));
     return lastPosition;
   }
 
-  /** Inserts what is lacking for {@code count} cold deletes; returns as {@link #requestWrites}. */
+  @Override
   public CompletableFuture<Long> prepareColdDeletes(int shard, int count) {
     CompletableFuture<Long> lastPosition = new CompletableFuture<>();
     submitAction(
@@ -124,11 +132,12 @@ public final class LoadGenerator implements AutoCloseable {
     requireNonNull(workersByShard.get(shard)).submitAction(shards.get(shard), action);
   }
 
+  @Override
   public long getAcknowledgedCount() {
     return requireNonNull(meter).getAcknowledgedCount();
   }
 
-  /** Throws if Kafka rejected a write with an error that retries cannot resolve. */
+  @Override
   public void requireNoFailure() {
     Exception failure = firstFailure.get();
     if (failure != null) {
@@ -136,16 +145,17 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  /** Stops writing, and returns when every write is acknowledged. */
+  @Override
   public LoadResult stopLoad() throws InterruptedException {
     for (LoadWorker worker : workers) {
       worker.stopLoad();
     }
     requireNoFailure();
     long requestedCount = 0;
-    for (ShardLoad shard : shards) {
-      shard.schedule.skipWritesBefore(ShardSchedule.NEVER);
-      requestedCount += shard.schedule.getRequestedCount();
+    for (int shard : workersByShard.keySet()) {
+      ShardSchedule schedule = shards.get(shard).schedule;
+      schedule.skipWritesBefore(ShardSchedule.NEVER);
+      requestedCount += schedule.getRequestedCount();
     }
     return requireNonNull(meter).createResult(requestedCount);
   }

@@ -3,6 +3,7 @@ package dev.catchup.testbed.runner.multihost;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Topology;
+import dev.catchup.testbed.ports.EphemeralPorts;
 import dev.catchup.testbed.runner.network.Endpoint;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.util.List;
@@ -68,6 +69,18 @@ public record HostList(Topology topology, List<String> hosts, int ownIndex, int 
     return listeners.map(listener -> createEndpoint(getHostIndex(node), listener)).toList();
   }
 
+  /** An outgoing connection could take an ephemeral port while its node is down. */
+  void requireOwnPortsOutside(EphemeralPorts ephemeralPorts) {
+    for (Listener listener : Listener.values()) {
+      int port = createEndpoint(ownIndex, listener).listenPort();
+      if (ephemeralPorts.containsPort(port)) {
+        throw new TestbedException(
+            "--first-port %d gives this machine port %d, in its ephemeral range of %d to %d"
+                .formatted(firstPort, port, ephemeralPorts.firstPort(), ephemeralPorts.lastPort()));
+      }
+    }
+  }
+
   boolean hasSourceAgentHosts() {
     return hosts.size() > countRequiredHosts(topology);
   }
@@ -87,7 +100,7 @@ public record HostList(Topology topology, List<String> hosts, int ownIndex, int 
     return firstIndex + node.index();
   }
 
-  List<Node> listNodes(int hostIndex) {
+  public List<Node> listNodes(int hostIndex) {
     return Stream.of(Role.values())
         .flatMap(
             role ->

@@ -6,6 +6,7 @@ import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.common.scenario.Fault;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.common.scenario.Scenario;
+import dev.catchup.testbed.ports.EphemeralPorts;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class HostOptions {
   public HostList readHostList(Scenario scenario) {
     HostList hostList =
         new HostList(scenario.topology(), requireNonNull(hosts), hostIndex, firstPort);
+    hostList.requireOwnPortsOutside(EphemeralPorts.readRange());
     for (Fault fault : scenario.faults()) {
       if (hostList.hasSourceAgentHosts()
           && fault.target() != null

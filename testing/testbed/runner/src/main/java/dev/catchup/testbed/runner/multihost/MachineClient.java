@@ -1,13 +1,19 @@
 package dev.catchup.testbed.runner.multihost;
 
+import dev.catchup.testbed.checker.rules.PartialResult;
+import dev.catchup.testbed.common.events.StoreJournal;
 import dev.catchup.testbed.runner.support.TestbedException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -17,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 record MachineClient(URI baseUrl) {
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration WORK_TIMEOUT = Duration.ofHours(1);
+  private static final JsonMapper JSON = JsonMapper.shared();
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -24,28 +32,50 @@ record MachineClient(URI baseUrl) {
           .build();
 
   byte[] fetchStateJson() throws IOException, InterruptedException {
-    return sendRequest(MachineApi.STATE_PATH, "", SHORT_TIMEOUT);
+    return sendRequest(MachineApi.STATE_PATH, new byte[0], SHORT_TIMEOUT);
   }
 
   void controlNode(MachineApi.NodeRequest request) throws IOException, InterruptedException {
-    sendRequest(
-        MachineApi.NODE_PATH, JsonMapper.shared().writeValueAsString(request), LONG_TIMEOUT);
+    sendRequest(MachineApi.NODE_PATH, JSON.writeValueAsBytes(request), LONG_TIMEOUT);
   }
 
-  byte[] fetchJournalArchive() throws IOException, InterruptedException {
-    return sendRequest(MachineApi.JOURNALS_PATH, "", LONG_TIMEOUT);
+  /** Copies the store journals of {@code views} into {@code directory}, on another clock. */
+  void fetchJournals(Collection<String> views, Path directory, ClockOffset.Bounds offset)
+      throws IOException, InterruptedException {
+    byte[] archive =
+        sendRequest(MachineApi.JOURNALS_PATH, JSON.writeValueAsBytes(views), LONG_TIMEOUT);
+    ZipArchives.extractFiles(
+        new ByteArrayInputStream(archive),
+        directory,
+        (input, output) ->
+            StoreJournal.convertTimes(input, output, offset.minNanos(), offset.maxNanos()));
+  }
+
+  <T> T callLoadGenerator(MachineApi.LoadRequest request, Class<T> resultType)
+      throws IOException, InterruptedException {
+    return JSON.readValue(
+        sendRequest(MachineApi.LOAD_PATH, JSON.writeValueAsBytes(request), WORK_TIMEOUT),
+        resultType);
+  }
+
+  List<PartialResult> checkShards(byte[] recordingArchive, MachineApi.CheckRequest request)
+      throws IOException, InterruptedException {
+    sendRequest(MachineApi.RECORDING_PATH, recordingArchive, LONG_TIMEOUT);
+    return JSON.readerForListOf(PartialResult.class)
+        .readValue(
+            sendRequest(MachineApi.CHECK_PATH, JSON.writeValueAsBytes(request), WORK_TIMEOUT));
   }
 
   void stopMachine() throws IOException, InterruptedException {
-    sendRequest(MachineApi.STOP_PATH, "", SHORT_TIMEOUT);
+    sendRequest(MachineApi.STOP_PATH, new byte[0], SHORT_TIMEOUT);
   }
 
-  private byte[] sendRequest(String path, String body, Duration timeout)
+  private byte[] sendRequest(String path, byte[] body, Duration timeout)
       throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(baseUrl.resolve(path))
             .timeout(timeout)
-            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     HttpResponse<byte[]> response =
         HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());

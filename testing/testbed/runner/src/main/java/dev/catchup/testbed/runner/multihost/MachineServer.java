@@ -10,18 +10,15 @@ import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.NodePrograms;
+import dev.catchup.testbed.runner.cluster.ResourceCheck;
 import dev.catchup.testbed.runner.network.Endpoint;
 import dev.catchup.testbed.runner.process.LocalLauncher;
 import dev.catchup.testbed.runner.process.NodeProcess;
 import dev.catchup.testbed.runner.usage.RoleUsage;
 import dev.catchup.testbed.runner.usage.UsageSampler;
-import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
-import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -66,29 +61,40 @@ public final class MachineServer {
     HostList hosts = requireNonNull(options.hosts());
     // Nagle's algorithm would add 40 ms to the round trip that bounds the clock offset.
     System.setProperty("sun.net.httpserver.nodelay", "true");
+    ResourceCheck.requireResources(scenario, options);
+    List<Node> ownNodes = hosts.listNodes(hosts.ownIndex());
+    Node node = ownNodes.getFirst();
+    boolean hasLoadGenerator =
+        node.role() == Node.Role.SOURCE && node.index() < scenario.topology().loadGeneratorCount();
     try (LocalLauncher launcher = new LocalLauncher()) {
-      new MachineServer(
-              hosts.listNodes(hosts.ownIndex()),
-              NodePrograms.prepareMachine(scenario, options, launcher))
-          .serveRequests(hosts.getControlEndpoint(hosts.ownIndex()));
+      NodePrograms programs = NodePrograms.prepareMachine(scenario, options, launcher);
+      try (ShardWorker worker =
+          hasLoadGenerator
+              ? new ShardWorker(scenario, node.index(), hosts, programs.getLayout())
+              : null) {
+        new MachineServer(ownNodes, programs)
+            .serveRequests(hosts.getControlEndpoint(hosts.ownIndex()), worker);
+      }
     }
   }
 
-  private void serveRequests(Endpoint endpoint) throws IOException, InterruptedException {
+  private void serveRequests(Endpoint endpoint, @Nullable ShardWorker worker)
+      throws IOException, InterruptedException {
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(endpoint.getListenHost(), endpoint.listenPort()), 0);
     server.setExecutor(Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()));
     addRoute(
         server, MachineApi.STATE_PATH, _ -> JsonMapper.shared().writeValueAsBytes(readState()));
-    addRoute(server, MachineApi.JOURNALS_PATH, _ -> archiveJournals());
+    addRoute(server, MachineApi.JOURNALS_PATH, this::archiveJournals);
+    if (worker != null) {
+      addWorkerRoutes(server, worker);
+    }
     addRoute(
         server,
         MachineApi.NODE_PATH,
         exchange -> {
-          controlNode(
-              JsonMapper.shared()
-                  .readValue(exchange.getRequestBody(), MachineApi.NodeRequest.class));
+          controlNode(readBody(exchange, MachineApi.NodeRequest.class));
           return EMPTY_BODY;
         });
     addRoute(
@@ -159,16 +165,39 @@ public final class MachineServer {
     return nodesByPid;
   }
 
-  private byte[] archiveJournals() throws IOException {
-    Path directory = programs.getJournalDirectory();
-    var bytes = new ByteArrayOutputStream();
-    try (var archive = new ZipOutputStream(bytes)) {
-      for (File file : FileUtils.listFiles(directory.toFile(), null, true)) {
-        archive.putNextEntry(new ZipEntry(directory.relativize(file.toPath()).toString()));
-        Files.copy(file.toPath(), archive);
-      }
-    }
-    return bytes.toByteArray();
+  private byte[] archiveJournals(HttpExchange exchange) throws IOException {
+    List<String> views = List.of(readBody(exchange, String[].class));
+    return ZipArchives.archiveFiles(
+        programs.getLayout().getJournalDirectory(),
+        file -> views.contains(file.getParentFile().getName()));
+  }
+
+  private static void addWorkerRoutes(HttpServer server, ShardWorker worker) {
+    addRoute(
+        server,
+        MachineApi.LOAD_PATH,
+        exchange ->
+            JsonMapper.shared()
+                .writeValueAsBytes(
+                    worker.callLoadGenerator(readBody(exchange, MachineApi.LoadRequest.class))));
+    addRoute(
+        server,
+        MachineApi.RECORDING_PATH,
+        exchange -> {
+          worker.storeRecording(exchange.getRequestBody());
+          return EMPTY_BODY;
+        });
+    addRoute(
+        server,
+        MachineApi.CHECK_PATH,
+        exchange ->
+            JsonMapper.shared()
+                .writeValueAsBytes(
+                    worker.checkShards(readBody(exchange, MachineApi.CheckRequest.class))));
+  }
+
+  private static <T> T readBody(HttpExchange exchange, Class<T> type) {
+    return JsonMapper.shared().readValue(exchange.getRequestBody(), type);
   }
 
   private static void addRoute(HttpServer server, String path, Handler handler) {

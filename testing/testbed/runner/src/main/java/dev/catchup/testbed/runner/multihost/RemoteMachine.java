@@ -3,7 +3,6 @@ package dev.catchup.testbed.runner.multihost;
 import dev.catchup.testbed.common.SecurityDirectory;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.Node;
-import dev.catchup.testbed.common.events.StoreJournal;
 import dev.catchup.testbed.common.scenario.Names;
 import dev.catchup.testbed.runner.cluster.Credentials;
 import dev.catchup.testbed.runner.multihost.MachineApi.Action;
@@ -11,13 +10,7 @@ import dev.catchup.testbed.runner.process.NodeProcess;
 import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.support.TestbedException;
 import dev.catchup.testbed.runner.usage.RoleUsage;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,23 +129,12 @@ final class RemoteMachine {
     return Duration.ofNanos(Math.max(Math.abs(bounds.minNanos()), Math.abs(bounds.maxNanos())));
   }
 
-  /** Copies the machine's store journals into {@code directory}, with this machine's times. */
-  void fetchJournals(Path directory) throws IOException, InterruptedException {
-    ClockOffset.Bounds offset = getMonotonicOffset();
-    try (var archive = new ZipInputStream(new ByteArrayInputStream(client.fetchJournalArchive()))) {
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        Path file = directory.resolve(entry.getName()).normalize();
-        if (!file.startsWith(directory.normalize())) {
-          throw new TestbedException(
-              client.baseUrl() + " sent the invalid path " + entry.getName());
-        }
-        Files.createDirectories(file.getParent());
-        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
-          StoreJournal.convertTimes(
-              new BufferedInputStream(archive), output, offset.minNanos(), offset.maxNanos());
-        }
-      }
-    }
+  ClockOffset.Bounds getWallClockOffset() {
+    return wallClockOffset.getBounds();
+  }
+
+  MachineClient getClient() {
+    return client;
   }
 
   void stopMachine() throws InterruptedException {

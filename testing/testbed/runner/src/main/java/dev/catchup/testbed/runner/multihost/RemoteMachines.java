@@ -1,20 +1,30 @@
 package dev.catchup.testbed.runner.multihost;
 
+import dev.catchup.testbed.checker.CheckResult;
+import dev.catchup.testbed.checker.CheckTask;
+import dev.catchup.testbed.checker.Checker;
+import dev.catchup.testbed.checker.rules.PartialResult;
 import dev.catchup.testbed.common.SecurityDirectory;
+import dev.catchup.testbed.common.copyhost.View;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.RunEvent;
+import dev.catchup.testbed.common.scenario.Topology;
 import dev.catchup.testbed.runner.process.NodeProcess;
 import dev.catchup.testbed.runner.process.NodeStarter;
 import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.usage.RoleUsage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +51,7 @@ public final class RemoteMachines implements NodeStarter, AutoCloseable {
 
   @Override
   public NodeProcess startProgram(Node node) throws IOException, InterruptedException {
-    return getMachine(hosts.getHostIndex(node)).startNode(node);
+    return getMachine(node).startNode(node);
   }
 
   /** Adds what each role has used on the other machines to {@code usageByRole}. */
@@ -56,7 +66,39 @@ public final class RemoteMachines implements NodeStarter, AutoCloseable {
 
   /** Copies all store journals into {@code directory}, on this machine's monotonic clock. */
   public void fetchJournals(Path directory) throws IOException, InterruptedException {
-    Concurrency.runForEach(machines, machine -> machine.fetchJournals(directory));
+    List<String> views = Stream.of(View.values()).map(View::getName).toList();
+    Concurrency.runForEach(
+        machines,
+        machine ->
+            machine.getClient().fetchJournals(views, directory, machine.getMonotonicOffset()));
+  }
+
+  /** Has the machine of each load generator check its shards; {@code checker} must be closed. */
+  public CheckResult checkShards(Checker checker, Path recordingDirectory)
+      throws IOException, InterruptedException {
+    Topology topology = hosts.topology();
+    byte[] recording = ZipArchives.archiveFiles(recordingDirectory, _ -> true);
+    Map<Integer, ClockOffset.Bounds> offsets = new HashMap<>();
+    for (int index = 0; index < topology.copyHostCount(); index++) {
+      offsets.put(index, getMachine(new Node(Node.Role.COPY_HOST, index)).getMonotonicOffset());
+    }
+    Queue<PartialResult> results = new ConcurrentLinkedQueue<>();
+    Concurrency.runForEach(
+        IntStream.range(0, topology.loadGeneratorCount()).boxed().toList(),
+        index -> {
+          RemoteMachine machine = getMachine(new Node(Node.Role.SOURCE, index));
+          CheckTask task =
+              checker.createTask(
+                  topology.listGeneratorShards(index), machine.getWallClockOffset().minNanos());
+          results.addAll(
+              machine
+                  .getClient()
+                  .checkShards(recording, new MachineApi.CheckRequest(task, offsets)));
+        });
+    return checker.summarizeResults(List.copyOf(results));
+  }
+
+  public void logClockError() {
     long widthNanos =
         machines.stream()
             .mapToLong(machine -> machine.getMonotonicOffset().getWidthNanos())
@@ -77,6 +119,10 @@ public final class RemoteMachines implements NodeStarter, AutoCloseable {
                     hosts.listNodes(index).getFirst(),
                     getMachine(index).getWallClockError().toMillis()))
         .toList();
+  }
+
+  RemoteMachine getMachine(Node node) {
+    return getMachine(hosts.getHostIndex(node));
   }
 
   private RemoteMachine getMachine(int hostIndex) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.testbed.checker.CheckResult;
 import dev.catchup.testbed.checker.Checker;
+import dev.catchup.testbed.runner.cluster.ClusterLayout;
 import dev.catchup.testbed.runner.support.TestbedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ public final class RecheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path directory = requireNonNull(workDirectory).resolve(ScenarioRun.CHECKER_DIRECTORY);
+    Path directory = requireNonNull(workDirectory).resolve(ClusterLayout.CHECKER_DIRECTORY);
     if (!Files.isDirectory(directory)) {
       throw new TestbedException(
           workDirectory + " holds no recording: " + directory + " does not exist");

@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.run;
 
+import dev.catchup.testbed.checker.CheckResult;
 import dev.catchup.testbed.checker.Checker;
 import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.common.copyhost.ApplierSettings;
@@ -13,6 +14,7 @@ import dev.catchup.testbed.runner.cluster.ClusterLayout;
 import dev.catchup.testbed.runner.cluster.SourceTopic;
 import dev.catchup.testbed.runner.fault.FaultScheduler;
 import dev.catchup.testbed.runner.load.LoadResult;
+import dev.catchup.testbed.runner.multihost.RemoteLoad;
 import dev.catchup.testbed.runner.multihost.RemoteMachines;
 import dev.catchup.testbed.runner.support.Concurrency;
 import dev.catchup.testbed.runner.usage.RoleUsage;
@@ -20,14 +22,12 @@ import dev.catchup.testbed.runner.usage.UsageSampler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one scenario on a testbed under the checker. */
 final class ScenarioRun {
-  static final String CHECKER_DIRECTORY = "checker";
   private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioRun.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration CLIENT_WARM_UP_PERIOD = Duration.ofSeconds(10);
@@ -61,6 +61,9 @@ final class ScenarioRun {
       Thread.sleep(CLIENT_WARM_UP_PERIOD);
       LOGGER.info("Running the load for {} s", scenario.duration().toSeconds());
       Map<String, RoleUsage> usageBeforeLoad = sampleUsage();
+      if (testbed.getLoad() instanceof RemoteLoad remoteLoad) {
+        remoteLoad.setHeadListener(checker::recordHead);
+      }
       loadStartNanos = System.nanoTime();
       FaultScheduler faults = testbed.startWorkload(checker::recordEntry, checker::recordEvent);
       superviseUntil(scenario.duration());
@@ -78,9 +81,8 @@ final class ScenarioRun {
       // The checker reads the log from the leaders, and a damaged replica may have become one.
       faults.restoreSourceReplicas();
       stopAppliers();
-      collectRemoteJournals(checker);
       LOGGER.info("Checking the recorded verdicts");
-      return new RunReport(checker.finish(), load, faultStatistics, loadUsage, totalUsage);
+      return new RunReport(checkRun(checker), load, faultStatistics, loadUsage, totalUsage);
     }
   }
 
@@ -97,12 +99,18 @@ final class ScenarioRun {
         layout.listNodes(Role.COPY_HOST), node -> layout.createCopyHostClient(node).stopAppliers());
   }
 
-  private void collectRemoteJournals(Checker checker) throws IOException, InterruptedException {
-    Optional<RemoteMachines> machines = cluster.findRemoteMachines();
-    if (machines.isPresent()) {
-      machines.get().fetchJournals(cluster.getLayout().getJournalDirectory());
-      machines.get().listClockSkews().forEach(checker::recordEvent);
+  private CheckResult checkRun(Checker checker) throws IOException, InterruptedException {
+    RemoteMachines machines = cluster.findRemoteMachines().orElse(null);
+    if (machines == null) {
+      return checker.finish();
     }
+    machines.logClockError();
+    machines.listClockSkews().forEach(checker::recordEvent);
+    if (testbed.getLoad() instanceof RemoteLoad) {
+      return machines.checkShards(checker, cluster.getLayout().getCheckerDirectory());
+    }
+    machines.fetchJournals(cluster.getLayout().getJournalDirectory());
+    return checker.finish();
   }
 
   private RunSpec createRunSpec() {
@@ -119,7 +127,7 @@ final class ScenarioRun {
     Stream<RunSpec.View> replicaViews =
         cluster.getSourceReplicas().listViews().stream().map(name -> new RunSpec.View(name, true));
     return new RunSpec(
-        layout.getWorkDirectory().resolve(CHECKER_DIRECTORY),
+        layout.getCheckerDirectory(),
         layout.getJournalDirectory(),
         layout.getBootstrapServers(),
         SourceTopic.NAME,

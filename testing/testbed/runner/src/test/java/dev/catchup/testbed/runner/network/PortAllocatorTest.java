@@ -3,10 +3,20 @@ package dev.catchup.testbed.runner.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.catchup.testbed.ports.EphemeralPorts;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class PortAllocatorTest {
+  @Test
+  void offersOnlyPortsOutsideTheEphemeralRange() throws IOException {
+    assertThat(new EphemeralPorts(1026, 65_533).streamOtherPorts(20_000))
+        .containsExactly(65_534, 65_535, 1024, 1025);
+    try (PortAllocator ports = new PortAllocator()) {
+      assertThat(EphemeralPorts.readRange().containsPort(ports.allocatePort())).isFalse();
+    }
+  }
+
   @Test
   void reservesPortOnWhichNothingListens() throws IOException {
     try (PortAllocator first = new PortAllocator();
