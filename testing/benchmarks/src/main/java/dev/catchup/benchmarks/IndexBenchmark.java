@@ -30,7 +30,7 @@ final class IndexBenchmark {
   private static final Evaluation EVALUATION =
       new Evaluation(
           new Progress("", 0, 0, 0, 0, 0, Progress.Lag.NONE),
-          new KeyReport(List.of(), List.of(), true, 0, null, false, true),
+          new KeyReport(List.of(), List.of(), true, 0, null, List.of(), false, true),
           null,
           List.of(),
           -1);

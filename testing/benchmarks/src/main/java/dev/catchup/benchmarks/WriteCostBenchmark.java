@@ -64,8 +64,11 @@ final class WriteCostBenchmark {
         ThreadTimes end = ThreadTimes.readTimes(testbed.streamDescendants());
         String progress = Files.readString(logFile).substring(logLength);
         int exitCode = testbed.waitForExit();
+        JsonNode report = JsonMapper.shared().readTree(reportFile);
+        if (report.has("achieved_writes_per_second")) {
+          printCosts(distribution, start, end, report);
+        }
         Measurements.checkResult(exitCode == 0, Files.readString(logFile));
-        printCosts(distribution, start, end, JsonMapper.shared().readTree(reportFile));
         // A copy or an agent that falls behind does less than one write's work per write.
         Measurements.checkResult(!progress.matches("(?s).*(LAGGING|UNKNOWN).*"), progress);
       }

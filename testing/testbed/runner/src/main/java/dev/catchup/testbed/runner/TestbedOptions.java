@@ -39,6 +39,11 @@ public final class TestbedOptions {
       description = "Makes the auditor use TLS, as it does on several machines.")
   private boolean usesTls;
 
+  @Option(
+      names = "--default-read-budget",
+      description = "Does not raise bulk_read_mib_per_second, which the first release lacks.")
+  private boolean usesDefaultReadBudget;
+
   /**
    * Returns the work directory, which may hold the files of a former process if {@code isReused}.
    */
@@ -59,7 +64,7 @@ public final class TestbedOptions {
         optionsByRole,
         null,
         null,
-        false,
+        usesDefaultReadBudget,
         requireNonNullElse(auditorDirectory, projectDirectory).toAbsolutePath(),
         usesTls,
         null);
