@@ -30,6 +30,12 @@ execute_sql() {
   "$program_directory/psql" -XAtq -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$1" -U postgres <<<"$2" >/dev/null
 }
 
+# Arguments: the name of the log file, then a command.
+start_process() {
+  "${@:2}" >"$1.log" 2>&1 &
+  process_ids+=($!)
+}
+
 query_monitor() {
   "$project_directory/catchup" "$@" --url "http://127.0.0.1:$http_port"
 }

@@ -25,12 +25,6 @@ download_libraries() {
     -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -cp 'lib/*')
 }
 
-# Arguments: the name of the log file, then a command.
-start_process() {
-  "${@:2}" >"$1.log" 2>&1 &
-  process_ids+=($!)
-}
-
 start_kafka() {
   cat >kafka.properties <<PROPERTIES
 process.roles=broker,controller

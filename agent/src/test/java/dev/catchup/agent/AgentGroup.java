@@ -226,7 +226,8 @@ public class AgentGroup implements AutoCloseable {
             sourceSignature,
             "memory",
             false,
-            SourceConfig.Scope.COMPLETE),
+            SourceConfig.Scope.COMPLETE,
+            List.of()),
         viewConfigs,
         List.of(
             createAgent(SOURCE_AGENTS.get(0), List.of()),

@@ -3,24 +3,23 @@ package dev.catchup.config;
 import dev.catchup.config.section.CopyParser;
 import dev.catchup.config.section.NodeParser;
 import dev.catchup.config.section.SecurityParser;
+import dev.catchup.config.section.SourceParser;
 import dev.catchup.config.section.ViewParser;
 import dev.catchup.config.store.StoreParser;
-import dev.catchup.config.store.StoreParser.ConfiguredStore;
+import dev.catchup.config.yaml.InventoryScope;
 import dev.catchup.config.yaml.YamlFile;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
-import dev.catchup.spi.Source;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Loads and validates the cluster configuration file, without contacting any store. */
 public final class ConfigLoader {
-  private static final int MAX_SHARD_COUNT = 1_000_000;
-  private static final int DEFAULT_AGENTS_PER_SHARD = 2;
   private static final String DEFAULT_DATA_DIRECTORY = "data";
 
   /** Top-level keys with this prefix are ignored, so that they can define YAML anchors. */
@@ -52,13 +51,30 @@ public final class ConfigLoader {
    * @throws ConfigException if the file is unreadable or invalid
    */
   public static ClusterConfig load(Path file, Predicate<String> isLocalAgent) {
-    YamlMapping root = YamlFile.parseFile(file).asMapping();
+    return load(file, isLocalAgent, _ -> {});
+  }
+
+  /** Passes {@code fileListener} each file, before it is read. */
+  static ClusterConfig load(
+      Path file, Predicate<String> isLocalAgent, Consumer<Path> fileListener) {
+    fileListener.accept(file);
+    YamlNode document = YamlFile.parseFile(file);
+    Optional<Path> inventoryFile =
+        document.asMapping().findValue("inventory").map(YamlNode::asPath);
+    if (inventoryFile.isPresent()) {
+      fileListener.accept(inventoryFile.get());
+      document =
+          document.withScope(
+              InventoryScope.parseInventory(YamlFile.parseFile(inventoryFile.get())));
+    }
+    YamlMapping root = document.asMapping();
     root.entries().keySet().removeIf(key -> key.startsWith(EXTENSION_PREFIX));
     root.rejectUnknownKeys(
         List.of(
             "cluster",
             "hash_seed",
             "data_directory",
+            "inventory",
             "audit",
             "security",
             "monitors",
@@ -71,11 +87,8 @@ public final class ConfigLoader {
 
   private ClusterConfig parseCluster() {
     String name = root.getValue("cluster").parseScalar(Scalars::parseName);
-    YamlMapping source =
-        root.getValue("source")
-            .asMapping("connector", "shards", "agents_per_shard", "scope", "options");
-    int shardCount =
-        source.findScalar("shards", text -> Scalars.parseCount(text, MAX_SHARD_COUNT)).orElse(1);
+    SourceParser sourceParser = new SourceParser(root.getValue("source"), storeParser);
+    int shardCount = sourceParser.getShardCount();
     Map<String, ViewConfig> views =
         ViewParser.parseViews(root.getValue("views"), ShardSet.ofCount(shardCount));
     // An empty section is an error, not the absence of security.
@@ -83,16 +96,16 @@ public final class ConfigLoader {
         Optional.ofNullable(root.entries().get("security")).map(SecurityParser::parseSecurity);
     NodeParser nodeParser = new NodeParser(parseDataDirectory(), security.isPresent());
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
-    CopyParser copyParser = new CopyParser(views, shardCount, storeParser);
+    CopyParser copyParser = new CopyParser(views, sourceParser, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
-    SourceConfig sourceConfig = parseSource(source, shardCount, agents);
+    SourceConfig sourceConfig = parseSource(sourceParser, agents);
     List<ViewConfig> tableViews =
         agents.stream()
             .flatMap(agent -> agent.copies().stream())
             .filter(storeParser::distinguishesJsonNull)
             .map(copy -> Objects.requireNonNull(views.get(copy.view())))
             .toList();
-    if (storeParser.distinguishesJsonNull(source, sourceConfig)) {
+    if (sourceParser.distinguishesJsonNull(sourceConfig)) {
       views.replaceAll((_, view) -> distinguishJsonNullIfStored(view, agents));
     } else {
       // A table stores an absent member as NULL.
@@ -161,30 +174,14 @@ public final class ConfigLoader {
     return List.of(nodeParser.createDefaultAgent(root, copyParser, isLocalAgent));
   }
 
-  private SourceConfig parseSource(YamlMapping source, int shardCount, List<AgentConfig> agents) {
+  private SourceConfig parseSource(SourceParser sourceParser, List<AgentConfig> agents) {
     List<String> sourceAgentNames =
         agents.stream().filter(AgentConfig::isSource).map(AgentConfig::name).toList();
     if (sourceAgentNames.isEmpty()) {
       throw root.createError("agents", "expected at least one agent with 'source: true'");
     }
-    int agentsPerShard =
-        source
-            .findScalar("agents_per_shard", text -> Scalars.parseCount(text, Integer.MAX_VALUE))
-            .orElse(DEFAULT_AGENTS_PER_SHARD);
-    ConfiguredStore<Source> configured =
-        storeParser.parseSource(
-            source, shardCount, sourceAgentNames.stream().anyMatch(isLocalAgent));
-    return new SourceConfig(
-        configured.connector(),
-        shardCount,
-        Math.min(agentsPerShard, sourceAgentNames.size()),
-        configured.store(),
-        configured.signature() + "/" + shardCount,
-        configured.contentSignature() + "/" + shardCount,
-        storeParser.hasCrossShardEntries(source, configured),
-        source
-            .findScalar("scope", text -> Scalars.parseConstant(text, SourceConfig.Scope.values()))
-            .orElse(SourceConfig.Scope.COMPLETE));
+    return sourceParser.parseSource(
+        sourceAgentNames.size(), sourceAgentNames.stream().anyMatch(isLocalAgent));
   }
 
   private static AuditConfig parseAudit(YamlNode node) {

@@ -3,8 +3,10 @@ package dev.catchup.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -12,12 +14,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delivers each new valid version of a configuration file, and logs and ignores an invalid one.
- * Polls, because file notifications miss a replaced symbolic link and network file systems.
+ * Delivers each new valid version of a configuration file and its inventory, and logs and ignores
+ * an invalid one. Polls, because file notifications miss a replaced symbolic link and network file
+ * systems.
  */
 public final class ConfigWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigWatcher.class);
@@ -33,8 +37,11 @@ public final class ConfigWatcher implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("config-watcher").daemon().factory());
-  private Map<String, Object> loadedAttributes;
-  private Map<String, Object> polledAttributes;
+
+  /** By file, for those that the last load has read. */
+  private Map<Path, Map<String, Object>> loadedAttributes = Map.of();
+
+  private Map<Path, Map<String, Object>> polledAttributes;
   private ClusterConfig appliedConfig;
   private ConfigStatus status;
   private Consumer<ConfigStatus> statusConsumer = _ -> {};
@@ -49,12 +56,10 @@ public final class ConfigWatcher implements AutoCloseable {
   public ConfigWatcher(Path file, Predicate<String> isLocalAgent) {
     this.file = file;
     this.isLocalAgent = isLocalAgent;
-    // Read before the content, so that a change during the load causes a reload.
-    loadedAttributes = readAttributes(file);
+    initialConfig = loadFiles();
     polledAttributes = loadedAttributes;
-    initialConfig = ConfigLoader.load(file, isLocalAgent);
     appliedConfig = initialConfig;
-    status = readStatus(file);
+    status = readStatus();
   }
 
   public ClusterConfig getInitialConfig() {
@@ -83,36 +88,41 @@ public final class ConfigWatcher implements AutoCloseable {
 
   /** Loads a changed file once two polls agree, because a half-written file can be valid. */
   void pollFile(Consumer<ClusterConfig> consumer) {
-    Map<String, Object> attributes = readAttributes(file);
+    Map<Path, Map<String, Object>> attributes = readAllAttributes();
     if (!attributes.equals(polledAttributes)) {
       polledAttributes = attributes;
       remainingPollCount = 1;
       isRemovalDelayed = false;
     } else if (!attributes.equals(loadedAttributes) && --remainingPollCount == 0) {
-      reloadFile(attributes, consumer);
+      reloadFile(consumer);
     }
   }
 
-  private void reloadFile(Map<String, Object> attributes, Consumer<ClusterConfig> consumer) {
-    Map<String, Object> previousAttributes = loadedAttributes;
-    loadedAttributes = attributes;
+  private ClusterConfig loadFiles() {
+    loadedAttributes = new LinkedHashMap<>();
+    // Read before the content, so that a change during the load causes a reload.
+    return ConfigLoader.load(
+        file, isLocalAgent, each -> loadedAttributes.put(each, readAttributes(each)));
+  }
+
+  private void reloadFile(Consumer<ClusterConfig> consumer) {
+    Map<Path, Map<String, Object>> previousAttributes = loadedAttributes;
     try {
-      ClusterConfig config = ConfigLoader.load(file, isLocalAgent);
-      ConfigStatus newStatus = readStatus(file);
+      ClusterConfig config = loadFiles();
+      ConfigStatus newStatus = readStatus();
       if (!config.findCertificateDirectory().equals(initialConfig.findCertificateDirectory())) {
         throw new ConfigException(
             file,
             "adding or removing security, or changing its certificate_directory, needs a restart");
       }
-      boolean isWrittenInPlace =
-          Objects.equals(attributes.get("fileKey"), previousAttributes.get("fileKey"));
       // A removal archives findings, and the writer of the file may only have stalled.
-      if (isWrittenInPlace && !isRemovalDelayed && removesViewShards(config)) {
+      if (isWrittenInPlace(previousAttributes) && !isRemovalDelayed && removesViewShards(config)) {
         LOGGER.info("Delaying the reload of {}, which removes view-shards", file);
         loadedAttributes = previousAttributes;
         remainingPollCount = REMOVAL_POLL_COUNT;
         isRemovalDelayed = true;
-      } else if (attributes.equals(readAttributes(file))) {
+      } else if (Objects.equals(polledAttributes.get(file), loadedAttributes.get(file))
+          && loadedAttributes.equals(readAllAttributes())) {
         consumer.accept(config);
         appliedConfig = config;
         setStatus(newStatus);
@@ -136,11 +146,32 @@ public final class ConfigWatcher implements AutoCloseable {
     statusConsumer.accept(newStatus);
   }
 
-  private static ConfigStatus readStatus(Path file) {
+  private boolean isWrittenInPlace(Map<Path, Map<String, Object>> previousAttributes) {
+    return loadedAttributes.entrySet().stream()
+        .anyMatch(
+            entry -> {
+              Map<String, Object> previous =
+                  previousAttributes.getOrDefault(entry.getKey(), Map.of());
+              return !previous.equals(entry.getValue())
+                  && Objects.equals(previous.get("fileKey"), entry.getValue().get("fileKey"));
+            });
+  }
+
+  private Map<Path, Map<String, Object>> readAllAttributes() {
+    return loadedAttributes.keySet().stream()
+        .collect(Collectors.toMap(each -> each, ConfigWatcher::readAttributes));
+  }
+
+  private ConfigStatus readStatus() {
     try {
-      byte[] digest = TextDigests.createSha256().digest(Files.readAllBytes(file));
+      MessageDigest digest = TextDigests.createSha256();
+      for (Path each : loadedAttributes.keySet()) {
+        digest.update(Files.readAllBytes(each));
+      }
       return new ConfigStatus(
-          HexFormat.of().formatHex(digest, 0, DIGEST_BYTE_COUNT), System.currentTimeMillis(), null);
+          HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTE_COUNT),
+          System.currentTimeMillis(),
+          null);
     } catch (IOException e) {
       throw new ConfigException(file, "cannot read the file: " + e.getMessage());
     }

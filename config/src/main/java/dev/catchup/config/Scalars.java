@@ -63,7 +63,7 @@ public final class Scalars {
     }
   }
 
-  static int parseCount(String text, int maxCount) {
+  public static int parseCount(String text, int maxCount) {
     long count = parseLong(text);
     if (count < 1 || count > maxCount) {
       throw createMismatch("an integer from 1 to " + maxCount, text);

@@ -35,11 +35,6 @@ public final class ShardSet extends AbstractSet<Integer> {
     return shard >= 0 && shards.get(shard);
   }
 
-  /** Returns the lowest shard at or above {@code fromShard} that is not in this set. */
-  public int findAbsentShard(int fromShard) {
-    return shards.nextClearBit(fromShard);
-  }
-
   public IntStream streamShards() {
     return shards.stream();
   }

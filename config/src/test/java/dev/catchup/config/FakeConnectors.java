@@ -8,6 +8,7 @@ import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.SourceReader;
 import java.nio.file.Path;
@@ -44,6 +45,11 @@ public final class FakeConnectors {
     }
 
     @Override
+    public boolean hasSharedWatermark() {
+      return watermarkSource.isPresent() && path.endsWith("shared");
+    }
+
+    @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
       throw new AssertionError("loading a configuration must not open a copy");
     }
@@ -73,6 +79,37 @@ public final class FakeConnectors {
           options.findDuration("timeout"),
           options.getStringList("servers"),
           options.getStringMap("properties"));
+    }
+  }
+
+  record TableSource(String url, Map<Integer, String> tablesByShard) implements Source {
+    @Override
+    public SourceReader openReader(
+        String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+      throw new AssertionError("loading a configuration must not open the source");
+    }
+  }
+
+  public static final class TablesConnector implements SourceConnector {
+    @Override
+    public String getName() {
+      return "tables";
+    }
+
+    @Override
+    public Source configure(Options options) {
+      return configureServer(options, Set.of(0)).orElseThrow();
+    }
+
+    @Override
+    public Optional<Source> configureServer(Options options, Set<Integer> shards) {
+      return Optional.of(
+          new TableSource(options.getString("url"), options.getStringsByShard("table", shards)));
+    }
+
+    @Override
+    public boolean hasOneLogPerServer() {
+      return true;
     }
   }
 

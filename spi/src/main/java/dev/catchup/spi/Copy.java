@@ -9,6 +9,11 @@ public interface Copy extends Checkable {
   /** Returns whether the store stays readable when its server is dead, as files do. */
   boolean needsLivenessSignal();
 
+  /** Returns whether one position is the watermark of all its shards, which must share a log. */
+  default boolean hasSharedWatermark() {
+    return false;
+  }
+
   /** Opens a reader whose first read resets and scans each of {@code shards}. */
   CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException;
 

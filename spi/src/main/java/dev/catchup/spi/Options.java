@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The {@code options} mapping of one connector in the configuration file.
@@ -32,6 +35,17 @@ public interface Options {
 
   default String getString(String name) {
     return findString(name).orElseThrow(() -> createMissingOptionException(name));
+  }
+
+  /**
+   * Returns the value of a required option for each of {@code shards}. The option is a {@link
+   * ShardTemplate} for all shards of the source, or a mapping from ranges of shards to templates.
+   */
+  default SortedMap<Integer, String> getStringsByShard(String name, Set<Integer> shards) {
+    ShardTemplate template = new ShardTemplate(getString(name));
+    SortedMap<Integer, String> values = new TreeMap<>();
+    shards.forEach(shard -> values.put(shard, template.formatName(shard, shard)));
+    return values;
   }
 
   default Path getPath(String name) {

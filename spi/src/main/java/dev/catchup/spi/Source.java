@@ -89,6 +89,11 @@ public interface Source extends Checkable {
     return Collections.nCopies(keys.size(), Map.of());
   }
 
+  /** Like {@link #splitKeys(List)}, for a source whose shards may have different key columns. */
+  default List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
+    return splitKeys(keys);
+  }
+
   /**
    * Opens the reader of a source agent, with the parameters of {@link #openReader}. It may make the
    * store retain its log above the last {@link SourceReader#acknowledge}, also while it is closed.

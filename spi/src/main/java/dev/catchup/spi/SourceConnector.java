@@ -1,5 +1,6 @@
 package dev.catchup.spi;
 
+import java.util.Optional;
 import java.util.Set;
 
 /** Supports one kind of source store; discovered with {@link java.util.ServiceLoader}. */
@@ -17,6 +18,21 @@ public interface SourceConnector {
   /** Configures a source that can compare {@code source.shards} with the shards of its store. */
   default Source configure(Options options, int shardCount) {
     return configure(options);
+  }
+
+  /**
+   * Configures one entry of {@code source.servers}, which has {@code shards}. Each server gets its
+   * own readers, with their own names and threads.
+   *
+   * @return empty if the connector finds the servers of its store itself
+   */
+  default Optional<Source> configureServer(Options options, Set<Integer> shards) {
+    return Optional.empty();
+  }
+
+  /** Returns whether the positions of all shards of one server are those of one log. */
+  default boolean hasOneLogPerServer() {
+    return false;
   }
 
   /**

@@ -61,7 +61,7 @@ public interface SourceSink {
 
   /**
    * Describes a source that is a table to the readers of its copies. Follows {@link #beginSnapshot}
-   * and {@link #updateSchema}. All shards must have the same schema.
+   * and {@link #updateSchema}. The shards of one view must have the same columns.
    */
   default void setSchema(int shard, SourceSchema schema) {}
 

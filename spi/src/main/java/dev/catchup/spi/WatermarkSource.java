@@ -17,5 +17,10 @@ public interface WatermarkSource extends Checkable {
     Map<Integer, Long> readWatermarks() throws IOException;
   }
 
+  /** See {@link Copy#hasSharedWatermark}. */
+  default boolean hasSharedWatermark() {
+    return false;
+  }
+
   Reader openReader(Set<Integer> shards) throws IOException;
 }

@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
  * reader, so the other projections keep their history and their verdicts.
  */
 final class ProjectionBuilder implements AutoCloseable {
-  /** Creates the temporary reader of a build. */
+  /** Creates the temporary readers of a build. */
   interface FollowerFactory {
-    SourceFollower createFollower(Map<Integer, FollowedShard> shards, List<Projection> projections);
+    SourceFollowers createFollowers(
+        Map<Integer, FollowedShard> shards, List<Projection> projections);
   }
 
   /** One shard's build, which is void once the shard's state or its layout has changed. */
@@ -111,9 +112,9 @@ final class ProjectionBuilder implements AutoCloseable {
     LOGGER.info("Reading {} shards for {} projections", donors.size(), projections.size());
     builds = planned;
     try {
-      try (SourceFollower follower =
-          followerFactory.createFollower(donors, List.copyOf(projections))) {
-        follower.start();
+      try (SourceFollowers followers =
+          followerFactory.createFollowers(donors, List.copyOf(projections))) {
+        followers.start();
         while (!areDonorsRead()) {
           Thread.sleep(pollInterval);
         }

@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.TransferResult;
 import java.util.Map;
+import java.util.Set;
 
 /** How a follower's shards outlive its process and its reader. Called on the follower's thread. */
 interface ShardRecovery {
@@ -10,7 +11,7 @@ interface ShardRecovery {
   ShardRecovery NONE = new ShardRecovery() {};
 
   /** Loads the checkpoints, before the first read. */
-  default void restoreShards() {}
+  default void restoreShards(Set<Integer> shards) {}
 
   /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. The shard has no call in progress. */
   default TransferResult requestTransfer(int shard, String historyId, long minPosition) {
@@ -24,7 +25,7 @@ interface ShardRecovery {
   default void requestCheckpoint(int shard) {}
 
   /** Returns, by shard, the checkpoints that have been synced since the last call. */
-  default Map<Integer, ResumePoint> drainSyncedPoints() {
+  default Map<Integer, ResumePoint> drainSyncedPoints(Set<Integer> shards) {
     return Map.of();
   }
 }

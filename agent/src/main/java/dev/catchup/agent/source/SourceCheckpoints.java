@@ -28,13 +28,14 @@ final class SourceCheckpoints implements AutoCloseable {
   private final SyncedPoints syncedPoints = new SyncedPoints();
   private final Set<Integer> urgentShards = ConcurrentHashMap.newKeySet();
   private final PeriodicThread thread = new PeriodicThread("source-checkpoint", this::writeShards);
-  private volatile boolean isLoading = true;
+  private final Set<Integer> loadingShards = ConcurrentHashMap.newKeySet();
 
   SourceCheckpoints(
       CheckpointDirectory directory,
       IntFunction<String> bindings,
       Map<Integer, FollowedShard> shards) {
     this.directory = directory;
+    loadingShards.addAll(shards.keySet());
     shards.forEach(
         (number, shard) ->
             files.add(
@@ -48,8 +49,9 @@ final class SourceCheckpoints implements AutoCloseable {
     thread.start();
   }
 
-  void restoreShards(ProjectionLayout layout) {
+  void restoreShards(ProjectionLayout layout, Set<Integer> shards) {
     files.parallelStream()
+        .filter(saved -> shards.contains(saved.number()))
         .forEach(
             saved ->
                 saved
@@ -59,11 +61,11 @@ final class SourceCheckpoints implements AutoCloseable {
                             saved
                                 .shard()
                                 .readCheckpoint(input, layout.projectionIds(), layout.pool())));
-    isLoading = false;
+    loadingShards.removeAll(shards);
   }
 
   boolean isLoading() {
-    return isLoading;
+    return !loadingShards.isEmpty();
   }
 
   /**
@@ -74,8 +76,8 @@ final class SourceCheckpoints implements AutoCloseable {
   }
 
   /** See {@link ShardRecovery#drainSyncedPoints}. */
-  Map<Integer, ResumePoint> drainSyncedPoints() {
-    return syncedPoints.drainPoints();
+  Map<Integer, ResumePoint> drainSyncedPoints(Set<Integer> shards) {
+    return syncedPoints.drainPoints(shards);
   }
 
   /** Writes the final checkpoints. The follower must have stopped. */

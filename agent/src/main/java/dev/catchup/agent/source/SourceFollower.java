@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the shards of the source on one thread, at a fixed pace that spares the store. */
+/**
+ * Reads the shards of one server of the source on one thread, at a fixed pace that spares the
+ * store.
+ */
 final class SourceFollower implements AutoCloseable {
   /** {@link Source#openReader} or {@link Source#openDurableReader}. */
   interface ReaderOpener {
@@ -70,7 +73,7 @@ final class SourceFollower implements AutoCloseable {
 
   /** Starts the thread, which first restores its shards. */
   void start() {
-    thread.start(recovery::restoreShards);
+    thread.start(() -> recovery.restoreShards(shards.keySet()));
   }
 
   @Override
@@ -109,7 +112,8 @@ final class SourceFollower implements AutoCloseable {
       } finally {
         sink.awaitCalls();
       }
-      for (Map.Entry<Integer, ResumePoint> synced : recovery.drainSyncedPoints().entrySet()) {
+      for (Map.Entry<Integer, ResumePoint> synced :
+          recovery.drainSyncedPoints(shards.keySet()).entrySet()) {
         reader.acknowledge(synced.getKey(), synced.getValue());
       }
       compactionLookup.runLookups(reader, shards);

@@ -119,7 +119,7 @@ public final class SourceRecordEndpoint
           SplitKeysResponse.Builder response = SplitKeysResponse.newBuilder();
           try {
             for (Map<String, String> columns :
-                limitCall(source -> source.splitKeys(request.getKeysList()))) {
+                limitCall(source -> source.splitKeys(request.getShard(), request.getKeysList()))) {
               response
                   .addKeysBuilder()
                   .addAllNames(columns.keySet())

@@ -1,5 +1,7 @@
 package dev.catchup.agent.source;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -13,6 +15,8 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.SourceServer;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.gap.SharedLimit;
@@ -44,8 +48,8 @@ final class SourceReplica implements AutoCloseable {
 
   private final class Recovery implements ShardRecovery {
     @Override
-    public void restoreShards() {
-      checkpoints.restoreShards(layout);
+    public void restoreShards(Set<Integer> readerShards) {
+      checkpoints.restoreShards(layout, readerShards);
     }
 
     @Override
@@ -64,8 +68,8 @@ final class SourceReplica implements AutoCloseable {
     }
 
     @Override
-    public Map<Integer, ResumePoint> drainSyncedPoints() {
-      return checkpoints.drainSyncedPoints();
+    public Map<Integer, ResumePoint> drainSyncedPoints(Set<Integer> readerShards) {
+      return checkpoints.drainSyncedPoints(readerShards);
     }
   }
 
@@ -78,7 +82,7 @@ final class SourceReplica implements AutoCloseable {
   private final SharedLimit keyLimit =
       AuditSession.createKeyLimit(Runtime.getRuntime().maxMemory() / 3);
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
-  private final SourceFollower follower;
+  private final SourceFollowers followers;
   private final PeerExchange exchange;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
@@ -112,18 +116,28 @@ final class SourceReplica implements AutoCloseable {
             checkpointDirectory,
             definition.binding(),
             audit.roundInterval());
-    Source source = cluster.source().source().divideReadBudget(cluster.listSourceAgents().size());
+    SourceConfig source = cluster.source();
+    int agentCount =
+        source.servers().isEmpty() ? cluster.listSourceAgents().size() : source.agentsPerShard();
+    Map<String, Source> sourcesByName =
+        source.listParts().stream()
+            .collect(
+                toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
     String readerName = cluster.formatReaderName(agent.name());
     Duration readInterval = audit.roundInterval().dividedBy(2);
-    follower =
-        new SourceFollower(
-            readerName,
-            source::openDurableReader,
+    followers =
+        new SourceFollowers(
+            source.listParts(),
             shards,
-            this::getLayout,
-            new Recovery(),
-            readInterval,
-            isPaused);
+            (server, serverShards) ->
+                new SourceFollower(
+                    server.qualifyReaderName(readerName),
+                    requireNonNull(sourcesByName.get(server.name()))::openDurableReader,
+                    serverShards,
+                    this::getLayout,
+                    new Recovery(),
+                    readInterval,
+                    isPaused));
     builder =
         new ProjectionBuilder(
             shards,
@@ -131,14 +145,18 @@ final class SourceReplica implements AutoCloseable {
             this::createShard,
             (donors, projections) -> {
               ProjectionLayout donorLayout = createLayout(projections);
-              return new SourceFollower(
-                  readerName + ".build",
-                  source::openReader,
+              return new SourceFollowers(
+                  source.listParts(),
                   donors,
-                  () -> donorLayout,
-                  ShardRecovery.NONE,
-                  readInterval,
-                  isPaused);
+                  (server, serverDonors) ->
+                      new SourceFollower(
+                          server.qualifyReaderName(readerName) + ".build",
+                          requireNonNull(sourcesByName.get(server.name()))::openReader,
+                          serverDonors,
+                          () -> donorLayout,
+                          ShardRecovery.NONE,
+                          readInterval,
+                          isPaused));
             },
             readInterval);
     trimmer = new HistoryTrimmer(shards.values(), this::getLayout, audit);
@@ -157,7 +175,7 @@ final class SourceReplica implements AutoCloseable {
   /** Requires {@link #applyConfig}. */
   void start() {
     exchange.start();
-    follower.start();
+    followers.start();
     checkpoints.start();
     builder.start();
     trimmer.start();
@@ -183,7 +201,7 @@ final class SourceReplica implements AutoCloseable {
   }
 
   void requestRead() {
-    follower.requestRead();
+    followers.requestRead();
   }
 
   @Nullable FollowedShard findShard(int shard) {
@@ -223,7 +241,7 @@ final class SourceReplica implements AutoCloseable {
   public void close() {
     trimmer.close();
     builder.close();
-    follower.close();
+    followers.close();
     exchange.close();
     checkpoints.close();
   }

@@ -9,6 +9,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.SourceConfig;
+import dev.catchup.config.SourceServer;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.SourcePaths;
@@ -52,11 +53,7 @@ public final class SourceRole {
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     Set<Integer> shards =
         agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
-    SourceReplica.Definition definition =
-        new SourceReplica.Definition(
-            cluster.source().signature(),
-            new SourceBinding(cluster.source().contentSignature(), cluster.hashSeed()),
-            shards);
+    SourceReplica.Definition definition = defineReplica(cluster, shards);
     if (replica != null && replica.getDefinition().equals(definition)) {
       replica.applyConfig(cluster, agent);
     } else {
@@ -117,6 +114,24 @@ public final class SourceRole {
 
   @Nullable SourceReplica findReplica() {
     return replica;
+  }
+
+  /** Omits the servers that the agent does not follow, whose changes must not interrupt it. */
+  private static SourceReplica.Definition defineReplica(
+      ClusterConfig cluster, Set<Integer> shards) {
+    StringBuilder signature = new StringBuilder(cluster.source().signature());
+    Map<Integer, String> serverSignatures = new HashMap<>();
+    for (SourceServer server : cluster.source().servers()) {
+      if (shards.containsAll(server.shards())) {
+        signature.append(List.of(server.name(), server.shards(), server.signature()));
+        server.shards().forEach(shard -> serverSignatures.put(shard, server.contentSignature()));
+      }
+    }
+    return new SourceReplica.Definition(
+        signature.toString(),
+        new SourceBinding(
+            cluster.source().contentSignature(), cluster.hashSeed(), serverSignatures),
+        shards);
   }
 
   private static List<CopyConfig> listCopies(ClusterConfig cluster, ViewConfig view) {

@@ -4,6 +4,7 @@ import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.spi.Source.ResumePoint;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The points through which the source may release its entries. Thread-safe. */
@@ -20,8 +21,9 @@ public final class SyncedPoints {
   }
 
   /** Returns, by shard, the checkpoints that have been synced since the last call. */
-  public Map<Integer, ResumePoint> drainPoints() {
+  public Map<Integer, ResumePoint> drainPoints(Set<Integer> shards) {
     Map<Integer, ResumePoint> points = new HashMap<>(pointsByShard);
+    points.keySet().retainAll(shards);
     points.forEach(pointsByShard::remove);
     return points;
   }

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.NodeAddress;
+import dev.catchup.config.SourceServer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,19 +15,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Spreads shards over source agents by rendezvous hashing, so a new agent moves few of them. */
+/**
+ * Spreads shards over source agents by rendezvous hashing, so a new agent moves few of them. The
+ * shards of one listed server go to the same agents.
+ */
 public final class SourceAssignment {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private record Candidate(AgentConfig agent, long score) {}
 
   private final List<AgentConfig> agents;
+  private final List<SourceServer> servers;
   private final int shardCount;
   private final int agentsPerShard;
   private final boolean keepsShardsTogether;
 
   public SourceAssignment(ClusterConfig cluster) {
     agents = cluster.listSourceAgents();
+    servers = cluster.source().servers();
     shardCount = cluster.source().shardCount();
     agentsPerShard = cluster.source().agentsPerShard();
     // A key that contradicts a rule also affects the shard in which the copy puts it.
@@ -39,8 +45,9 @@ public final class SourceAssignment {
 
   /** Returns the agents that follow a shard, the preferred one first. */
   public List<AgentConfig> listAgents(int shard) {
+    int groupId = keepsShardsTogether ? 0 : computeGroupId(shard);
     return agents.stream()
-        .map(agent -> new Candidate(agent, computeScore(agent, keepsShardsTogether ? 0 : shard)))
+        .map(agent -> new Candidate(agent, computeScore(agent, groupId)))
         .sorted(Comparator.comparingLong(Candidate::score))
         .limit(agentsPerShard)
         .map(Candidate::agent)
@@ -67,7 +74,15 @@ public final class SourceAssignment {
     return shardsByPeer;
   }
 
-  private static long computeScore(AgentConfig agent, int shard) {
-    return HASHER.hashLongIntToLong(HASHER.hashCharsToLong(agent.name()), shard);
+  private int computeGroupId(int shard) {
+    return servers.stream()
+        .filter(server -> server.shards().containsShard(shard))
+        .findFirst()
+        .map(server -> HASHER.hashCharsToInt(server.name()))
+        .orElse(shard);
+  }
+
+  private static long computeScore(AgentConfig agent, int groupId) {
+    return HASHER.hashLongIntToLong(HASHER.hashCharsToLong(agent.name()), groupId);
   }
 }

@@ -7,9 +7,12 @@ import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
+import dev.catchup.config.SourceServer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +21,33 @@ class SourceAssignmentTest {
 
   @Test
   void spreadsShardsUnlessAnEntryCanAffectSeveral() {
-    assertThat(countShardsByAgent(false)).allMatch(count -> count > 0 && count < SHARD_COUNT);
-    assertThat(countShardsByAgent(true)).containsExactlyInAnyOrder(SHARD_COUNT, SHARD_COUNT, 0, 0);
+    assertThat(countShardsByAgent(false, List.of()))
+        .allMatch(count -> count > 0 && count < SHARD_COUNT);
+    assertThat(countShardsByAgent(true, List.of()))
+        .containsExactlyInAnyOrder(SHARD_COUNT, SHARD_COUNT, 0, 0);
   }
 
-  private static List<Integer> countShardsByAgent(boolean hasCrossShardEntries) {
+  @Test
+  void keepsTheShardsOfEachServerTogether() {
+    List<SourceServer> servers =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index ->
+                    new SourceServer(
+                        "server-" + index,
+                        ShardSet.ofCount(16 * (index + 1)).subtract(ShardSet.ofCount(16 * index)),
+                        new InMemorySource(),
+                        "",
+                        ""))
+            .toList();
+
+    assertThat(countShardsByAgent(false, servers))
+        .allMatch(count -> count % 16 == 0)
+        .anyMatch(count -> count > 0 && count < SHARD_COUNT);
+  }
+
+  private static List<Integer> countShardsByAgent(
+      boolean hasCrossShardEntries, List<SourceServer> servers) {
     Address address = new Address("127.0.0.1", 1);
     List<AgentConfig> agents =
         Stream.of("a", "b", "c", "d")
@@ -37,7 +62,8 @@ class SourceAssignmentTest {
             "test",
             "test",
             hasCrossShardEntries,
-            SourceConfig.Scope.COMPLETE);
+            SourceConfig.Scope.COMPLETE,
+            servers);
     SourceAssignment assignment =
         new SourceAssignment(
             new ClusterConfig(

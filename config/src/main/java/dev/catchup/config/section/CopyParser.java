@@ -6,6 +6,7 @@ import dev.catchup.config.ShardSet;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.store.StoreParser;
 import dev.catchup.config.store.StoreParser.ConfiguredStore;
+import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
@@ -13,6 +14,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.ViewDefinition;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,14 @@ public final class CopyParser {
   private record Ownership(ShardSet shards, String agentName, int lineNumber) {}
 
   private final Map<String, ViewConfig> views;
-  private final int sourceShardCount;
+  private final SourceParser source;
   private final StoreParser storeParser;
   private final Map<String, List<Ownership>> ownershipsByView = new HashMap<>();
 
-  public CopyParser(Map<String, ViewConfig> views, int sourceShardCount, StoreParser storeParser) {
-    this.sourceShardCount = sourceShardCount;
+  private final Map<String, BitSet> ownedShardsByView = new HashMap<>();
+
+  public CopyParser(Map<String, ViewConfig> views, SourceParser source, StoreParser storeParser) {
+    this.source = source;
     this.views = views;
     this.storeParser = storeParser;
   }
@@ -48,10 +52,16 @@ public final class CopyParser {
         new ViewDefinition(
             view.projection().getFields(),
             view.projection().rows() != null,
-            sourceShardCount,
+            source.getShardCount(),
             shards.size(),
             view.projection().ignoredFields());
     ConfiguredStore<Copy> configured = storeParser.parseCopy(copy, definition, requiresSecrets);
+    if (configured.store().hasSharedWatermark() && !source.isOneLog(shards)) {
+      throw copy.createError(
+          "watermark_source",
+          "it gives one position, but shards %s are not in one log; list a copy for each server of the source, or use a query that returns (shard, position)"
+              .formatted(shards));
+    }
     URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
     if (healthUrl == null && configured.store().needsLivenessSignal()) {
       throw node.createError(
@@ -80,7 +90,10 @@ public final class CopyParser {
 
   private void registerOwnership(YamlMapping copy, String viewName, Ownership ownership) {
     List<Ownership> ownerships = ownershipsByView.computeIfAbsent(viewName, _ -> new ArrayList<>());
-    for (Ownership other : ownerships) {
+    BitSet ownedShards = ownedShardsByView.computeIfAbsent(viewName, _ -> new BitSet());
+    boolean hasOwner = ownership.shards().streamShards().anyMatch(ownedShards::get);
+    ownership.shards().forEach(ownedShards::set);
+    for (Ownership other : hasOwner ? ownerships : List.<Ownership>of()) {
       ShardSet sharedShards = other.shards().intersect(ownership.shards());
       if (!sharedShards.isEmpty()) {
         throw copy.createError(

@@ -5,6 +5,7 @@ import dev.catchup.config.ShardSet;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.config.yaml.LookalikeCharacters;
+import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.projection.FieldDeclaration;

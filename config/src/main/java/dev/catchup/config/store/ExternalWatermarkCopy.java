@@ -36,6 +36,11 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
   }
 
   @Override
+  public boolean hasSharedWatermark() {
+    return watermarkSource.hasSharedWatermark();
+  }
+
+  @Override
   public List<String> listNotes() {
     return Stream.concat(copy.listNotes().stream(), watermarkSource.listNotes().stream()).toList();
   }

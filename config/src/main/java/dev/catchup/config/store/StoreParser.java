@@ -6,6 +6,7 @@ import dev.catchup.config.SourceConfig;
 import dev.catchup.config.store.SecretResolver.UnavailableSecretException;
 import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Options;
@@ -16,6 +17,7 @@ import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
 import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,6 +51,34 @@ public final class StoreParser {
         (connector, options) -> connector.configure(options, shardCount),
         requiresSecrets,
         UnavailableStore::new);
+  }
+
+  /** The options of {@code server} add to those of {@code source}, or replace them. */
+  public ConfiguredStore<Source> parseServer(
+      YamlMapping source, YamlMapping server, Set<Integer> shards, boolean requiresSecrets) {
+    YamlMapping serverOptions = server.getMappingOrEmpty("options");
+    Map<String, YamlNode> entries =
+        new LinkedHashMap<>(source.getMappingOrEmpty("options").entries());
+    entries.putAll(serverOptions.entries());
+    return parseStore(
+        source,
+        new YamlMapping(serverOptions.node(), entries),
+        sourceConnectors,
+        (connector, options) ->
+            connector
+                .configureServer(options, shards)
+                .orElseThrow(
+                    () ->
+                        source.createError(
+                            "servers",
+                            "connector '%s' finds its servers itself; use 'options' alone"
+                                .formatted(connector.getName()))),
+        requiresSecrets,
+        UnavailableStore::new);
+  }
+
+  public boolean hasOneLogPerServer(YamlMapping source) {
+    return getConnector(source, sourceConnectors).hasOneLogPerServer();
   }
 
   public boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
@@ -150,7 +180,7 @@ public final class StoreParser {
     }
   }
 
-  private static String parseConnectorName(YamlMapping mapping) {
+  public static String parseConnectorName(YamlMapping mapping) {
     return mapping.getValue("connector").parseScalar(Scalars::normalizeText);
   }
 

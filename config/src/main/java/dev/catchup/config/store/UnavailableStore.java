@@ -4,6 +4,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
@@ -16,6 +17,11 @@ record UnavailableStore(String cause) implements Source, Copy, WatermarkSource {
 
   @Override
   public boolean needsLivenessSignal() {
+    return false;
+  }
+
+  @Override
+  public boolean hasSharedWatermark() {
     return false;
   }
 

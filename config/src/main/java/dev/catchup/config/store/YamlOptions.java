@@ -3,11 +3,13 @@ package dev.catchup.config.store;
 import dev.catchup.config.ConfigException;
 import dev.catchup.config.Scalars;
 import dev.catchup.config.TextDigests;
+import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.ShardTemplate;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +100,36 @@ final class YamlOptions implements Options {
         .orElse(Map.of())
         .forEach((key, node) -> values.put(key, resolveScalar(node, Function.identity())));
     recordValues(name, flattenEntries(values));
+    return values;
+  }
+
+  @Override
+  public SortedMap<Integer, String> getStringsByShard(String name, Set<Integer> shards) {
+    YamlNode node = requestValue(name).filter(YamlNode::isMapping).orElse(null);
+    SortedMap<Integer, String> values =
+        node == null ? Options.super.getStringsByShard(name, shards) : formatRanges(node, shards);
+    recordValues(name, List.copyOf(values.values()));
+    return values;
+  }
+
+  private SortedMap<Integer, String> formatRanges(YamlNode node, Set<Integer> shards) {
+    SortedMap<Integer, String> values = new TreeMap<>();
+    for (Map.Entry<String, YamlNode> entry : node.asMapping().entries().entrySet()) {
+      ShardTemplate template = resolveScalar(entry.getValue(), ShardTemplate::new);
+      int index = 0;
+      for (int shard : ShardSetParser.parseText(entry.getKey(), entry.getValue())) {
+        if (shards.contains(shard)
+            && values.put(shard, template.formatName(shard, index)) != null) {
+          throw entry.getValue().createError("shard " + shard + " is listed twice");
+        }
+        index++;
+      }
+    }
+    for (int shard : shards) {
+      if (!values.containsKey(shard)) {
+        throw node.createError("expected a value for shard " + shard);
+      }
+    }
     return values;
   }
 

@@ -41,7 +41,7 @@ public final class YamlFile {
           new Compose(SETTINGS)
               .composeInputStream(new ByteArrayInputStream(content))
               .orElseThrow(() -> new ConfigException(file, 1, "the file is empty"));
-      return new YamlNode(file, "", getLineNumber(root.getStartMark()), root);
+      return new YamlNode(file, "", getLineNumber(root.getStartMark()), root, InventoryScope.EMPTY);
     } catch (MarkedYamlEngineException e) {
       String hint =
           LookalikeCharacters.findInLines(new String(content, UTF_8).lines().toList())

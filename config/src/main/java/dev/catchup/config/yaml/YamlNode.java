@@ -3,6 +3,7 @@ package dev.catchup.config.yaml;
 import dev.catchup.config.ConfigException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,11 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * @param keyPath the keys that lead to the value, such as {@code agents[2].address}
  * @param lineNumber the line of the value's key, or of the value itself in a list
  */
-public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
+public record YamlNode(Path file, String keyPath, int lineNumber, Node node, InventoryScope scope) {
+  public YamlNode withScope(InventoryScope newScope) {
+    return new YamlNode(file, keyPath, lineNumber, node, newScope);
+  }
+
   public ConfigException createError(String cause) {
     return new ConfigException(file, lineNumber, formatCause(cause));
   }
@@ -42,7 +47,7 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   /** Returns a scalar as it is written, so {@code 1.10} and {@code no} keep their spelling. */
   public String asString() {
     if (node instanceof ScalarNode scalar && !isNull()) {
-      return scalar.getValue();
+      return scope.resolveReferences(scalar.getValue(), this);
     }
     throw createTypeError("a single value");
   }
@@ -69,13 +74,15 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
     return file.toAbsolutePath().resolveSibling(path).normalize();
   }
 
+  /** Repeats each element that has {@code for_each}; see {@link InventoryScope}. */
   public List<YamlNode> asList() {
     if (!(node instanceof SequenceNode sequence)) {
       throw createTypeError("a list");
     }
     List<YamlNode> elements = new ArrayList<>();
+    int index = 0;
     for (Node element : sequence.getValue()) {
-      elements.add(createChild(keyPath + "[" + elements.size() + "]", element, element));
+      elements.addAll(createChild(keyPath + "[" + index++ + "]", element, element).repeatElement());
     }
     return elements;
   }
@@ -103,6 +110,33 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
     return mapping;
   }
 
+  private List<YamlNode> repeatElement() {
+    if (!(node instanceof MappingNode mapping)
+        || mapping.getValue().stream().noneMatch(YamlNode::isLoop)) {
+      return List.of(this);
+    }
+    Node body =
+        new MappingNode(
+            mapping.getTag(),
+            mapping.getValue().stream().filter(tuple -> !isLoop(tuple)).toList(),
+            mapping.getFlowStyle());
+    Map<String, YamlNode> loops = new HashMap<>();
+    mapping.getValue().stream().filter(YamlNode::isLoop).forEach(tuple -> addEntry(loops, tuple));
+    return scope
+        .listIterations(new YamlMapping(this, loops).getValue(InventoryScope.LOOP_KEY))
+        .stream()
+        .map(
+            each ->
+                new YamlNode(
+                    file, keyPath + "(" + each.label() + ")", lineNumber, body, each.scope()))
+        .toList();
+  }
+
+  private static boolean isLoop(NodeTuple tuple) {
+    return tuple.getKeyNode() instanceof ScalarNode key
+        && key.getValue().equals(InventoryScope.LOOP_KEY);
+  }
+
   private void addEntry(Map<String, YamlNode> entries, NodeTuple tuple) {
     Node keyNode = tuple.getKeyNode();
     String key = createChild(keyPath, keyNode, keyNode).asString();
@@ -117,7 +151,11 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   private YamlNode createChild(String childKeyPath, Node locationNode, Node valueNode) {
     YamlNode child =
         new YamlNode(
-            file, childKeyPath, YamlFile.getLineNumber(locationNode.getStartMark()), valueNode);
+            file,
+            childKeyPath,
+            YamlFile.getLineNumber(locationNode.getStartMark()),
+            valueNode,
+            scope);
     if (valueNode instanceof ScalarNode scalar && scalar.isPlain()) {
       Optional<String> lookalike = LookalikeCharacters.findInPlainScalar(scalar.getValue());
       if (lookalike.isPresent()) {
@@ -131,7 +169,10 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node) {
   private ConfigException createTypeError(String expectedType) {
     String actualType =
         switch (node) {
-          case MappingNode _ -> "a mapping";
+          case MappingNode _ ->
+              scope.itemsByGroup().isEmpty()
+                  ? "a mapping"
+                  : "a mapping; quote a value that starts with '{'";
           case SequenceNode _ -> "a list";
           default -> isNull() ? "no value" : "a single value";
         };

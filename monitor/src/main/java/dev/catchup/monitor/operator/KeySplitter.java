@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Has any source agent split the keys of one export into their columns. Not thread-safe. */
@@ -37,21 +38,28 @@ public final class KeySplitter {
         .forEach(agentNames::add);
   }
 
-  /** Returns the columns by key, for the keys that have any. */
-  public Map<String, KeyColumns> splitKeys(List<KeyExporter.Row> rows) throws InterruptedException {
-    Map<String, KeyColumns> columnsByKey = new HashMap<>();
-    for (List<String> keys :
-        Lists.partition(
-            rows.stream().flatMap(row -> row.findKeyText().stream()).toList(), PAGE_SIZE)) {
-      List<KeyColumns> columns =
-          callAgents(SplitKeysRequest.newBuilder().addAllKeys(keys).build()).getKeysList();
-      for (int index = 0; index < columns.size(); index++) {
-        if (columns.get(index).getNamesCount() > 0) {
-          columnsByKey.put(keys.get(index), columns.get(index));
+  /** Returns the columns by row, for the rows whose key has any. */
+  public Map<KeyExporter.Row, KeyColumns> splitKeys(List<KeyExporter.Row> rows)
+      throws InterruptedException {
+    Map<KeyExporter.Row, KeyColumns> columnsByRow = new HashMap<>();
+    // Two shards may be tables with different keys.
+    Map<Integer, List<KeyExporter.Row>> rowsByShard =
+        rows.stream()
+            .filter(row -> row.findKeyText().isPresent())
+            .collect(Collectors.groupingBy(row -> row.viewShard().shard()));
+    for (Map.Entry<Integer, List<KeyExporter.Row>> entry : rowsByShard.entrySet()) {
+      for (List<KeyExporter.Row> page : Lists.partition(entry.getValue(), PAGE_SIZE)) {
+        SplitKeysRequest.Builder request = SplitKeysRequest.newBuilder().setShard(entry.getKey());
+        page.forEach(row -> request.addKeys(row.findKeyText().orElseThrow()));
+        List<KeyColumns> columns = callAgents(request.build()).getKeysList();
+        for (int index = 0; index < columns.size(); index++) {
+          if (columns.get(index).getNamesCount() > 0) {
+            columnsByRow.put(page.get(index), columns.get(index));
+          }
         }
       }
     }
-    return columnsByKey;
+    return columnsByRow;
   }
 
   /** Returns why some keys lack their columns. */

@@ -5,7 +5,6 @@ import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
-import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.ShardStorage;
@@ -13,20 +12,28 @@ import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Reads one table of PostgreSQL 16 or later, as a source or as a copy. */
+/** Reads tables of PostgreSQL 16 or later, as a source or as a copy. */
 public final class PostgresConnector implements SourceConnector, CopyConnector {
   @Override
   public String getName() {
     return "postgresql";
   }
 
-  /** Omits the URL, which also selects the database. */
+  /** Omits the URL, which also selects the database. Another table has another history ID. */
   @Override
   public Set<String> listAccessOptionNames() {
     return Set.of(
-        "user", "password", "scrub_period", "max_retained_wal_mib", ReadBudget.OPTION_NAME);
+        "user",
+        "password",
+        "table",
+        "scrub_period",
+        "max_retained_wal_mib",
+        ReadBudget.OPTION_NAME);
   }
 
   @Override
@@ -41,17 +48,23 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
 
   @Override
   public Source configure(Options options) {
-    return PostgresSource.parseOptions(options);
+    return configure(options, 1);
   }
 
   @Override
   public Source configure(Options options, int shardCount) {
-    if (shardCount != 1) {
-      throw new InvalidOptionException(
-          "table",
-          "a table is one shard, but source.shards is %d; set it to 1".formatted(shardCount));
-    }
-    return configure(options);
+    Set<Integer> shards = IntStream.range(0, shardCount).boxed().collect(Collectors.toSet());
+    return PostgresSource.parseOptions(options, shards, shardCount > 1);
+  }
+
+  @Override
+  public Optional<Source> configureServer(Options options, Set<Integer> shards) {
+    return Optional.of(PostgresSource.parseOptions(options, shards, true));
+  }
+
+  @Override
+  public boolean hasOneLogPerServer() {
+    return true;
   }
 
   @Override

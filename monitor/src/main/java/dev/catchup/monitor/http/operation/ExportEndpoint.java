@@ -77,18 +77,14 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
               operator,
               CALL_TIMEOUT,
               rows -> {
-                Map<String, KeyColumns> columnsByKey =
+                Map<KeyExporter.Row, KeyColumns> columnsByRow =
                     format == ExportFormat.JSONL ? splitter.splitKeys(rows) : Map.of();
                 for (List<KeyExporter.Row> chunk : Lists.partition(rows, CHUNK_ROW_COUNT)) {
                   writeChunk(
                       stream,
                       output ->
                           chunk.forEach(
-                              row ->
-                                  format.writeRow(
-                                      output,
-                                      row,
-                                      row.findKeyText().map(columnsByKey::get).orElse(null))));
+                              row -> format.writeRow(output, row, columnsByRow.get(row))));
                 }
               });
       if (isOverdue) {

@@ -7,6 +7,7 @@ import dev.catchup.simulation.check.Invariant;
 import dev.catchup.simulation.node.SourceAgentNode.Checkpoint;
 import dev.catchup.spi.Source.ResumePoint;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
@@ -56,7 +57,7 @@ final class SourceCheckpointer {
       disk.setContent(written.checkpoint());
     }
     syncedPoints.recordCommit(0, shard, written.writer(), isSynced);
-    for (ResumePoint point : syncedPoints.drainPoints().values()) {
+    for (ResumePoint point : syncedPoints.drainPoints(Set.of(0)).values()) {
       Checkpoint saved = disk.getContent();
       Invariant.SLOT_FOLLOWS_SYNCED_CHECKPOINT.check(
           saved != null && point.position() <= saved.cursor().position(),

@@ -1,7 +1,5 @@
 package dev.catchup.connector.postgresql.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.catchup.connector.postgresql.feed.ChangeFeed;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -97,9 +95,7 @@ final class SubscriptionProgress {
       pendingUntilPosition = status.insertPosition();
       acceptPendingPosition(feed.getPosition());
     }
-    ChangeFeed.Origin origin = feed.getOrigin();
-    boolean isApplied = origin != null && origin.name().equals(originName);
-    return isApplied ? Math.max(watermark, requireNonNull(origin).position()) : watermark;
+    return Math.max(watermark, feed.findOriginPosition(originName).orElse(watermark));
   }
 
   /** A subscription that was stopped before this reader started has no worker to state progress. */

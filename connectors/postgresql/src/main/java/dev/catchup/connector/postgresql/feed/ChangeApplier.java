@@ -74,29 +74,22 @@ public final class ChangeApplier {
     progress = new Progress(progress.position(), rowCount);
   }
 
-  /** Applies changes of transactions that are visible to queries. */
+  /** Applies changes of transactions that are visible to queries, and removes those applied. */
   void applyChanges(List<Change> changes, TableSchema schema, RowListener listener)
       throws SQLException, IOException {
-    for (int start = 0, end; start < changes.size(); start = end) {
-      end = Math.min(changes.size(), start + omittedValues.getBatchSize());
-      List<Change> batch = changes.subList(start, end);
-      omittedValues.readTableRows(schema, listIncompleteRows(batch));
-      for (Change change : batch) {
-        if (openCommit != null && !openCommit.equals(change.commit())) {
-          finishTransactions(openCommit.position);
-        }
-        openCommit = change.commit();
-        switch (change) {
-          case Change.Put put -> applyPut(put, put.row().convertTo(schema), listener);
-          case Change.Delete delete -> applyDelete(delete, listener);
-          case Change.Truncate(var commit) -> {
-            rowCount = 0;
-            index.removeAllRows();
-            omittedValues.recordTruncation();
-            listener.deleteAllRows(commit);
-          }
+    int appliedCount = 0;
+    try {
+      while (appliedCount < changes.size()) {
+        int end = Math.min(changes.size(), appliedCount + omittedValues.getBatchSize());
+        List<Change> batch = changes.subList(appliedCount, end);
+        omittedValues.readTableRows(schema, listIncompleteRows(batch));
+        for (Change change : batch) {
+          applyChange(change, schema, listener);
+          appliedCount++;
         }
       }
+    } finally {
+      changes.subList(0, appliedCount).clear();
     }
   }
 
@@ -110,6 +103,24 @@ public final class ChangeApplier {
   void deliverProvenRows(TableSchema schema, RowListener listener) {
     for (Row row : omittedValues.takeProvenRows(progress.position())) {
       putRow(Change.Commit.createTableRead(progress.position()), row.convertTo(schema), listener);
+    }
+  }
+
+  private void applyChange(Change change, TableSchema schema, RowListener listener)
+      throws SQLException, IOException {
+    if (openCommit != null && !openCommit.equals(change.commit())) {
+      finishTransactions(openCommit.position);
+    }
+    openCommit = change.commit();
+    switch (change) {
+      case Change.Put put -> applyPut(put, put.row().convertTo(schema), listener);
+      case Change.Delete delete -> applyDelete(delete, listener);
+      case Change.Truncate(var commit) -> {
+        rowCount = 0;
+        index.removeAllRows();
+        omittedValues.recordTruncation();
+        listener.deleteAllRows(commit);
+      }
     }
   }
 

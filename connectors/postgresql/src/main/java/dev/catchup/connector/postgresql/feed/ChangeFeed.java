@@ -1,28 +1,27 @@
 package dev.catchup.connector.postgresql.feed;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.stream.FeedRouter;
+import dev.catchup.connector.postgresql.stream.PgOutputMessages;
+import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the committed transactions of a slot. It delivers a transaction only once queries see it,
- * which can be long after it is decoded if the commit waits for a synchronous standby.
+ * Applies the transactions of one table's channel. After an exception other than {@link
+ * SnapshotRequiredException}, the next call continues with the change that failed.
  */
 public final class ChangeFeed implements AutoCloseable {
   /** Supplies the table's schema. */
@@ -33,11 +32,8 @@ public final class ChangeFeed implements AutoCloseable {
     void refreshSchema(RowListener listener) throws SQLException, IOException;
   }
 
-  /** The origin of a transaction that a subscription applied, and its end on the publisher. */
-  public record Origin(String name, long position) {}
-
   /** A transaction that has begun; {@code commitStart} is where its commit record starts. */
-  private record Transaction(int id, long commitStart, Change.Commit commit) {}
+  private record Transaction(long commitStart, Change.Commit commit) {}
 
   /** Bounds the changes in memory. A larger transaction is delivered in parts. */
   private static final int MAX_BUFFERED_BYTE_COUNT = 4 << 20;
@@ -45,19 +41,20 @@ public final class ChangeFeed implements AutoCloseable {
   /** With a deferrable key, a transaction cannot be delivered in parts. */
   private static final int MAX_DEFERRED_BYTE_COUNT = 64 << 20;
 
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int IDLE_KEEPALIVE_COUNT = 10;
-
-  private final TableSession session;
+  private final TableChannel channel;
+  private final FeedRouter router;
   private final SchemaTracker schemas;
-  private final MessageReader messages;
   private final PgOutputDecoder decoder;
   private final ChangeApplier applier;
 
+  /** The transactions whose commit record starts below it are skipped. */
+  private final long startPosition;
+
   /** The position of the snapshot's rows. Earlier commits take it, so positions never decrease. */
   private final long minCommitPosition;
+
+  /** Each is decoded before its relation's next change; that of a skipped one may be obsolete. */
+  private final Map<Long, ByteBuffer> pendingRelations = new HashMap<>();
 
   /** The changes whose position is known. */
   private final List<Change> readyChanges = new ArrayList<>();
@@ -67,31 +64,28 @@ public final class ChangeFeed implements AutoCloseable {
 
   private long bufferedByteCount;
   private long transactionByteCount;
+
+  /** Null also during a transaction that is skipped. */
   private @Nullable Transaction transaction;
-  private @Nullable Origin origin;
-  private boolean isWaitingForVisibility;
-  private int repeatedKeepaliveCount;
-  private long lastPingNanos = System.nanoTime();
+
   private long position;
 
-  /** Continues after the progress of {@code applier}; the slot must be streaming from there. */
+  /** Continues after the progress of {@code applier}, above which the channel has every commit. */
   public ChangeFeed(
-      TableSession session,
+      TableChannel channel,
       SchemaTracker schemas,
       PgOutputDecoder decoder,
       ChangeApplier applier,
       long minCommitPosition) {
-    this.session = session;
+    this.channel = channel;
     this.schemas = schemas;
     this.decoder = decoder;
     this.applier = applier;
     this.minCommitPosition = minCommitPosition;
-    position = applier.getProgress().position();
-    messages =
-        new MessageReader(
-            session.getSlot(),
-            oid -> schemas.getSchema().relations().mayInclude(oid),
-            session.getTable().maxRetainedWalMib());
+    router = channel.getRouter();
+    startPosition = applier.getProgress().position();
+    position = startPosition;
+    channel.setOidFilter(oid -> schemas.getSchema().relations().mayInclude(oid));
   }
 
   /** Returns the position through which every transaction has been delivered. */
@@ -99,19 +93,15 @@ public final class ChangeFeed implements AutoCloseable {
     return position;
   }
 
-  /** Returns the origin of the last transaction that had one. */
-  public @Nullable Origin getOrigin() {
-    return origin;
-  }
-
-  public boolean isWaitingForVisibility() {
-    return isWaitingForVisibility;
+  /** See {@link FeedRouter#findOriginPosition}; valid while the feed is at the head. */
+  public OptionalLong findOriginPosition(String originName) {
+    return router.findOriginPosition(originName);
   }
 
   /** Delivers the transactions through the head of {@code status}; returns false on timeout. */
   public boolean readToHead(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    boolean isAtHead = readUntil(() -> isAtHead(status.head()), status, timeout, listener);
+    boolean isAtHead = readUntil(() -> router.isAtHead(status), status, timeout, listener);
     if (isAtHead) {
       applier.deliverProvenRows(schemas.getSchema(), listener);
     }
@@ -122,104 +112,90 @@ public final class ChangeFeed implements AutoCloseable {
   public boolean readToPosition(
       long endPosition, ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    return readUntil(
-        () -> transaction == null && position >= endPosition, status, timeout, listener);
+    return readUntil(() -> router.hasReached(endPosition), status, timeout, listener);
+  }
+
+  /** Delivers a bounded part of the channel, and returns whether that has emptied it. */
+  public boolean applyMessages(RowListener listener) throws SQLException, IOException {
+    ByteBuffer message;
+    while ((message = channel.peekMessage()) != null
+        && bufferedByteCount <= MAX_BUFFERED_BYTE_COUNT) {
+      bufferedByteCount += message.capacity();
+      decodeMessage(message, listener);
+      channel.removeMessage();
+    }
+    if (message == null && transaction == null) {
+      position = Math.max(position, router.getPosition());
+    }
+    applier.applyChanges(readyChanges, schemas.getSchema(), listener);
+    bufferedByteCount = 0;
+    if (transaction == null || transaction.commit().position == Positions.NONE) {
+      applier.finishTransactions(position);
+    }
+    return message == null;
   }
 
   @Override
   public void close() {
-    messages.close();
+    channel.close();
   }
 
   private boolean readUntil(
       BooleanSupplier isAtEnd, ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
-    long statusNanos = System.nanoTime();
-    long deadlineNanos = statusNanos + timeout.toNanos();
-    ServerStatus latestStatus = status;
-    repeatedKeepaliveCount = 0;
-    while (!isAtEnd.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-      Transaction open = transaction;
-      if (System.nanoTime() - statusNanos > HEARTBEAT_INTERVAL_NANOS) {
-        // The server ends either connection if it is silent, even in the middle of a transaction.
-        session.getSlot().reportPosition(position, false);
-        latestStatus = session.readStatus();
-        statusNanos = System.nanoTime();
-      } else if (open != null && !latestStatus.isVisible(open.id())) {
-        if (isWaitingForVisibility) {
-          waitForServer(PING_INTERVAL_NANOS);
-        }
-        latestStatus = session.readStatus();
-        isWaitingForVisibility = !latestStatus.isVisible(open.id());
-      } else {
-        isWaitingForVisibility = false;
-        readMessage(listener);
-      }
-    }
-    deliverChanges(listener);
-    session.getSlot().reportPosition(position, false);
-    return isAtEnd.getAsBoolean();
-  }
-
-  private boolean isAtHead(long head) {
-    // The server flushes whole pages in the background. The head can then lie inside a record,
-    // which the sender cannot pass until the next flush.
-    boolean isSenderIdle =
-        head % ServerStatus.WAL_PAGE_BYTE_COUNT == 0
-            && repeatedKeepaliveCount >= IDLE_KEEPALIVE_COUNT;
-    return transaction == null && (position >= head || isSenderIdle);
-  }
-
-  private void readMessage(RowListener listener) throws SQLException, IOException {
-    ByteBuffer message = messages.pollMessage();
-    if (message == null) {
-      waitForServer(POLL_INTERVAL_NANOS);
-    } else if (!message.hasRemaining() || message.get(0) != 'k') {
-      repeatedKeepaliveCount = 0;
-      if (message.hasRemaining()) {
-        decodeMessage(message, listener);
-      }
-      if (bufferedByteCount > MAX_BUFFERED_BYTE_COUNT) {
-        deliverChanges(listener);
-      }
-    } else if (transaction == null) {
-      // A keepalive carries the sender's progress, which passes over unpublished transactions.
-      long sentPosition = message.getLong(1);
-      repeatedKeepaliveCount = sentPosition == position ? repeatedKeepaliveCount + 1 : 0;
-      position = Math.max(position, sentPosition);
-    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean isEmpty = channel.peekMessage() == null;
+    do {
+      BooleanSupplier needsNoMessage = isEmpty ? isAtEnd : () -> true;
+      router.receiveMessages(needsNoMessage, status, deadlineNanos);
+      isEmpty = applyMessages(listener);
+    } while (!(isEmpty && isAtEnd.getAsBoolean()) && System.nanoTime() - deadlineNanos < 0);
+    return isEmpty && isAtEnd.getAsBoolean();
   }
 
   private void decodeMessage(ByteBuffer message, RowListener listener)
       throws SQLException, IOException {
     byte type = message.get();
-    switch (type) {
-      case 'B' -> {
-        long commitStart = message.getLong();
-        long timeMillis = ReplicationSlot.EPOCH_MILLIS + message.getLong() / 1000;
-        int id = message.getInt();
-        transaction = new Transaction(id, commitStart, new Change.Commit(id, timeMillis));
-        transactionByteCount = 0;
+    Transaction open = transaction;
+    if (type == 'R') {
+      pendingRelations.put(PgOutputMessages.peekOid(message), message);
+    } else if (type == 'B') {
+      beginTransaction(message);
+    } else if (open != null && type == 'C') {
+      position = PgOutputMessages.getCommitEnd(message);
+      if (hasDeferrableKey()) {
+        DeferredKeys.reduceChanges(openChanges, open.commit());
       }
-      case 'O' -> {
-        long originPosition = message.getLong();
-        origin = new Origin(PgOutputDecoder.readString(message), originPosition);
+      releaseChanges(open.commit(), position);
+      transaction = null;
+    } else if (open != null) {
+      if (!pendingRelations.isEmpty()) {
+        decodeRelations(PgOutputMessages.peekOids(type, message), open, listener);
       }
-      case 'C' -> {
-        position = message.getLong(message.position() + Byte.BYTES + Long.BYTES);
-        Change.Commit commit = requireNonNull(transaction).commit();
-        if (hasDeferrableKey()) {
-          DeferredKeys.reduceChanges(openChanges, commit);
-        }
-        releaseChanges(commit, position);
-        transaction = null;
-      }
-      default -> {
-        if (type == 'R'
-            && schemas.getSchema().relations().mayInclude(PgOutputDecoder.peekOid(message))) {
-          schemas.refreshSchema(listener);
-        }
-        decodeChange(type, message, requireNonNull(transaction));
+      decodeChange(type, message, open);
+    }
+  }
+
+  private void beginTransaction(ByteBuffer message) {
+    long commitStart = PgOutputMessages.getCommitStart(message);
+    if (commitStart >= startPosition) {
+      Change.Commit commit =
+          new Change.Commit(
+              PgOutputMessages.getTransactionId(message),
+              PgOutputMessages.getCommitTimeMillis(message));
+      transaction = new Transaction(commitStart, commit);
+      transactionByteCount = 0;
+    }
+  }
+
+  private void decodeRelations(List<Long> oids, Transaction open, RowListener listener)
+      throws SQLException, IOException {
+    for (long oid : oids) {
+      ByteBuffer relation = pendingRelations.get(oid);
+      if (relation != null) {
+        schemas.refreshSchema(listener);
+        decoder.decodeMessage((byte) 'R', relation.duplicate(), open.commit(), schemas.getSchema());
+        pendingRelations.remove(oid);
       }
     }
   }
@@ -227,7 +203,6 @@ public final class ChangeFeed implements AutoCloseable {
   private void decodeChange(byte type, ByteBuffer message, Transaction open) throws IOException {
     if (openChanges.addAll(
         decoder.decodeMessage(type, message, open.commit(), schemas.getSchema()))) {
-      bufferedByteCount += message.capacity();
       transactionByteCount += message.capacity();
     }
     if (hasDeferrableKey() && transactionByteCount > MAX_DEFERRED_BYTE_COUNT) {
@@ -250,23 +225,5 @@ public final class ChangeFeed implements AutoCloseable {
 
   private boolean hasDeferrableKey() {
     return schemas.getSchema().keyConstraint() == TableSchema.KeyConstraint.DEFERRABLE;
-  }
-
-  private void deliverChanges(RowListener listener) throws SQLException, IOException {
-    applier.applyChanges(readyChanges, schemas.getSchema(), listener);
-    readyChanges.clear();
-    bufferedByteCount = 0;
-    if (transaction == null || transaction.commit().position == Positions.NONE) {
-      applier.finishTransactions(position);
-    }
-  }
-
-  private void waitForServer(long delayNanos) throws SQLException, InterruptedIOException {
-    if (System.nanoTime() - lastPingNanos >= PING_INTERVAL_NANOS) {
-      session.getSlot().reportPosition(position, transaction == null);
-      lastPingNanos = System.nanoTime();
-    }
-    LockSupport.parkNanos(delayNanos);
-    Database.checkInterrupt();
   }
 }

@@ -1,18 +1,15 @@
 package dev.catchup.connector.postgresql.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.catchup.connector.postgresql.stream.PgOutputMessages;
 import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.Row;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,18 +34,6 @@ public final class PgOutputDecoder {
     this.maxRequiredColumnNumber = maxRequiredColumnNumber;
   }
 
-  static long peekOid(ByteBuffer message) {
-    return Integer.toUnsignedLong(message.getInt(message.position()));
-  }
-
-  static String readString(ByteBuffer message) {
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    for (byte next = message.get(); next != 0; next = message.get()) {
-      text.write(next);
-    }
-    return text.toString(UTF_8);
-  }
-
   /**
    * Returns the changes of one message, whose {@code type} has been read.
    *
@@ -61,7 +46,6 @@ public final class PgOutputDecoder {
         case 'R' -> decodeRelation(message, schema);
         case 'I', 'U', 'D' -> decodeWrite(type, message, commit);
         case 'T' -> decodeTruncate(message, commit, schema);
-        case 'Y' -> List.of();
         default -> throw new IOException("unexpected pgoutput message type " + (char) type);
       };
     } catch (RuntimeException e) {
@@ -72,12 +56,7 @@ public final class PgOutputDecoder {
   /** The truncation of only some relations changes their files, which starts a verification. */
   private static List<Change> decodeTruncate(
       ByteBuffer message, Change.Commit commit, TableSchema schema) {
-    int relationCount = message.getInt();
-    message.get(); // Options.
-    Set<Long> oids = new HashSet<>();
-    for (int index = 0; index < relationCount; index++) {
-      oids.add(Integer.toUnsignedLong(message.getInt()));
-    }
+    Set<Long> oids = Set.copyOf(PgOutputMessages.peekOids((byte) 'T', message));
     return schema.relations().isEmptiedBy(oids) ? List.of(new Change.Truncate(commit)) : List.of();
   }
 
@@ -87,14 +66,14 @@ public final class PgOutputDecoder {
       layoutsByOid.remove(oid);
       return List.of();
     }
-    readString(message); // Namespace.
-    readString(message); // Name.
+    PgOutputMessages.readString(message); // Namespace.
+    PgOutputMessages.readString(message); // Name.
     message.get(); // Replica identity.
     List<String> names = schema.listColumnNames();
     List<Integer> columnIndexes = new ArrayList<>();
     for (int count = message.getShort(); count > 0; count--) {
       message.get(); // Flags.
-      columnIndexes.add(names.indexOf(readString(message)));
+      columnIndexes.add(names.indexOf(PgOutputMessages.readString(message)));
       message.getLong(); // Type and type modifier.
     }
     List<Integer> generatedIndexes = new ArrayList<>();

@@ -7,19 +7,19 @@ import dev.catchup.connector.postgresql.feed.ChangeFeed;
 import dev.catchup.connector.postgresql.feed.PgOutputDecoder;
 import dev.catchup.connector.postgresql.feed.RowIndex;
 import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.scan.SnapshotScanner;
 import dev.catchup.connector.postgresql.scan.TableScrubber;
-import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.connector.postgresql.server.VisibilityBarrier;
+import dev.catchup.connector.postgresql.stream.TableChannel;
+import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.postgresql.toast.EarlierValues;
 import dev.catchup.connector.postgresql.toast.OmittedValues;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader.ScrubStep;
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a snapshot of a table, or continues after another follower, and then delivers its
- * changes. After any exception it and its session must be closed. Confined to one thread, except
- * for {@link #scrubTable}.
+ * changes. After a {@link SnapshotRequiredException} it must be closed. Confined to one thread,
+ * except for {@link #scrubTable}.
  *
  * <p>DDL can change rows without the feed. A change of columns goes to the listener. A change of
  * files (a rewrite, an attached, detached or truncated partition) requires a verification: a scrub
@@ -44,18 +44,18 @@ import org.jspecify.annotations.Nullable;
 public final class TableFollower implements ChangeFeed.SchemaTracker, AutoCloseable {
   private static final long VERIFICATION_STEP_BYTE_COUNT = 8 << 20;
 
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
   private static final String SIZE_QUERY =
       "SELECT bool_or(pg_relation_size(oid) > 0) FROM unnest(?::oid[]) oid";
 
   private final TableSession session;
   private final RowIndex index = new RowIndex();
-  private final EarlierValues earlierValues;
   private final OmittedValues omittedValues;
   private final ChangeApplier applier;
   private final TableScrubber scrubber;
-  private final WalBudget walBudget;
   private final long startNanos = System.nanoTime();
   private TableSchema schema;
+  private @Nullable String catalogVersion;
   private @Nullable ChangeFeed feed;
   private @Nullable SnapshotMerger merger;
 
@@ -64,7 +64,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   private volatile long deliveredPosition;
 
-  private TableFollower(
+  TableFollower(
       TableSession session,
       TableSchema schema,
       ChangeApplier.Progress progress,
@@ -72,45 +72,37 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     this.session = session;
     this.schema = schema;
     deliveredPosition = progress.position();
-    Database database = session.getTable().database();
-    earlierValues = new EarlierValues(database);
-    omittedValues = new OmittedValues(session.getConnection(), earlierValues);
+    ServerSession server = session.getServer();
+    omittedValues = new OmittedValues(server.getConnection(), server.getEarlierValues());
     applier = new ChangeApplier(index, omittedValues, progress, isResumed);
-    scrubber = new TableScrubber(database, schema, index);
-    walBudget = new WalBudget(session.getTable().maxRetainedWalMib());
+    scrubber = new TableScrubber(server.getDatabase(), schema, index);
   }
 
   /**
-   * Scans the table. The rows are inconsistent until {@link #finishSnapshot}.
+   * Scans the only table of a session. The rows are inconsistent until {@link #finishSnapshot}.
    *
    * @param slotPosition above which the session's slot has every commit
    */
   public static TableFollower takeSnapshot(
       TableSession session, long slotPosition, ScanPacer pacer, RowListener listener)
       throws SQLException, IOException {
-    VisibilityBarrier.awaitOpenTransactions(session.getConnection());
-    TableSchema schema = session.readSchema("");
-    TableFollower follower =
-        new TableFollower(session, schema, new ChangeApplier.Progress(slotPosition, 0), false);
-    long scanPosition;
-    try {
-      scanPosition = SnapshotScanner.scanTable(session, schema, follower.applier, pacer, listener);
-    } catch (SQLException e) {
-      throw follower.delayNextSnapshot(Database.convertException(e));
-    } catch (ConfigurationMismatchException e) {
-      throw follower.delayNextSnapshot(e);
+    session.getServer().openFeed(slotPosition);
+    try (PendingSnapshot snapshot = new PendingSnapshot(session)) {
+      TableFollower follower;
+      while ((follower = snapshot.continueSnapshot(HEARTBEAT_INTERVAL, pacer, listener)) == null) {
+        session.getServer().sendHeartbeat();
+      }
+      return follower;
     }
-    follower.startFeed(SchemaSignature.createSignature(schema), scanPosition);
-    follower.merger = new SnapshotMerger(follower.getFeed(), follower.omittedValues);
-    follower.isCheckingKeys = schema.keyConstraint() == TableSchema.KeyConstraint.NONE;
-    follower.scrubber.restartPass(schema, follower.isCheckingKeys);
-    return follower;
   }
 
-  /** Continues after {@code position}, above which the session's slot has every commit. */
+  /** Continues after {@code position}, above which {@code channel} has every commit. */
   public static TableFollower resumeFeed(
-      TableSession session, TableSchema schema, long position, FollowerState state)
-      throws SQLException {
+      TableSession session,
+      TableChannel channel,
+      TableSchema schema,
+      long position,
+      FollowerState state) {
     TableFollower follower =
         new TableFollower(
             session, schema, new ChangeApplier.Progress(position, state.rowCount()), true);
@@ -119,7 +111,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         schema,
         state.fileSignature() != FollowerState.computeFileSignature(schema)
             || schema.keyConstraint() == TableSchema.KeyConstraint.NONE);
-    follower.startFeed(state.schema(), Positions.NONE);
+    follower.startFeed(channel, state.schema(), Positions.NONE);
     return follower;
   }
 
@@ -130,10 +122,6 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   public ChangeFeed getFeed() {
     return requireNonNull(feed);
-  }
-
-  public EarlierValues getEarlierValues() {
-    return earlierValues;
   }
 
   public boolean hasFinishedSnapshot() {
@@ -157,16 +145,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   /** Reads the head, and checks the slot and the result of the scrub. */
   public ServerStatus readStatus() throws SQLException, IOException {
-    ServerStatus status = session.readStatus();
-    status.checkSynchronousReplication();
-    if (status.slotPosition() == 0) {
-      throw new SlotLostException("the server dropped its replication slot");
-    }
-    if (walBudget.isExceeded(status, System.nanoTime())) {
-      throw new SlotLostException(
-          "its replication slot reached max_retained_wal_mib="
-              + session.getTable().maxRetainedWalMib());
-    }
+    ServerStatus status = session.getServer().checkSlot();
     checkDamage();
     return status;
   }
@@ -175,12 +154,14 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   public boolean finishSnapshot(Duration timeout, RowListener listener)
       throws SQLException, IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (merger != null && System.nanoTime() - deadlineNanos < 0) {
+    while (merger != null) {
       if (merger.mergeChanges(readStatus(), timeout, listener)) {
         refreshSchema(listener);
         merger = null;
         applier.finishSnapshot();
         listener.finishSnapshot(getFeed().getPosition());
+      } else if (System.nanoTime() - deadlineNanos >= 0) {
+        break;
       }
     }
     return merger == null;
@@ -190,10 +171,29 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   public boolean readChanges(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {
     boolean isAtHead = getFeed().readToHead(status, timeout, listener);
-    // DDL sends no message, so the catalog is read after the position that it must describe.
-    refreshSchema(listener);
-    deliveredPosition = getFeed().getPosition();
+    finishRead(null, listener);
     return isAtHead;
+  }
+
+  /**
+   * Follows a read of the feed. DDL sends no message, so the catalog is read after the position
+   * that it must describe.
+   *
+   * @param version from {@link CatalogVersions}, read after the feed; null if it is unknown
+   */
+  public void finishRead(@Nullable String version, RowListener listener)
+      throws SQLException, IOException {
+    if (version == null || !version.equals(catalogVersion)) {
+      catalogVersion = null;
+      refreshSchema(listener);
+      catalogVersion = version;
+    }
+    deliveredPosition = getFeed().getPosition();
+  }
+
+  /** Requires a scrub pass, after a time in which the feed may not have carried the table. */
+  public void requireVerification() {
+    scrubber.restartPass(schema, true);
   }
 
   /** Continues a pending verification; returns false if it needs more time or more of the feed. */
@@ -270,13 +270,23 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   public void close() {
     getFeed().close();
     scrubber.close();
-    earlierValues.close();
   }
 
-  private void startFeed(SchemaSignature signature, long minCommitPosition) throws SQLException {
-    session.getSlot().startStream(schema.publication(), getResumePosition());
+  SnapshotScanner createScanner() {
+    return new SnapshotScanner(session, schema, applier);
+  }
+
+  /** Follows the scan, whose rows have {@code scanPosition}. */
+  void beginMerge(TableChannel channel, long scanPosition) {
+    startFeed(channel, SchemaSignature.createSignature(schema), scanPosition);
+    merger = new SnapshotMerger(getFeed(), omittedValues);
+    isCheckingKeys = schema.keyConstraint() == TableSchema.KeyConstraint.NONE;
+    scrubber.restartPass(schema, isCheckingKeys);
+  }
+
+  private void startFeed(TableChannel channel, SchemaSignature signature, long minCommitPosition) {
     PgOutputDecoder decoder = new PgOutputDecoder(signature.maxColumnNumber());
-    feed = new ChangeFeed(session, this, decoder, applier, minCommitPosition);
+    feed = new ChangeFeed(channel, this, decoder, applier, minCommitPosition);
   }
 
   /** Returns false if the only new files, if any, are those of empty partitions. */
@@ -297,7 +307,8 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     }
   }
 
-  private void checkDamage() throws IOException {
+  /** Throws if the scrub has found damage. */
+  public void checkDamage() throws IOException {
     String damage = scrubber.getDamage();
     if (damage != null && isCheckingKeys) {
       throw delayNextSnapshot(
@@ -311,7 +322,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     }
   }
 
-  private IOException delayNextSnapshot(IOException cause) {
+  IOException delayNextSnapshot(IOException cause) {
     return session.getTable().backoff().recordFailure(startNanos, cause);
   }
 }

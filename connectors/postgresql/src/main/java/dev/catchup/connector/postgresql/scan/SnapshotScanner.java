@@ -1,5 +1,7 @@
 package dev.catchup.connector.postgresql.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.ChangeApplier;
 import dev.catchup.connector.postgresql.feed.RowListener;
@@ -14,62 +16,73 @@ import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of a snapshot; see journal/postgresql-snapshot.md. A row that is written during
- * the scan may be delivered in any of its versions, repeatedly or not at all. The slot has each
+ * the scan may be delivered in any of its versions, repeatedly or not at all. The feed has each
  * such write, and the merge that follows applies it.
  */
-public final class SnapshotScanner {
+public final class SnapshotScanner implements AutoCloseable {
   private static final long RANGE_BYTE_COUNT = 1 << 20;
-  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private SnapshotScanner() {}
+  private final TableSession session;
+  private final TableSchema schema;
+  private final ChangeApplier applier;
+  private final BlockScanner scanner;
+  private Change.@Nullable Commit commit;
 
-  /**
-   * Returns the position of the rows. The session's slot exists and does not stream yet, and every
-   * commit that it omits is visible.
-   */
-  public static long scanTable(
-      TableSession session,
-      TableSchema schema,
-      ChangeApplier applier,
-      ScanPacer pacer,
-      RowListener listener)
+  /** The table's channel is open, and every commit that it omits is visible. */
+  public SnapshotScanner(TableSession session, TableSchema schema, ChangeApplier applier) {
+    this.session = session;
+    this.schema = schema;
+    this.applier = applier;
+    scanner = new BlockScanner(session.getServer().getDatabase());
+  }
+
+  /** Returns the position of the rows, after the first {@link #continueScan}. */
+  public long getPosition() {
+    return requireNonNull(commit).getPosition();
+  }
+
+  /** Returns false if rows remain at {@code deadlineNanos}. */
+  public boolean continueScan(long deadlineNanos, ScanPacer pacer, RowListener listener)
       throws SQLException, IOException {
-    try (BlockScanner scanner = new BlockScanner(session.getTable().database())) {
-      scanner.listBlocks(schema);
-      // The position follows the listing, and thus any rewrite that the scanner cannot detect.
-      ServerStatus status = session.readStatus();
-      long position = Math.max(status.head(), status.insertPosition());
-      listener.beginSnapshot(
-          new TableSnapshot(session.formatHistoryId(schema), position, schema, status));
-      Change.Commit commit = Change.Commit.createTableRead(position);
-      long heartbeatNanos = System.nanoTime();
-      while (!scanner.isFinished()) {
-        long delayNanos = pacer.computeDelayNanos(scanner.getReadFraction());
-        if (delayNanos > HEARTBEAT_INTERVAL_NANOS) {
-          scanner.close(); // The server would end the idle connection.
-        }
-        if (delayNanos > 0) {
-          LockSupport.parkNanos(Math.min(delayNanos, MAX_SLEEP_NANOS));
-          Database.checkInterrupt();
-        } else {
-          readRows(scanner, schema, pacer, row -> applier.putScannedRow(commit, row, listener));
-        }
-        if (System.nanoTime() - heartbeatNanos > HEARTBEAT_INTERVAL_NANOS) {
-          session.sendHeartbeat();
-          heartbeatNanos = System.nanoTime();
-        }
+    Change.Commit tableRead = commit == null ? beginScan(listener) : commit;
+    commit = tableRead;
+    while (!scanner.isFinished() && System.nanoTime() - deadlineNanos < 0) {
+      long delayNanos = pacer.computeDelayNanos(scanner.getReadFraction());
+      if (delayNanos > MAX_IDLE_NANOS) {
+        scanner.close(); // The server would end the idle connection.
       }
-      return position;
+      if (delayNanos > 0) {
+        LockSupport.parkNanos(Math.min(delayNanos, deadlineNanos - System.nanoTime()));
+        Database.checkInterrupt();
+      } else {
+        readRows(pacer, row -> applier.putScannedRow(tableRead, row, listener));
+      }
     }
+    return scanner.isFinished();
+  }
+
+  @Override
+  public void close() {
+    scanner.close();
+  }
+
+  private Change.Commit beginScan(RowListener listener) throws SQLException {
+    scanner.listBlocks(schema);
+    // The position follows the listing, and thus any rewrite that the scanner cannot detect.
+    ServerStatus status = session.readStatus();
+    long position = Math.max(status.head(), status.insertPosition());
+    listener.beginSnapshot(
+        new TableSnapshot(session.formatHistoryId(schema.getOid()), position, schema, status));
+    return Change.Commit.createTableRead(position);
   }
 
   /** Charges each row at once, which spreads the fetches, and the rest of its blocks afterwards. */
-  private static void readRows(
-      BlockScanner scanner, TableSchema schema, ScanPacer pacer, Consumer<StoredRow> consumer)
+  private void readRows(ScanPacer pacer, Consumer<StoredRow> consumer)
       throws SQLException, IOException {
     long[] rowByteCount = {0};
     long blockByteCount =

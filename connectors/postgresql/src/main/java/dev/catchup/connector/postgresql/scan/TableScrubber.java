@@ -81,7 +81,11 @@ public final class TableScrubber implements AutoCloseable {
         "SELECT pg_try_advisory_lock(%d, %d)".formatted(LOCK_CLASS, (int) schema.getOid());
     try (Statement statement = scanner.getConnection().createStatement()) {
       ResultSet result = statement.executeQuery(query);
-      return result.next() && result.getBoolean(1);
+      boolean isReserved = result.next() && result.getBoolean(1);
+      if (!isReserved && !isInPass) {
+        scanner.close(); // Many tables of one server may be waiting.
+      }
+      return isReserved;
     } catch (SQLException e) {
       scanner.close();
       throw Database.convertException(e);

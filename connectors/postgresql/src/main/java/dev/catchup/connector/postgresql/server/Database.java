@@ -10,9 +10,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
+import org.postgresql.core.BaseConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +30,7 @@ public final class Database {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final Pattern HOST_LIST = Pattern.compile("(?<=^jdbc:postgresql://)[^/?]*,[^/?]*");
   private static final int MAX_FETCH_BYTE_COUNT = 16 << 20;
   private static final int SHORT_SOCKET_TIMEOUT_MILLIS = 5000;
   private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
@@ -70,6 +74,22 @@ public final class Database {
     PGProperty.CANCEL_SIGNAL_TIMEOUT.set(properties, 2);
     // Query results must have the text form that the change feed has.
     PGProperty.BINARY_TRANSFER.set(properties, false);
+  }
+
+  private Database(String url, Properties properties) {
+    this.url = url;
+    this.properties.putAll(properties);
+  }
+
+  /**
+   * Returns this database on the host of {@code connection} alone. A scan of one host must not be
+   * merged with the feed of another.
+   */
+  public Database pinHost(Connection connection) throws SQLException {
+    String host =
+        connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec().toString();
+    return new Database(
+        HOST_LIST.matcher(url).replaceFirst(Matcher.quoteReplacement(host)), properties);
   }
 
   public Connection openConnection() throws SQLException {

@@ -53,6 +53,10 @@ public final class ReplicationSlot implements AutoCloseable {
     return isDurable;
   }
 
+  public boolean isStreaming() {
+    return stream != null;
+  }
+
   /** Uses a durable slot that exists. */
   public void adoptSlot(String slotName) {
     name = slotName;

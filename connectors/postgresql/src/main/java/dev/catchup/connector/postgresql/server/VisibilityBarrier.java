@@ -15,7 +15,6 @@ import java.util.concurrent.locks.LockSupport;
  * by a long time if it waits for a synchronous standby. A slot that is created in between omits it.
  */
 public final class VisibilityBarrier {
-  /** Below the idle timeout of the slot's connection. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -24,22 +23,39 @@ public final class VisibilityBarrier {
   private static final String RUNNING_ID_QUERY =
       "SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid' AND granted";
 
-  private VisibilityBarrier() {}
+  private final Connection connection;
+  private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+  private final long position;
+  private final List<Integer> runningIds;
 
-  /** Waits for every open write transaction, since any of them may have logged its commit. */
-  public static void awaitOpenTransactions(Connection connection) throws SQLException, IOException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    List<Integer> runningIds = listRunningIds(connection);
+  /** Lists the open write transactions, since any of them may have logged its commit. */
+  public VisibilityBarrier(Connection connection) throws SQLException {
+    this.connection = connection;
+    position = ServerStatus.readStatus(connection, "").insertPosition();
+    runningIds = listRunningIds(connection);
+  }
+
+  /** Returns the position below which every commit is visible once the barrier is passed. */
+  public long getPosition() {
+    return position;
+  }
+
+  /** Returns false if a listed transaction is still open at {@code endNanos}. */
+  public boolean awaitTransactions(long endNanos) throws SQLException, IOException {
     while (!runningIds.isEmpty()) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new IOException(
-            "cannot begin a snapshot: write transaction %s did not end within %d s"
-                .formatted(Integer.toUnsignedString(runningIds.getFirst()), TIMEOUT.toSeconds()));
+      runningIds.removeIf(ServerStatus.readStatus(connection, "")::isVisible);
+      if (runningIds.isEmpty() || System.nanoTime() - endNanos >= 0) {
+        break;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       Database.checkInterrupt();
-      runningIds.removeIf(ServerStatus.readStatus(connection, "")::isVisible);
     }
+    if (!runningIds.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+      throw new IOException(
+          "cannot begin a snapshot: write transaction %s did not end within %d s"
+              .formatted(Integer.toUnsignedString(runningIds.getFirst()), TIMEOUT.toSeconds()));
+    }
+    return runningIds.isEmpty();
   }
 
   private static List<Integer> listRunningIds(Connection connection) throws SQLException {

@@ -1,15 +1,20 @@
 package dev.catchup.connector.postgresql.source;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
-import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
 import dev.catchup.connector.postgresql.table.KeyFormat;
 import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source;
@@ -24,91 +29,123 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 
-/** One table of a primary, as a source with one shard. */
+/** Tables of one database on a primary, each of which is a shard. */
 public final class PostgresSource implements Source {
   private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
 
-  private final TableLocation table;
+  private final SortedMap<Integer, TableLocation> tables;
+  private final Database database;
+
+  /** A part of the slot's name and of the snapshot lock's key. */
+  private final String qualifier;
+
   private final ScrubPolicy scrubPolicy;
 
-  private PostgresSource(TableLocation table, ScrubPolicy scrubPolicy) {
-    this.table = table;
+  private PostgresSource(
+      SortedMap<Integer, TableLocation> tables, String qualifier, ScrubPolicy scrubPolicy) {
+    this.tables = tables;
+    this.qualifier = qualifier;
     this.scrubPolicy = scrubPolicy;
+    database = tables.firstEntry().getValue().database();
   }
 
-  public static PostgresSource parseOptions(Options options) {
+  /** The slot of a source that {@code isSharded} keeps its name when tables come and go. */
+  public static PostgresSource parseOptions(
+      Options options, Set<Integer> shards, boolean isSharded) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
-    TableLocation table = TableLocation.parseOptions(options, "primary");
+    SortedMap<Integer, TableLocation> tables =
+        TableLocation.parseOptions(options, "primary", shards);
     Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
     ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
-    return new PostgresSource(table, new ScrubPolicy(period, budget, 1));
+    return new PostgresSource(
+        tables,
+        isSharded ? "" : tables.firstEntry().getValue().name(),
+        new ScrubPolicy(period, budget, 1));
   }
 
   @Override
   public Source divideReadBudget(int agentCount) {
     return new PostgresSource(
-        table, new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
+        tables, qualifier, new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
   }
 
   @Override
   public SourceReader openReader(
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
-    return createReader("", resumePoints);
+    return createReader("", shards, resumePoints);
   }
 
   @Override
   public SourceReader openDurableReader(
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
-    return createReader(readerName, resumePoints);
+    return createReader(readerName, shards, resumePoints);
   }
 
   @Override
   public Optional<String> dropDurableReader(String readerName) throws IOException {
-    return table
-        .database()
-        .runQueries(
-            connection -> {
-              String name = SlotCatalog.deriveDurableName(connection, readerName, table.name());
-              return SlotCatalog.dropSlot(connection, name)
-                  ? Optional.of("replication slot " + name)
-                  : Optional.empty();
-            });
+    return database.runQueries(
+        connection -> {
+          String name = SlotCatalog.deriveDurableName(connection, readerName, qualifier);
+          return SlotCatalog.dropSlot(connection, name)
+              ? Optional.of("replication slot " + name)
+              : Optional.empty();
+        });
   }
 
   @Override
   public Optional<byte[]> readDocument(int shard, byte[] key, long position) throws IOException {
-    return table
-        .database()
-        .runQueries(
-            connection ->
-                RowLookup.readRecord(connection, readSchema(connection), key).stream()
-                    .findFirst()
-                    .map(new JsonEncoder()::encodeRow));
+    return database.runQueries(
+        connection ->
+            RowLookup.readRecord(connection, readSchema(connection, shard), key).stream()
+                .findFirst()
+                .map(new JsonEncoder()::encodeRow));
   }
 
+  /** Uses the first table that can have the key. */
   @Override
   public byte[] normalizeKey(String typedKey) throws IOException {
-    return table
-        .database()
-        .runQueries(
-            connection -> RowLookup.normalizeKey(connection, readSchema(connection), typedKey));
+    return database.runQueries(
+        connection -> {
+          InvalidKeyException refusal = null;
+          IOException failure = null;
+          for (int shard : tables.keySet()) {
+            try {
+              return RowLookup.normalizeKey(connection, readSchema(connection, shard), typedKey);
+            } catch (InvalidKeyException e) {
+              refusal = requireNonNullElse(refusal, e);
+            } catch (ConfigurationMismatchException e) {
+              failure = e;
+            }
+          }
+          if (failure != null) {
+            throw failure; // That table may have accepted the key.
+          }
+          throw requireNonNull(refusal);
+        });
   }
 
   @Override
   public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
+    return splitKeys(tables.firstKey(), keys);
+  }
+
+  @Override
+  public List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
     List<String> names =
-        table.database().runQueries(this::readSchema).listKeyColumns().stream()
-            .map(Column::name)
-            .toList();
+        database.runQueries(connection -> readSchema(connection, shard)).listKeyNames();
     return keys.stream().map(key -> KeyFormat.nameValues(key, names)).toList();
   }
 
   @Override
   public List<String> checkStore() throws IOException {
     List<String> notes = new ArrayList<>();
-    try (TableSession session =
-        TableSession.openSession(table, TableSchema::selectPublishedColumns)) {
+    try (ServerSession session = ServerSession.openSession(List.copyOf(tables.values()))) {
+      session.openFeed(0);
+      for (TableLocation table : tables.values()) {
+        new TableSession(session, table, TableSchema::selectPublishedColumns).readFeedSchema("");
+      }
       if (!session.getSettings().boundsSlots()) {
         notes.add(
             "max_slot_wal_keep_size is unlimited, so the source agents use temporary replication"
@@ -127,14 +164,25 @@ public final class PostgresSource implements Source {
     return notes;
   }
 
-  private SourceReader createReader(String durableName, Map<Integer, ResumePoint> resumePoints) {
+  private SourceReader createReader(
+      String durableName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    List<SourceTable> sourceTables =
+        shards.stream()
+            .sorted()
+            .map(
+                shard ->
+                    new SourceTable(shard, getTable(shard), scrubPolicy, resumePoints.get(shard)))
+            .toList();
     return new PostgresSourceReader(
-        table,
-        scrubPolicy,
-        new FeedStarter(durableName, scrubPolicy.budget(), resumePoints.get(SourceListener.SHARD)));
+        sourceTables, new SlotStarter(durableName, qualifier), scrubPolicy);
   }
 
-  private TableSchema readSchema(Connection connection) throws SQLException, IOException {
-    return SchemaReader.readSchema(connection, table.name(), "").selectPublishedColumns();
+  private TableSchema readSchema(Connection connection, int shard)
+      throws SQLException, IOException {
+    return SchemaReader.readSchema(connection, getTable(shard).name(), "").selectPublishedColumns();
+  }
+
+  private TableLocation getTable(int shard) {
+    return requireNonNull(tables.get(shard), "the shard is not on this server");
   }
 }

@@ -1,66 +1,86 @@
 package dev.catchup.connector.postgresql.source;
 
-import static dev.catchup.connector.postgresql.source.SourceListener.SHARD;
+import static java.util.Objects.requireNonNull;
 
-import dev.catchup.connector.postgresql.feed.TableSession;
-import dev.catchup.connector.postgresql.follow.SlotLostException;
-import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.connector.postgresql.server.SlotCatalog;
+import dev.catchup.connector.postgresql.server.SlotLostException;
+import dev.catchup.connector.postgresql.stream.FeedRouter;
+import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.postgresql.table.TableLocation;
-import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers one table of a primary as shard 0. A position is the end LSN of a commit. */
+/**
+ * Delivers the tables of one database from one slot, each as a shard. A position is the end LSN of
+ * a commit. See journal/postgresql-shards.md.
+ */
 final class PostgresSourceReader implements SourceReader {
-  /** A follower that has started, with what belongs to it. */
-  private record Feed(TableFollower follower, SourceScrubSchedule scrubSchedule) {}
+  /** An open session, with what belongs to it. */
+  private record Session(ServerSession server, SnapshotLock lock, SlotRetention retention) {}
 
-  private final TableLocation table;
-  private final ScrubPolicy scrubPolicy;
-  private final FeedStarter starter;
-  private @Nullable TableSession session;
-  private @Nullable Feed feed;
+  private final List<SourceTable> tables;
+  private final SlotStarter slotStarter;
+  private final BulkReader bulkReader;
+  private @Nullable Session session;
+  private boolean hasSlot;
 
-  /** The position through which the slot may drop its WAL. */
-  private long releasedPosition;
-
-  PostgresSourceReader(TableLocation table, ScrubPolicy scrubPolicy, FeedStarter starter) {
-    this.table = table;
-    this.scrubPolicy = scrubPolicy;
-    this.starter = starter;
+  PostgresSourceReader(List<SourceTable> tables, SlotStarter slotStarter, ScrubPolicy scrubPolicy) {
+    this.tables = tables;
+    this.slotStarter = slotStarter;
+    bulkReader = new BulkReader(tables, scrubPolicy);
   }
 
   @Override
   public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+    tables.forEach(table -> table.beginRead(sink));
     try {
-      readTable(sink, timeout);
+      if (!hasEveryTableFailed()) {
+        readServer(sink, timeout);
+      }
     } catch (SQLException | IOException e) {
       throw handleFailure(e);
+    }
+    if (hasEveryTableFailed()) {
+      // No table needs the slot, and the next session may choose another publication.
+      close();
+      if (tables.size() == 1) {
+        throw requireNonNull(tables.getFirst().getFailure());
+      }
+    }
+    for (SourceTable table : tables) {
+      switch (table.getFailure()) {
+        case null -> {}
+        case ConfigurationMismatchException e ->
+            sink.markMisconfigured(table.getShard(), String.valueOf(e.getMessage()));
+        case IOException e ->
+            sink.markUnavailable(table.getShard(), String.valueOf(e.getMessage()));
+      }
     }
   }
 
   @Override
   public void acknowledge(int shard, ResumePoint point) throws IOException {
-    if (session == null
-        || feed == null
-        || !session.getSlot().isDurable()
-        || !point.historyId().equals(starter.getHorizon().getHistoryId())
-        || point.position() <= releasedPosition
-        || point.position() > feed.follower().getResumePosition()) {
+    if (session == null) {
       return;
     }
+    tables.stream()
+        .filter(table -> table.getShard() == shard)
+        .forEach(table -> table.acknowledgeCheckpoint(point));
     try {
-      session.getSlot().releaseWal(point.position());
-      releasedPosition = point.position();
+      session.retention().releaseWal();
     } catch (SQLException e) {
       throw handleFailure(e);
     }
@@ -68,84 +88,137 @@ final class PostgresSourceReader implements SourceReader {
 
   @Override
   public void close() {
-    if (feed != null) {
-      feed.follower().close();
-      feed = null;
-    }
-    if (session != null) {
-      session.close();
-      session = null;
-    }
+    closeSession(false);
   }
 
-  private void readTable(SourceSink sink, Duration timeout) throws SQLException, IOException {
-    if (session == null) {
-      session = TableSession.openSession(table, TableSchema::selectPublishedColumns);
+  private void readServer(SourceSink sink, Duration timeout) throws SQLException, IOException {
+    Session current = session == null ? openSession() : session;
+    if (hasEveryTableFailed()) {
+      return;
     }
-    if (feed == null) {
-      TableFollower follower = starter.startFollower(session, sink);
-      if (follower == null) {
-        return;
-      }
-      feed = new Feed(follower, new SourceScrubSchedule(follower, scrubPolicy));
-      releasedPosition = 0;
+    startTables(current, sink, timeout);
+    if (current.server().getSlot().isStreaming()
+        || tables.stream().anyMatch(SourceTable::hasFollower)) {
+      readFeed(current, sink, timeout);
+    } else {
+      current.server().sendHeartbeat();
     }
-    TableFollower follower = feed.follower();
-    SourceListener listener = new SourceListener(sink, session, starter.getHorizon());
-    if (follower.finishSnapshot(timeout, listener) && readToHead(feed, timeout, listener)) {
-      starter.releaseLock();
-      feed.scrubSchedule().continueScrub(listener);
-    } else if (follower.getFeed().isWaitingForVisibility()) {
-      sink.markUnavailable(
-          SHARD, "a commit is not visible yet; it may wait for a synchronous standby");
+    if (tables.stream().noneMatch(SourceTable::needsSnapshotLock)) {
+      // The next agent starts, now that this one has states to transfer.
+      current.lock().unlock();
     }
+    bulkReader.continueScrubs();
   }
 
-  /** Returns false unless the shard is synchronized. */
-  private boolean readToHead(Feed current, Duration timeout, SourceListener listener)
+  private Session openSession() throws SQLException, IOException {
+    ServerSession server =
+        ServerSession.openSession(tables.stream().map(SourceTable::getLocation).toList());
+    session =
+        new Session(server, slotStarter.createLock(server), new SlotRetention(server, tables));
+    tables.forEach(table -> table.joinSession(server));
+    hasSlot = slotStarter.adoptSlot(server, tables);
+    return session;
+  }
+
+  private void startTables(Session current, SourceSink sink, Duration timeout)
       throws SQLException, IOException {
-    TableFollower follower = current.follower();
-    follower.getEarlierValues().beginRead();
-    long requestedNanos = System.nanoTime();
-    ServerStatus status = follower.readStatus();
-    boolean isAtHead = follower.readChanges(status, timeout, listener);
-    follower.getEarlierValues().endRead();
-    if (!isAtHead || !current.scrubSchedule().finishVerification(timeout, listener)) {
-      return false;
+    for (SourceTable table : listTables(SourceTable::isStarting)) {
+      table.tryResume();
     }
-    // The feed stops at the head, at the end of the transaction that spans it, or before the
-    // unflushed record that spans it. Its position is a record boundary in each case.
-    long head = follower.getFeed().getPosition();
-    String token =
-        ResumeToken.formatToken(listener.horizon().advanceHorizon(head, status), follower);
-    listener.sink().markSynchronized(SHARD, head, requestedNanos, token);
-    reportRetention(
-        listener.session(),
-        listener.sink(),
-        head - Math.max(releasedPosition, status.slotPosition()));
-    return true;
+    List<SourceTable> starting = listTables(SourceTable::isStarting);
+    if (starting.isEmpty()) {
+      return;
+    }
+    if (!current.lock().tryLock()) {
+      for (SourceTable table : starting) {
+        sink.markRebuilding(
+            table.getShard(),
+            "it waits while another source agent reads table %s; the source's option %s limits the speed"
+                .formatted(table.getLocation().name(), ReadBudget.OPTION_NAME));
+      }
+      return;
+    }
+    if (!hasSlot) {
+      slotStarter.createSlot(current.server());
+      hasSlot = true;
+    }
+    for (SourceTable table : starting) {
+      table.continueTransfer();
+    }
+    boolean isFeedRead = tables.stream().anyMatch(SourceTable::hasFollower);
+    bulkReader.continueSnapshots(isFeedRead ? timeout.dividedBy(2) : timeout, sink);
   }
 
-  /** Asks for a checkpoint long before either limit on the slot's WAL is reached. */
-  private void reportRetention(TableSession current, SourceSink sink, long unreleasedByteCount)
-      throws SQLException {
-    sink.setRetainedByteCount(SHARD, SlotCatalog.readMaxRetainedByteCount(current.getConnection()));
-    long maxMib = current.getMaxWalMib();
-    if (current.getSlot().isDurable() && unreleasedByteCount >> 20 >= Math.max(1, maxMib / 4)) {
-      sink.requestCheckpoint(SHARD);
+  private void readFeed(Session current, SourceSink sink, Duration timeout)
+      throws SQLException, IOException {
+    ServerSession server = current.server();
+    server.getEarlierValues().beginRead();
+    long requestedNanos = System.nanoTime();
+    ServerStatus status = server.checkSlot();
+    receiveChanges(server.getRouter(), status, requestedNanos + timeout.toNanos());
+    for (SourceTable table : listTables(SourceTable::isFollowing)) {
+      table.finishChanges(status);
     }
+    server.getEarlierValues().endRead();
+
+    List<SourceTable> following = listTables(SourceTable::isFollowing);
+    Map<String, String> versions =
+        CatalogVersions.readVersions(
+            server.getConnection(),
+            following.stream().map(table -> table.getLocation().name()).toList());
+    for (SourceTable table : following) {
+      table.checkSchema(versions.get(table.getLocation().name()));
+      if (server.getRouter().isWaitingForVisibility()) {
+        sink.markUnavailable(
+            table.getShard(), "a commit is not visible yet; it may wait for a synchronous standby");
+      }
+    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    // A verification must not delay the heads of the other tables.
+    for (SourceTable table :
+        following.stream().sorted(Comparator.comparing(SourceTable::needsVerification)).toList()) {
+      table.synchronizeShard(status, requestedNanos, deadlineNanos);
+    }
+    current.retention().reportRetention(status, sink);
+  }
+
+  /** Alternates between the slot and the channels, so that these stay in memory. */
+  private void receiveChanges(FeedRouter router, ServerStatus status, long deadlineNanos)
+      throws SQLException, IOException {
+    boolean isDone;
+    do {
+      router.receiveMessages(() -> router.isAtHead(status), status, deadlineNanos);
+      isDone = router.isAtHead(status);
+      for (SourceTable table : listTables(SourceTable::isFollowing)) {
+        isDone &= table.applyMessages();
+      }
+    } while (!isDone && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  private List<SourceTable> listTables(Predicate<SourceTable> condition) {
+    return tables.stream().filter(condition).toList();
+  }
+
+  private boolean hasEveryTableFailed() {
+    return tables.stream().allMatch(table -> table.getFailure() != null);
   }
 
   private IOException handleFailure(Exception cause) {
-    starter.recordFailure(feed == null ? null : feed.follower(), cause);
-    close();
+    slotStarter.recordFailure(cause);
+    closeSession(cause instanceof SnapshotRequiredException);
     return switch (cause) {
       case SQLException e -> Database.convertException(e);
       case SnapshotRequiredException _, SlotLostException _ ->
-          new IOException(
-              "reading table %s again, because %s".formatted(table.name(), cause.getMessage()),
-              cause);
+          new IOException("reading the source again, because " + cause.getMessage(), cause);
       default -> (IOException) cause;
     };
+  }
+
+  private void closeSession(boolean isSnapshotRequired) {
+    tables.forEach(table -> table.leaveSession(isSnapshotRequired));
+    if (session != null) {
+      session.server().close();
+      session = null;
+    }
   }
 }

@@ -1,19 +1,19 @@
 package dev.catchup.connector.postgresql.source;
 
-import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.spi.ReadBudget;
-import dev.catchup.spi.SourceSink;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a source's snapshot within the budget, and reports its progress. The slot retains all WAL
- * until the scan ends, so the scan exceeds the budget as far as it must to end before that WAL
- * reaches half of its limit. Otherwise a large table would lose its slot in every attempt.
+ * Keeps a source's snapshot within the budget, and reports its progress. The slot or the table's
+ * channel retains all changes until the scan ends, so the scan exceeds the budget as far as it must
+ * to end before that WAL reaches half of its limit. Otherwise a large table would lose its slot in
+ * every attempt.
  */
 final class SnapshotPacer implements ScanPacer {
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -21,9 +21,9 @@ final class SnapshotPacer implements ScanPacer {
   private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int FETCHES_PER_SECOND = 64;
 
-  private final TableSession session;
+  private final SourceListener listener;
   private final ReadBudget budget;
-  private final SourceSink sink;
+  private final long startPosition;
   private long statusNanos = System.nanoTime();
 
   /** The slot's WAL as a fraction of what the whole scan may retain. */
@@ -31,10 +31,11 @@ final class SnapshotPacer implements ScanPacer {
 
   private boolean isPaced = true;
 
-  SnapshotPacer(TableSession session, ReadBudget budget, SourceSink sink) {
-    this.session = session;
+  /** The changes since {@code startPosition} are retained. */
+  SnapshotPacer(SourceListener listener, ReadBudget budget, long startPosition) {
+    this.listener = listener;
     this.budget = budget;
-    this.sink = sink;
+    this.startPosition = startPosition;
   }
 
   @Override
@@ -58,11 +59,15 @@ final class SnapshotPacer implements ScanPacer {
   public long computeDelayNanos(double readFraction) throws SQLException {
     if (System.nanoTime() - statusNanos >= STATUS_INTERVAL_NANOS) {
       statusNanos = System.nanoTime();
-      ServerStatus status = session.readStatus();
-      walFraction = (status.head() - status.slotPosition()) / (session.getMaxWalMib() * 0x1p20 / 2);
-      sink.markRebuilding(
-          SourceListener.SHARD,
-          budget.describeProgress("table " + session.getTable().name(), readFraction));
+      ServerSession server = listener.session().getServer();
+      ServerStatus status = server.readStatus();
+      // A slot that does not stream cannot release anything.
+      long retainedFrom = server.getSlot().isStreaming() ? startPosition : status.slotPosition();
+      walFraction = (status.head() - retainedFrom) / (server.getMaxWalMib() * 0x1p20 / 2);
+      String subject = "table " + listener.session().getTable().name();
+      listener
+          .sink()
+          .markRebuilding(listener.shard(), budget.describeProgress(subject, readFraction));
     }
     isPaced = readFraction >= walFraction;
     return isPaced ? budget.getDelayNanos() : 0;

@@ -12,41 +12,40 @@ import java.sql.SQLException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the rows and the schema of a session's table to a source agent, as shard 0. */
-record SourceListener(SourceSink sink, TableSession session, TransactionHorizon horizon)
+/** Passes the rows and the schema of a session's table to a source agent. */
+record SourceListener(SourceSink sink, int shard, TableSession session, TransactionHorizon horizon)
     implements RowListener {
-  static final int SHARD = 0;
 
   @Override
   public void beginSnapshot(TableSnapshot snapshot) {
     horizon.beginSnapshot(snapshot);
     TableSchema schema = snapshot.schema();
     sink.beginSnapshot(
-        SHARD, snapshot.historyId(), snapshot.position(), Set.copyOf(schema.listColumnNames()));
-    sink.setSchema(SHARD, describeSchema(session, schema, snapshot.position()));
+        shard, snapshot.historyId(), snapshot.position(), Set.copyOf(schema.listColumnNames()));
+    sink.setSchema(shard, describeSchema(session, schema, snapshot.position()));
   }
 
   @Override
   public void dateRow(byte[] key, int xmin) {
     if (horizon.isDelivered(xmin)) {
-      sink.markUnchanged(SHARD, key);
+      sink.markUnchanged(shard, key);
     }
   }
 
   @Override
   public void finishSnapshot(long position) {
-    sink.markCompacted(SHARD, position);
+    sink.markCompacted(shard, position);
   }
 
   @Override
   public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
-    sink.appendEntry(SHARD, commit.getPosition(), key, document, commit.getTimeMillis());
+    sink.appendEntry(shard, commit.getPosition(), key, document, commit.getTimeMillis());
   }
 
   @Override
   public void putUnreadableRow(Change.Commit commit, byte[] key, byte @Nullable [] laterDocument) {
     sink.appendUndecodableEntry(
-        SHARD,
+        shard,
         commit.getPosition(),
         key,
         "the feed omitted an unchanged TOAST value, which was replaced before the agent read it;"
@@ -56,7 +55,7 @@ record SourceListener(SourceSink sink, TableSession session, TransactionHorizon 
 
   @Override
   public void deleteAllRows(Change.Commit commit) {
-    sink.deleteAllRecords(SHARD, commit.getPosition(), commit.getTimeMillis());
+    sink.deleteAllRecords(shard, commit.getPosition(), commit.getTimeMillis());
   }
 
   @Override
@@ -64,14 +63,14 @@ record SourceListener(SourceSink sink, TableSession session, TransactionHorizon 
       throws SQLException {
     long position = session.readStatus().head();
     Set<String> names = Set.copyOf(schema.listColumnNames());
-    sink.updateSchema(SHARD, names, difference.changedNames());
-    sink.addMembers(SHARD, names, difference.addedNames());
-    sink.setSchema(SHARD, describeSchema(session, schema, position));
+    sink.updateSchema(shard, names, difference.changedNames());
+    sink.addMembers(shard, names, difference.addedNames());
+    sink.setSchema(shard, describeSchema(session, schema, position));
   }
 
   @Override
   public boolean containsRow(byte[] key, byte[] document) {
-    return sink.containsRecord(SHARD, key, document);
+    return sink.containsRecord(shard, key, document);
   }
 
   @Override

@@ -2,35 +2,30 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.table.SnapshotBackoff;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Paces the scrub of a source's table between the reads of its feed. Agents take turns, so a pass
- * has the whole budget.
- */
+/** Paces the scrub of one table of a source between the reads of its feed. */
 final class SourceScrubSchedule {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceScrubSchedule.class);
-
-  /** At two calls per second the scrub reads up to 64 MiB/s, whatever its budget. */
-  private static final long MAX_CALL_BYTE_COUNT = 32 << 20;
 
   private static final long STEP_BYTE_COUNT = 2 << 20;
 
   /** The primary's replies to writers queue behind a fetch; see journal/write-latency.md. */
   private static final int FETCH_BYTE_COUNT = 128 << 10;
 
-  /** Over a slow link, the many fetches must not delay the next read of the feed. */
-  private static final long MAX_CALL_NANOS = Duration.ofMillis(250).toNanos();
-
   /** The time after a pass in which another agent can reserve the table for its own. */
   private static final long HANDOVER_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long RESERVATION_RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final TableFollower follower;
   private final ScrubPolicy policy;
+  private final SnapshotBackoff backoff = new SnapshotBackoff();
   private long dueNanos;
   private boolean isInPass;
 
@@ -42,8 +37,7 @@ final class SourceScrubSchedule {
   }
 
   /** Continues a pending verification; returns false if it needs more time, budget or feed. */
-  boolean finishVerification(Duration timeout, SourceListener listener) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  boolean finishVerification(long deadlineNanos, SourceListener listener) throws IOException {
     boolean hasRead = true;
     while (follower.needsVerification() && hasRead && System.nanoTime() - deadlineNanos < 0) {
       if (policy.budget().isExhausted()) {
@@ -51,7 +45,7 @@ final class SourceScrubSchedule {
         listener
             .sink()
             .markRebuilding(
-                SourceListener.SHARD,
+                listener.shard(),
                 policy.budget().describeProgress(subject, follower.getScrubFraction()));
         return false;
       }
@@ -63,42 +57,40 @@ final class SourceScrubSchedule {
     return !follower.needsVerification();
   }
 
-  void continueScrub(RowListener listener) {
-    if (policy.budget().isExhausted()) {
-      return;
-    }
+  boolean isInPass() {
+    return isInPass;
+  }
+
+  /** Returns how long ago the present or the next pass was due; negative if it is not due yet. */
+  long getOverdueNanos(long nowNanos) {
+    return backoff.findFailure().isPresent() ? -1 : isInPass ? Long.MAX_VALUE : nowNanos - dueNanos;
+  }
+
+  /** Returns the bytes read. A step that reads none waits for the feed or for another agent. */
+  long runStep(RowListener listener) {
+    long startNanos = System.nanoTime();
     try {
-      long nowNanos = System.nanoTime();
-      if (!isInPass && nowNanos - dueNanos >= 0 && follower.tryReserveScrub()) {
-        dueNanos = nowNanos + policy.period().toNanos();
+      if (!isInPass) {
+        if (!follower.tryReserveScrub()) {
+          dueNanos = startNanos + RESERVATION_RETRY_NANOS;
+          return 0;
+        }
+        dueNanos = startNanos + policy.period().toNanos();
         isInPass = true;
       }
-      if (isInPass && runSteps(listener).isPassComplete()) {
+      ScrubStep step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      if (step.isPassComplete()) {
         isInPass = false;
-        nowNanos = System.nanoTime();
+        long nowNanos = System.nanoTime();
         long handoverNanos = Math.min(HANDOVER_NANOS, policy.period().toNanos());
         dueNanos = nowNanos + Math.max(dueNanos - nowNanos, handoverNanos);
       }
+      return step.readByteCount();
     } catch (IOException e) {
       LOGGER.warn(
           "A step of the scrub of {} failed: {}", follower.getSchema().name(), e.getMessage());
+      var _ = backoff.recordFailure(startNanos, e);
+      return 0;
     }
-  }
-
-  /** Returns the last step. One that reads nothing waits for the feed. */
-  private ScrubStep runSteps(RowListener listener) throws IOException {
-    long startNanos = System.nanoTime();
-    long byteCount = 0;
-    ScrubStep step;
-    do {
-      step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
-      policy.budget().chargeBytes(step.readByteCount());
-      byteCount += step.readByteCount();
-    } while (!step.isPassComplete()
-        && step.readByteCount() > 0
-        && !policy.budget().isExhausted()
-        && byteCount < MAX_CALL_BYTE_COUNT
-        && System.nanoTime() - startNanos < MAX_CALL_NANOS);
-    return step;
   }
 }

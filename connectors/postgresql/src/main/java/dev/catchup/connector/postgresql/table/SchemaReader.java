@@ -60,7 +60,6 @@ public final class SchemaReader {
                 AND attgenerated = '' AND attnum <> ALL (r.prattrs::int2[])))))
       ORDER BY p.pubname <> ?, p.puballtables,
         (SELECT count(*) FROM pg_publication_rel WHERE prpubid = p.oid), p.pubname
-      LIMIT 1
       """;
 
   private SchemaReader() {}
@@ -70,11 +69,11 @@ public final class SchemaReader {
       Connection connection, String tableName, String preferredPublication)
       throws SQLException, IOException {
     RelationReader.Table table = RelationReader.readTable(connection, tableName);
-    List<Long> leafOids =
-        table.relations().leaves().isEmpty()
-            ? List.of(table.relations().rootOid())
-            : table.relations().leaves().stream().map(Relations.Leaf::oid).toList();
-    Publication publication = findPublication(connection, table, leafOids, preferredPublication);
+    List<Long> leafOids = listLeafOids(table);
+    Publication publication =
+        queryPublications(connection, table, preferredPublication).stream()
+            .findFirst()
+            .orElseThrow(() -> createPublicationException(table));
     List<Column> columns =
         readColumns(connection, table.relations().rootOid(), leafOids.getFirst(), publication);
     List<String> names = columns.stream().map(Column::name).toList();
@@ -92,6 +91,22 @@ public final class SchemaReader {
         table.keyConstraint(),
         publication.name(),
         "");
+  }
+
+  /** Names the publications that have all of the table, the best one first. */
+  public static List<String> listPublications(
+      Connection connection, String tableName, String preferredPublication)
+      throws SQLException, IOException {
+    RelationReader.Table table = RelationReader.readTable(connection, tableName);
+    return queryPublications(connection, table, preferredPublication).stream()
+        .map(Publication::name)
+        .toList();
+  }
+
+  private static List<Long> listLeafOids(RelationReader.Table table) {
+    return table.relations().leaves().isEmpty()
+        ? List.of(table.relations().rootOid())
+        : table.relations().leaves().stream().map(Relations.Leaf::oid).toList();
   }
 
   private static List<Column> readColumns(
@@ -123,24 +138,27 @@ public final class SchemaReader {
     }
   }
 
-  private static Publication findPublication(
-      Connection connection, RelationReader.Table table, List<Long> leafOids, String preferredName)
-      throws SQLException, IOException {
+  private static List<Publication> queryPublications(
+      Connection connection, RelationReader.Table table, String preferredName) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(PUBLICATION_QUERY)) {
-      statement.setArray(1, connection.createArrayOf("int8", leafOids.toArray()));
+      statement.setArray(1, connection.createArrayOf("int8", listLeafOids(table).toArray()));
       statement.setLong(2, table.relations().rootOid());
       statement.setString(3, preferredName);
-      ResultSet result = statement.executeQuery();
-      if (result.next()) {
-        return new Publication(result.getString(1), result.getBoolean(2));
+      List<Publication> publications = new ArrayList<>();
+      for (ResultSet result = statement.executeQuery(); result.next(); ) {
+        publications.add(new Publication(result.getString(1), result.getBoolean(2)));
       }
+      return publications;
     }
+  }
+
+  private static IOException createPublicationException(RelationReader.Table table) {
     String precondition =
         table.lacksIdentity()
             ? " Do not publish it before each table without a key, or with a deferrable one, has"
                 + " REPLICA IDENTITY FULL: its updates and deletes would fail."
             : "";
-    throw new ConfigurationMismatchException(
+    return new ConfigurationMismatchException(
         ("no publication has every row, column and operation of %s and its partitions or child"
                 + " tables.%s Run: CREATE PUBLICATION catchup FOR TABLE %1$s")
             .formatted(table.name(), precondition));

@@ -1,10 +1,11 @@
 package dev.catchup.connector.postgresql.table;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a snapshot that fails repeatedly, as on a damaged page, from loading the server. */
+/** Keeps a read of a table that fails repeatedly, as on a damaged page, from loading the server. */
 public final class SnapshotBackoff {
   private static final int DELAY_FACTOR = 4;
   private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -13,14 +14,20 @@ public final class SnapshotBackoff {
   private long retryNanos;
   private @Nullable IOException failure;
 
-  /** Repeats the last failure until its delay has passed. */
-  public synchronized void checkDelay() throws IOException {
-    if (failure != null && System.nanoTime() - retryNanos < 0) {
-      throw failure;
+  /** Returns the last failure until its delay has passed. */
+  public synchronized Optional<IOException> findFailure() {
+    return Optional.ofNullable(failure).filter(_ -> System.nanoTime() - retryNanos < 0);
+  }
+
+  /** Throws what {@link #findFailure} returns. */
+  public void checkDelay() throws IOException {
+    Optional<IOException> recentFailure = findFailure();
+    if (recentFailure.isPresent()) {
+      throw recentFailure.get();
     }
   }
 
-  /** Returns {@code cause}, which ended a snapshot that began at {@code startNanos}. */
+  /** Returns {@code cause}, which ended a read that began at {@code startNanos}. */
   public synchronized IOException recordFailure(long startNanos, IOException cause) {
     long nowNanos = System.nanoTime();
     retryNanos =

@@ -38,8 +38,7 @@ record CustomQuery(String sql, WatermarkValue value) implements WatermarkQuery {
     Map<Integer, Long> watermarks = new HashMap<>();
     Set<Integer> listedShards = new HashSet<>();
     while (result.next()) {
-      int shard =
-          columnCount == 1 ? WatermarkQuery.getOnlyShard(shards, "the query") : readShard(result);
+      int shard = columnCount == 1 ? getOnlyShard(shards) : readShard(result);
       if (!listedShards.add(shard)) {
         throw new ConfigurationMismatchException(
             "the query returns several rows for shard %d; aggregate them, such as with min()"
@@ -73,5 +72,15 @@ record CustomQuery(String sql, WatermarkValue value) implements WatermarkQuery {
     return new ConfigurationMismatchException(
         "the query's position for shard %d is neither a non-negative integer nor an LSN"
             .formatted(shard));
+  }
+
+  /** Returns the shard to which a single position belongs. */
+  private static int getOnlyShard(Set<Integer> shards) throws IOException {
+    if (shards.size() != 1) {
+      throw new ConfigurationMismatchException(
+          "the query gives one position, but the copy has %d shards; use a query that returns (shard, position)"
+              .formatted(shards.size()));
+    }
+    return shards.iterator().next();
   }
 }

@@ -7,6 +7,7 @@ import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
 import dev.catchup.spi.WatermarkValue;
 import java.util.Optional;
+import java.util.Set;
 
 /** Takes a copy's watermarks from a replication slot or from a query. */
 public final class PostgresWatermarkConnector implements WatermarkConnector {
@@ -29,6 +30,19 @@ public final class PostgresWatermarkConnector implements WatermarkConnector {
             : new SlotQuery(slotName.orElseThrow());
     // With several hosts in the URL, a slot is followed to the new primary.
     Database database = new Database(options, sql.isPresent() ? "any" : "preferPrimary");
-    return shards -> new PostgresWatermarkReader(database, query, shards);
+    return new PostgresWatermarks(database, query);
+  }
+
+  private record PostgresWatermarks(Database database, WatermarkQuery query)
+      implements WatermarkSource {
+    @Override
+    public boolean hasSharedWatermark() {
+      return query instanceof SlotQuery;
+    }
+
+    @Override
+    public Reader openReader(Set<Integer> shards) {
+      return new PostgresWatermarkReader(database, query, shards);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.watermark;
 
+import com.google.common.collect.Maps;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.sql.Connection;
@@ -20,7 +21,6 @@ record SlotQuery(String slotName) implements WatermarkQuery {
   @Override
   public Map<Integer, Long> queryWatermarks(Connection connection, Set<Integer> shards)
       throws SQLException, IOException {
-    int shard = WatermarkQuery.getOnlyShard(shards, "a slot");
     try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
       statement.setString(1, slotName);
       ResultSet result = statement.executeQuery();
@@ -31,7 +31,7 @@ record SlotQuery(String slotName) implements WatermarkQuery {
       }
       long position = result.getLong(1);
       // The LSN is null while the slot is being created.
-      return result.wasNull() ? Map.of() : Map.of(shard, position);
+      return result.wasNull() ? Map.of() : Maps.toMap(shards, _ -> position);
     }
   }
 }

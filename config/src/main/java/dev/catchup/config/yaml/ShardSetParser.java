@@ -1,15 +1,17 @@
-package dev.catchup.config.section;
+package dev.catchup.config.yaml;
 
 import dev.catchup.config.Scalars;
 import dev.catchup.config.ShardSet;
-import dev.catchup.config.yaml.YamlMapping;
-import dev.catchup.config.yaml.YamlNode;
 import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** Parses the {@code shards} key of a view or a copy. */
-final class ShardSetParser {
+/** Parses shard numbers and ranges. */
+public final class ShardSetParser {
+  public static final int MAX_SHARD_COUNT = 1_000_000;
+
+  private static final ShardSet ALL_SHARDS = ShardSet.ofCount(MAX_SHARD_COUNT);
   private static final Pattern RANGE =
       Pattern.compile("\\s*(\\d{1,9})\\s*(?:-\\s*(\\d{1,9})\\s*)?");
 
@@ -20,7 +22,8 @@ final class ShardSetParser {
    *
    * @param parentName names what holds {@code parentShards}, such as "the source"
    */
-  static ShardSet parseShards(YamlMapping mapping, ShardSet parentShards, String parentName) {
+  public static ShardSet parseShards(
+      YamlMapping mapping, ShardSet parentShards, String parentName) {
     // A null value is an error here, because it could mean either none or all.
     YamlNode node = mapping.entries().get("shards");
     if (node == null) {
@@ -36,6 +39,15 @@ final class ShardSetParser {
     return ShardSet.copyOf(shards);
   }
 
+  /** Parses {@code text} that belongs to {@code node}, such as its key. */
+  public static ShardSet parseText(String text, YamlNode node) {
+    try {
+      return ShardSet.copyOf(parseRanges(text, ALL_SHARDS, "a source"));
+    } catch (IllegalArgumentException e) {
+      throw node.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
   private static BitSet parseRanges(String text, ShardSet parentShards, String parentName) {
     BitSet shards = new BitSet();
     for (String range : text.split(",", -1)) {
@@ -48,8 +60,12 @@ final class ShardSetParser {
       if (last < first) {
         throw Scalars.createMismatch("an ascending range", range.strip());
       }
-      int firstAbsentShard = parentShards.findAbsentShard(first);
-      if (firstAbsentShard <= last) {
+      int firstAbsentShard =
+          IntStream.rangeClosed(first, last)
+              .filter(shard -> !parentShards.containsShard(shard))
+              .findFirst()
+              .orElse(-1);
+      if (firstAbsentShard >= 0) {
         throw new IllegalArgumentException(
             "shard %s is out of range; %s has shards %s"
                 .formatted(firstAbsentShard, parentName, parentShards));

@@ -1,4 +1,4 @@
-package dev.catchup.connector.postgresql.feed;
+package dev.catchup.connector.postgresql.stream;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -16,8 +16,8 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of one uncommitted transaction, in a temporary file that has no name. */
-final class TransactionSpool implements Closeable {
+/** A sequence of pgoutput messages, in a temporary file that has no name. */
+final class MessageSpool implements Closeable {
   private final FileChannel channel =
       FileChannel.open(
           Files.createTempFile("catchup-transaction-", ""),
@@ -31,10 +31,15 @@ final class TransactionSpool implements Closeable {
   private long messageCount;
   private long byteCount;
 
-  TransactionSpool() throws IOException {}
+  MessageSpool() throws IOException {}
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns false once reading has begun. */
+  boolean acceptsMessages() {
+    return input == null;
   }
 
   /** {@code transactionId} is that of the transaction or subtransaction that wrote the message. */

@@ -1,6 +1,5 @@
-package dev.catchup.connector.postgresql.follow;
+package dev.catchup.connector.postgresql.server;
 
-import dev.catchup.connector.postgresql.server.ServerStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package dev.catchup.connector.postgresql.feed;
+package dev.catchup.connector.postgresql.stream;
 
 import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a slot's messages in commit order. The server streams a large transaction before it ends,
- * which spares it from spilling the changes of every table. Those of the audited table are spooled
+ * which spares it from spilling the changes of every table. Those of audited tables are spooled
  * here, and replayed at the commit as an ordinary transaction.
  */
 final class MessageReader implements AutoCloseable {
@@ -26,9 +26,9 @@ final class MessageReader implements AutoCloseable {
   private final ReplicationSlot slot;
   private final LongPredicate isAuditedOid;
   private final long maxSpooledMib;
-  private final Map<Integer, TransactionSpool> spoolsById = new HashMap<>();
+  private final Map<Integer, MessageSpool> spoolsById = new HashMap<>();
   private @Nullable Integer streamingId;
-  private @Nullable TransactionSpool committedSpool;
+  private @Nullable MessageSpool committedSpool;
 
   MessageReader(ReplicationSlot slot, LongPredicate isAuditedOid, long maxSpooledMib) {
     this.slot = slot;
@@ -57,7 +57,7 @@ final class MessageReader implements AutoCloseable {
 
   @Override
   public void close() {
-    spoolsById.values().forEach(TransactionSpool::close);
+    spoolsById.values().forEach(MessageSpool::close);
     if (committedSpool != null) {
       committedSpool.close();
     }
@@ -103,10 +103,10 @@ final class MessageReader implements AutoCloseable {
       return;
     }
     int subtransactionId = message.getInt();
-    if (type == 'R' || type == 'T' || isAuditedOid.test(PgOutputDecoder.peekOid(message))) {
-      TransactionSpool spool = spoolsById.get(transactionId);
+    if (type == 'R' || type == 'T' || isAuditedOid.test(PgOutputMessages.peekOid(message))) {
+      MessageSpool spool = spoolsById.get(transactionId);
       if (spool == null) {
-        spool = new TransactionSpool();
+        spool = new MessageSpool();
         spoolsById.put(transactionId, spool);
       }
       spool.appendMessage(subtransactionId, type, message);
@@ -114,14 +114,14 @@ final class MessageReader implements AutoCloseable {
   }
 
   private void checkSpooledSize() throws IOException {
-    long byteCount = spoolsById.values().stream().mapToLong(TransactionSpool::getByteCount).sum();
+    long byteCount = spoolsById.values().stream().mapToLong(MessageSpool::getByteCount).sum();
     if (byteCount >> 20 >= maxSpooledMib) {
       throw new IOException("open transactions exceed max_retained_wal_mib=" + maxSpooledMib);
     }
   }
 
   private void abortTransaction(int transactionId, int subtransactionId) {
-    TransactionSpool spool = spoolsById.get(transactionId);
+    MessageSpool spool = spoolsById.get(transactionId);
     if (spool != null && transactionId == subtransactionId) {
       spoolsById.remove(transactionId);
       spool.close();

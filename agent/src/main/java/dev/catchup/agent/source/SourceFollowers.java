@@ -1,0 +1,40 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.config.SourceServer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** One follower for each server of the source, so that a server that hangs delays no other. */
+final class SourceFollowers implements AutoCloseable {
+  private final List<SourceFollower> followers = new ArrayList<>();
+
+  /** {@code factory} gets each server that has some of {@code shards}, with those shards. */
+  SourceFollowers(
+      List<SourceServer> servers,
+      Map<Integer, FollowedShard> shards,
+      BiFunction<SourceServer, Map<Integer, FollowedShard>, SourceFollower> factory) {
+    for (SourceServer server : servers) {
+      Map<Integer, FollowedShard> serverShards = new HashMap<>(shards);
+      serverShards.keySet().retainAll(server.shards());
+      if (!serverShards.isEmpty()) {
+        followers.add(factory.apply(server, serverShards));
+      }
+    }
+  }
+
+  void start() {
+    followers.forEach(SourceFollower::start);
+  }
+
+  void requestRead() {
+    followers.forEach(SourceFollower::requestRead);
+  }
+
+  @Override
+  public void close() {
+    followers.forEach(SourceFollower::close);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.catchup.config.section;
+
+import dev.catchup.config.Scalars;
+import dev.catchup.config.ShardSet;
+import dev.catchup.config.SourceConfig;
+import dev.catchup.config.SourceServer;
+import dev.catchup.config.store.MultiServerSource;
+import dev.catchup.config.store.StoreParser;
+import dev.catchup.config.store.StoreParser.ConfiguredStore;
+import dev.catchup.config.yaml.ShardSetParser;
+import dev.catchup.config.yaml.YamlMapping;
+import dev.catchup.config.yaml.YamlNode;
+import dev.catchup.spi.Source;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses the {@code source} section. */
+public final class SourceParser {
+  private record ServerEntry(String name, ShardSet shards, YamlMapping mapping) {}
+
+  private static final int DEFAULT_AGENTS_PER_SHARD = 2;
+
+  private final YamlMapping source;
+  private final StoreParser storeParser;
+  private final int shardCount;
+  private final Map<String, ServerEntry> serversByName = new LinkedHashMap<>();
+
+  public SourceParser(YamlNode section, StoreParser storeParser) {
+    this.storeParser = storeParser;
+    source =
+        section.asMapping("connector", "shards", "agents_per_shard", "scope", "options", "servers");
+    shardCount =
+        source
+            .findScalar("shards", text -> Scalars.parseCount(text, ShardSetParser.MAX_SHARD_COUNT))
+            .orElse(1);
+    if (source.entries().containsKey("servers")) {
+      assignShards();
+    }
+  }
+
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  public SourceConfig parseSource(int sourceAgentCount, boolean requiresSecrets) {
+    int agentsPerShard =
+        source
+            .findScalar("agents_per_shard", text -> Scalars.parseCount(text, Integer.MAX_VALUE))
+            .orElse(DEFAULT_AGENTS_PER_SHARD);
+    List<SourceServer> servers =
+        serversByName.values().stream()
+            .map(server -> configureServer(server, requiresSecrets))
+            .toList();
+    String connector = StoreParser.parseConnectorName(source);
+    // The shard count is no part of a server's signatures, so a new server keeps the others' state.
+    ConfiguredStore<Source> configured =
+        new ConfiguredStore<>(connector, new MultiServerSource(servers), connector, connector);
+    String suffix = "";
+    if (servers.isEmpty()) {
+      configured = storeParser.parseSource(source, shardCount, requiresSecrets);
+      suffix = "/" + shardCount;
+    }
+    return new SourceConfig(
+        connector,
+        shardCount,
+        Math.min(agentsPerShard, sourceAgentCount),
+        configured.store(),
+        configured.signature() + suffix,
+        configured.contentSignature() + suffix,
+        storeParser.hasCrossShardEntries(source, configured),
+        source
+            .findScalar("scope", text -> Scalars.parseConstant(text, SourceConfig.Scope.values()))
+            .orElse(SourceConfig.Scope.COMPLETE),
+        servers);
+  }
+
+  public boolean distinguishesJsonNull(SourceConfig config) {
+    return storeParser.distinguishesJsonNull(source, config);
+  }
+
+  /** Returns whether a position of one of {@code shards} is a position of all. */
+  boolean isOneLog(ShardSet shards) {
+    return shards.size() == 1
+        || (storeParser.hasOneLogPerServer(source)
+            && (serversByName.isEmpty()
+                || serversByName.values().stream()
+                    .anyMatch(server -> server.shards().containsAll(shards))));
+  }
+
+  private SourceServer configureServer(ServerEntry server, boolean requiresSecrets) {
+    ConfiguredStore<Source> store =
+        storeParser.parseServer(source, server.mapping(), server.shards(), requiresSecrets);
+    return new SourceServer(
+        server.name(), server.shards(), store.store(), store.signature(), store.contentSignature());
+  }
+
+  private void assignShards() {
+    ShardSet allShards = ShardSet.ofCount(shardCount);
+    ShardSet unlistedShards = allShards;
+    for (YamlNode node : source.getListOrEmpty("servers")) {
+      YamlMapping server = node.asMapping("name", "shards", "options");
+      String name = server.getValue("name").parseScalar(Scalars::parseName);
+      ShardSet shards = ShardSetParser.parseShards(server, allShards, "the source");
+      if (serversByName.containsKey(name)) {
+        throw server.createError("name", "another server is named '" + name + "'");
+      }
+      if (!unlistedShards.containsAll(shards)) {
+        throw server.createError(
+            "shards",
+            "shards %s already belong to another server"
+                .formatted(shards.subtract(unlistedShards)));
+      }
+      unlistedShards = unlistedShards.subtract(shards);
+      serversByName.put(name, new ServerEntry(name, shards, server));
+    }
+    if (!unlistedShards.isEmpty()) {
+      throw source.createError("servers", "no server has shards " + unlistedShards);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.catchup.connector.postgresql.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ReplicationSlot;
+import dev.catchup.connector.postgresql.server.ServerSettings;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.server.SlotLostException;
+import dev.catchup.connector.postgresql.server.WalBudget;
+import dev.catchup.connector.postgresql.stream.FeedRouter;
+import dev.catchup.connector.postgresql.table.SchemaReader;
+import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.toast.EarlierValues;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the followed tables of one database share: a connection for queries, and a slot with its
+ * connection and its feed. Confined to one thread.
+ */
+public final class ServerSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerSession.class);
+
+  private final List<TableLocation> tables;
+  private final long maxRetainedWalMib;
+  private final Connection connection;
+  private final Database database;
+  private final ServerSettings settings;
+  private final ReplicationSlot slot;
+  private final String systemId;
+  private final WalBudget walBudget;
+  private final EarlierValues earlierValues;
+  private @Nullable FeedRouter router;
+
+  private ServerSession(List<TableLocation> tables, Connection connection)
+      throws SQLException, IOException {
+    this.tables = tables;
+    this.connection = connection;
+    maxRetainedWalMib = tables.getFirst().maxRetainedWalMib();
+    database = tables.getFirst().database().pinHost(connection);
+    ServerStatus.readStatus(connection, "").checkSynchronousReplication();
+    settings = ServerSettings.readSettings(connection);
+    walBudget = new WalBudget(maxRetainedWalMib);
+    earlierValues = new EarlierValues(database);
+    slot = new ReplicationSlot(database.openReplicationConnection());
+    try {
+      systemId = slot.identifySystem();
+    } catch (SQLException | RuntimeException e) {
+      slot.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Connects, and refuses a server that cannot be followed. It creates no slot.
+   *
+   * @param tables at least one, which differ only in their names
+   */
+  public static ServerSession openSession(List<TableLocation> tables)
+      throws SQLException, IOException {
+    Connection connection = tables.getFirst().database().openConnection();
+    try {
+      return new ServerSession(tables, connection);
+    } catch (SQLException | IOException | RuntimeException e) {
+      Database.abortConnection(connection);
+      throw e;
+    }
+  }
+
+  /** Returns the database on this session's host. */
+  public Database getDatabase() {
+    return database;
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public ServerSettings getSettings() {
+    return settings;
+  }
+
+  public ReplicationSlot getSlot() {
+    return slot;
+  }
+
+  public EarlierValues getEarlierValues() {
+    return earlierValues;
+  }
+
+  /** Returns the lower of the two limits on the WAL that the slot retains. */
+  public long getMaxWalMib() {
+    return settings.boundsSlots()
+        ? Math.min(maxRetainedWalMib, settings.maxSlotWalMib())
+        : maxRetainedWalMib;
+  }
+
+  /** Replaces a feed that has not streamed; the slot has every commit above {@code position}. */
+  public void openFeed(long position) {
+    router = new FeedRouter(slot, connection, position, maxRetainedWalMib, tables.size() > 1);
+  }
+
+  public FeedRouter getRouter() {
+    return requireNonNull(router, "openFeed has not been called");
+  }
+
+  public ServerStatus readStatus() throws SQLException {
+    return ServerStatus.readStatus(connection, slot.getName());
+  }
+
+  /** Reads the head, and refuses a slot that cannot or must not be used any longer. */
+  public ServerStatus checkSlot() throws SQLException, IOException {
+    ServerStatus status = readStatus();
+    status.checkSynchronousReplication();
+    if (status.slotPosition() == 0) {
+      throw new SlotLostException("the server dropped its replication slot");
+    }
+    if (walBudget.isExceeded(status, System.nanoTime())) {
+      throw new SlotLostException(
+          "its replication slot reached max_retained_wal_mib=" + maxRetainedWalMib);
+    }
+    return status;
+  }
+
+  /** Keeps both connections from timing out while the feed is not read. */
+  public void sendHeartbeat() throws SQLException {
+    if (slot.isStreaming()) {
+      getRouter().reportPosition(false);
+    } else {
+      slot.identifySystem();
+    }
+    Database.executeStatement(connection, "SELECT");
+  }
+
+  @Override
+  public void close() {
+    if (router != null) {
+      router.close();
+    }
+    earlierValues.close();
+    slot.close();
+    Database.abortConnection(connection);
+  }
+
+  /** Returns the system ID and the timeline. */
+  String getSystemId() {
+    return systemId;
+  }
+
+  /** Returns the feed's publication, or else the one that has the most of the tables. */
+  String choosePublication(String preferredName) throws SQLException {
+    if (!getRouter().getPublication().isEmpty()) {
+      return getRouter().getPublication();
+    }
+    // Of equal counts, the first one wins.
+    Map<String, Integer> tableCounts = new LinkedHashMap<>();
+    for (TableLocation table : tables) {
+      try {
+        SchemaReader.listPublications(connection, table.name(), preferredName)
+            .forEach(name -> tableCounts.merge(name, 1, Integer::sum));
+      } catch (SQLException | IOException e) {
+        if (connection.isClosed()) {
+          throw new SQLException(e.getMessage(), e);
+        }
+        LOGGER.debug("The follower of {} reports this failure", table.name(), e);
+      }
+    }
+    return tableCounts.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(preferredName);
+  }
+}

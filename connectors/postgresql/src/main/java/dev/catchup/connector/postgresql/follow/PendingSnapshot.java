@@ -1,0 +1,93 @@
+package dev.catchup.connector.postgresql.follow;
+
+import dev.catchup.connector.postgresql.feed.ChangeApplier;
+import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
+import dev.catchup.connector.postgresql.scan.SnapshotScanner;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.VisibilityBarrier;
+import dev.catchup.connector.postgresql.stream.TableChannel;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scan with which a follower begins, in steps between which the slot's other tables are read.
+ * After an exception it must be closed.
+ */
+public final class PendingSnapshot implements AutoCloseable {
+  private record Scan(TableFollower follower, SnapshotScanner scanner) {}
+
+  private final TableSession session;
+  private final TableChannel channel;
+  private final VisibilityBarrier barrier;
+  private @Nullable Scan scan;
+  private boolean isFinished;
+
+  /** The session's feed is open. */
+  public PendingSnapshot(TableSession session) throws SQLException, IOException {
+    this.session = session;
+    TableSchema schema = session.readFeedSchema("");
+    // The feed does not advance between these two, so the channel has all that follows the barrier.
+    barrier = new VisibilityBarrier(session.getConnection());
+    channel = session.getServer().getRouter().openChannel(schema);
+  }
+
+  /** Returns the position since which the changes are kept for the merge. */
+  public long getStartPosition() {
+    return channel.getStartPosition();
+  }
+
+  /** Returns the follower once every row is scanned, and null if that needs another call. */
+  public @Nullable TableFollower continueSnapshot(
+      Duration timeout, ScanPacer pacer, RowListener listener) throws SQLException, IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (!barrier.awaitTransactions(deadlineNanos)) {
+      return null;
+    }
+    if (scan == null) {
+      scan = beginScan();
+    }
+    TableFollower follower = scan.follower();
+    try {
+      isFinished = scan.scanner().continueScan(deadlineNanos, pacer, listener);
+    } catch (SQLException e) {
+      throw follower.delayNextSnapshot(Database.convertException(e));
+    } catch (ConfigurationMismatchException e) {
+      throw follower.delayNextSnapshot(e);
+    }
+    if (!isFinished) {
+      return null;
+    }
+    follower.beginMerge(channel, scan.scanner().getPosition());
+    return follower;
+  }
+
+  /** Leaves a follower open that has been returned. */
+  @Override
+  public void close() {
+    if (scan != null) {
+      scan.scanner().close();
+    }
+    if (!isFinished) {
+      channel.close();
+    }
+  }
+
+  private Scan beginScan() throws SQLException, IOException {
+    TableSchema schema = session.readFeedSchema("");
+    if (schema.getOid() != channel.getRootOid()) {
+      throw new SnapshotRequiredException("it was replaced before its scan");
+    }
+    // The scan sees each commit below the barrier, and the feed may lack some of them.
+    long position = Math.max(barrier.getPosition(), channel.getStartPosition());
+    TableFollower follower =
+        new TableFollower(session, schema, new ChangeApplier.Progress(position, 0), false);
+    return new Scan(follower, follower.createScanner());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.catchup.connector.postgresql.source;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.server.SlotCatalog;
+import dev.catchup.spi.SourceSink;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Releases a durable slot's WAL as far as the checkpoints of all its shards allow. */
+final class SlotRetention {
+  private final ServerSession session;
+  private final List<SourceTable> tables;
+  private long releasedPosition;
+
+  SlotRetention(ServerSession session, List<SourceTable> tables) {
+    this.session = session;
+    this.tables = tables;
+  }
+
+  void releaseWal() throws SQLException {
+    if (!session.getSlot().isDurable() || !session.getSlot().isStreaming()) {
+      return;
+    }
+    long feedPosition = session.getRouter().getPosition();
+    // A table that keeps failing must not cost the others their slot.
+    long minFailedPosition = feedPosition - (session.getMaxWalMib() << 20) / 2;
+    long position =
+        tables.stream()
+            .filter(
+                table -> table.getFailure() == null || getHeldPosition(table) >= minFailedPosition)
+            .mapToLong(SourceTable::getReleasablePosition)
+            .reduce(feedPosition, Math::min);
+    if (position > releasedPosition) {
+      session.getSlot().releaseWal(position);
+      releasedPosition = position;
+    }
+  }
+
+  /** Asks for checkpoints long before either limit on the slot's WAL is reached. */
+  void reportRetention(ServerStatus status, SourceSink sink) throws SQLException {
+    // The metric is a sum over shards.
+    sink.setRetainedByteCount(
+        tables.getFirst().getShard(),
+        SlotCatalog.readMaxRetainedByteCount(session.getConnection()));
+    if (!session.getSlot().isDurable()) {
+      return;
+    }
+    releasedPosition = Math.max(releasedPosition, status.slotPosition());
+    long feedPosition = session.getRouter().getPosition();
+    for (SourceTable table : tables) {
+      if (table.isFollowing()
+          && (feedPosition - getHeldPosition(table)) >> 20
+              >= Math.max(1, session.getMaxWalMib() / 4)) {
+        sink.requestCheckpoint(table.getShard());
+      }
+    }
+    releaseWal();
+  }
+
+  private long getHeldPosition(SourceTable table) {
+    return Math.max(releasedPosition, table.getReleasablePosition());
+  }
+}

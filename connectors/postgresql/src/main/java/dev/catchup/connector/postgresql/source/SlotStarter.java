@@ -1,0 +1,93 @@
+package dev.catchup.connector.postgresql.source;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.server.SlotCatalog;
+import dev.catchup.connector.postgresql.server.SlotLostException;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a source's session its slot: the agent's durable one if a shard can resume, or a new one.
+ */
+final class SlotStarter {
+  /** Empty for a reader that must leave no slot. */
+  private final String durableReaderName;
+
+  private final String qualifier;
+  private boolean needsNewSlot;
+
+  /** Null if the session's slot is to be temporary. */
+  private @Nullable String durableName;
+
+  SlotStarter(String durableReaderName, String qualifier) {
+    this.durableReaderName = durableReaderName;
+    this.qualifier = qualifier;
+  }
+
+  SnapshotLock createLock(ServerSession session) {
+    return new SnapshotLock(session.getConnection(), !durableReaderName.isEmpty(), qualifier);
+  }
+
+  /**
+   * Opens the feed of a new session, checks each table, and resumes those that the durable slot
+   * allows. Returns false if there is none, and {@link #createSlot} must follow.
+   */
+  boolean adoptSlot(ServerSession session, List<SourceTable> tables)
+      throws SQLException, IOException {
+    Connection connection = session.getConnection();
+    String name =
+        durableReaderName.isEmpty()
+            ? null
+            : SlotCatalog.deriveDurableName(connection, durableReaderName, qualifier);
+    OptionalLong confirmedPosition =
+        name == null ? OptionalLong.empty() : SlotCatalog.acquireSlot(connection, name);
+    // Without the server's bound, the slot of a dead agent would fill the disk.
+    durableName = session.getSettings().boundsSlots() ? name : null;
+    long position = Positions.MAX;
+    if (confirmedPosition.isPresent() && durableName != null && !needsNewSlot) {
+      session.getSlot().adoptSlot(durableName);
+      position =
+          tables.stream()
+              .flatMapToLong(table -> table.getStarter().findResumePosition().stream())
+              .filter(resumePosition -> resumePosition >= confirmedPosition.getAsLong())
+              .min()
+              .orElse(Positions.MAX);
+    }
+    session.openFeed(position);
+    for (SourceTable table : tables) {
+      table.tryResume();
+    }
+    if (tables.stream().anyMatch(SourceTable::hasFollower)) {
+      return true;
+    }
+    // While no table can be read, the slot is kept for the one that comes back.
+    if (name != null && tables.stream().anyMatch(SourceTable::isStarting)) {
+      SlotCatalog.dropSlot(connection, name);
+    }
+    return false;
+  }
+
+  void createSlot(ServerSession session) throws SQLException, IOException {
+    needsNewSlot = false;
+    session.openFeed(session.getSlot().createSlot(durableName, session.getConnection()));
+  }
+
+  /** {@code cause} has ended a session. */
+  void recordFailure(Exception cause) {
+    needsNewSlot |= cause instanceof SlotLostException || isUnreadableSlot(cause);
+  }
+
+  /**
+   * Returns whether the server would fail at the same point of the slot again: it was invalidated
+   * (class 55), its WAL is missing (58) or damaged (XX), or the publication did not exist (42704).
+   */
+  private static boolean isUnreadableSlot(Exception cause) {
+    return cause instanceof SQLException exception
+        && String.valueOf(exception.getSQLState()).matches("55000|58...|XX...|42704");
+  }
+}

@@ -1,0 +1,252 @@
+package dev.catchup.connector.postgresql.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.SnapshotBackoff;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard of a {@link PostgresSourceReader}. A failure of its table stays with it: its steps are
+ * skipped until a delay has passed, while its channel keeps the changes.
+ */
+final class SourceTable {
+  /** A part of a read that may fail for this table alone. */
+  interface Step {
+    void run(SourceListener listener) throws SQLException, IOException;
+  }
+
+  /** A follower that has started, with what belongs to it. */
+  private record Feed(TableFollower follower, SourceScrubSchedule scrubSchedule) {}
+
+  private final int shard;
+  private final TableLocation location;
+  private final ScrubPolicy scrubPolicy;
+  private final FeedStarter starter;
+  private SnapshotBackoff retryBackoff = new SnapshotBackoff();
+  private @Nullable TableSession session;
+  private @Nullable SourceSink sink;
+  private @Nullable Feed feed;
+  private @Nullable IOException failure;
+  private boolean hasSynchronized;
+
+  /** Whether the present read has delivered all changes through its head. */
+  private boolean isAtHead;
+
+  /** The position of the last checkpoint that the agent has acknowledged. */
+  private long checkpointPosition;
+
+  SourceTable(
+      int shard,
+      TableLocation location,
+      ScrubPolicy scrubPolicy,
+      @Nullable ResumePoint resumePoint) {
+    this.shard = shard;
+    this.location = location;
+    this.scrubPolicy = scrubPolicy;
+    starter = new FeedStarter(scrubPolicy.budget(), resumePoint);
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  TableLocation getLocation() {
+    return location;
+  }
+
+  FeedStarter getStarter() {
+    return starter;
+  }
+
+  /** Returns the failure of the present read, or an earlier one whose delay has not passed. */
+  @Nullable IOException getFailure() {
+    return failure;
+  }
+
+  boolean hasFollower() {
+    return feed != null;
+  }
+
+  boolean isFollowing() {
+    return feed != null && failure == null;
+  }
+
+  boolean isStarting() {
+    return feed == null && failure == null;
+  }
+
+  /** Returns whether another agent should wait for this one's state, rather than scan too. */
+  boolean needsSnapshotLock() {
+    return !hasSynchronized && failure == null;
+  }
+
+  /** Returns the position through which the slot may drop its WAL, as far as this shard goes. */
+  long getReleasablePosition() {
+    return Math.max(checkpointPosition, starter.getStartPosition());
+  }
+
+  /** Returns the scrub of a shard that the present read has synchronized. */
+  Optional<SourceScrubSchedule> findScrubSchedule() {
+    return Optional.ofNullable(feed)
+        .filter(current -> isAtHead && failure == null && !current.follower().needsVerification())
+        .map(Feed::scrubSchedule);
+  }
+
+  void beginRead(SourceSink newSink) {
+    sink = newSink;
+    isAtHead = false;
+    failure = retryBackoff.findFailure().orElse(null);
+    if (failure == null && feed == null && starter.findResumePosition().isEmpty()) {
+      failure = location.backoff().findFailure().orElse(null);
+    }
+  }
+
+  void joinSession(ServerSession server) {
+    session = new TableSession(server, location, TableSchema::selectPublishedColumns);
+  }
+
+  /** Runs {@code step} unless the table has failed, and records its failure. */
+  void runStep(Step step) throws InterruptedIOException {
+    if (failure != null) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      step.run(
+          new SourceListener(
+              requireNonNull(sink), shard, requireNonNull(session), starter.getHorizon()));
+    } catch (SQLException | IOException e) {
+      Database.checkInterrupt();
+      failure = retryBackoff.recordFailure(startNanos, describeFailure(e));
+      if (feed == null
+          || !feed.follower().hasFinishedSnapshot()
+          || e instanceof SnapshotRequiredException) {
+        stopFollowing(e instanceof SnapshotRequiredException);
+      } else if (e instanceof ConfigurationMismatchException) {
+        feed.follower().requireVerification();
+      }
+    }
+  }
+
+  void tryResume() throws InterruptedIOException {
+    runStep(listener -> setFollower(starter.tryResume(listener)));
+  }
+
+  void continueTransfer() throws InterruptedIOException {
+    runStep(listener -> setFollower(starter.continueTransfer(listener)));
+  }
+
+  void continueSnapshot(Duration timeout) throws InterruptedIOException {
+    runStep(listener -> setFollower(starter.continueSnapshot(timeout, listener)));
+  }
+
+  /** Returns false if the channel has more messages. */
+  boolean applyMessages() throws InterruptedIOException {
+    boolean[] isEmpty = {true};
+    runStep(listener -> isEmpty[0] = getFollower().getFeed().applyMessages(listener));
+    return isEmpty[0];
+  }
+
+  /**
+   * Checks, without waiting for the feed, whether the rows are those at the head of {@code status}.
+   */
+  void finishChanges(ServerStatus status) throws InterruptedIOException {
+    runStep(
+        listener -> {
+          TableFollower follower = getFollower();
+          follower.checkDamage();
+          isAtHead =
+              follower.finishSnapshot(Duration.ZERO, listener)
+                  && follower.getFeed().readToHead(status, Duration.ZERO, listener);
+        });
+  }
+
+  /** See {@link TableFollower#finishRead}. */
+  void checkSchema(@Nullable String catalogVersion) throws InterruptedIOException {
+    runStep(listener -> getFollower().finishRead(catalogVersion, listener));
+  }
+
+  boolean needsVerification() {
+    return feed != null && feed.follower().needsVerification();
+  }
+
+  /** States the head, unless a verification is still pending at {@code deadlineNanos}. */
+  void synchronizeShard(ServerStatus status, long requestedNanos, long deadlineNanos)
+      throws InterruptedIOException {
+    runStep(
+        listener -> {
+          Feed current = requireNonNull(feed);
+          if (isAtHead && current.scrubSchedule().finishVerification(deadlineNanos, listener)) {
+            // The feed stops at the head, at the end of the transaction that spans it, or before
+            // the unflushed record that spans it. Its position is a record boundary in each case.
+            long head = current.follower().getFeed().getPosition();
+            String horizon = listener.horizon().advanceHorizon(head, status);
+            String token = ResumeToken.formatToken(horizon, current.follower());
+            listener.sink().markSynchronized(shard, head, requestedNanos, token);
+            hasSynchronized = true;
+          }
+        });
+  }
+
+  void acknowledgeCheckpoint(ResumePoint point) {
+    if (feed != null
+        && point.historyId().equals(starter.getHorizon().getHistoryId())
+        && point.position() <= feed.follower().getResumePosition()) {
+      checkpointPosition = Math.max(checkpointPosition, point.position());
+    }
+  }
+
+  /** Remembers where the next session continues. That one tries the table at once. */
+  void leaveSession(boolean isSnapshotRequired) {
+    stopFollowing(isSnapshotRequired);
+    retryBackoff = new SnapshotBackoff();
+    session = null;
+  }
+
+  private TableFollower getFollower() {
+    return requireNonNull(feed).follower();
+  }
+
+  private void setFollower(@Nullable TableFollower follower) {
+    if (follower != null) {
+      feed = new Feed(follower, new SourceScrubSchedule(follower, scrubPolicy));
+    }
+  }
+
+  private void stopFollowing(boolean isSnapshotRequired) {
+    starter.restart(feed == null ? null : feed.follower(), isSnapshotRequired);
+    if (feed != null) {
+      feed.follower().close();
+      feed = null;
+    }
+    hasSynchronized = false;
+    checkpointPosition = 0;
+  }
+
+  private IOException describeFailure(Exception cause) {
+    return switch (cause) {
+      case SQLException e -> Database.convertException(e);
+      case SnapshotRequiredException _ ->
+          new IOException(
+              "reading table %s again, because %s".formatted(location.name(), cause.getMessage()),
+              cause);
+      default -> (IOException) cause;
+    };
+  }
+}

@@ -1,0 +1,23 @@
+cluster: platform
+inventory: inventory.yaml
+source:
+  connector: postgresql
+  shards: 8
+  options: {table: "shard_{shard}.documents"}
+  servers:
+    - {for_each: databases, name: "{databases.name}", shards: "{databases.shards}", options: {url: "{databases.url}"}}
+views:
+  search:
+    watermark: contiguous
+    projection:
+      fields: {title: string, revision: integer}
+copies:
+  # One index holds all shards. The indexer of each server has a slot, which is the watermark of its shards.
+  - for_each: databases
+    view: search
+    shards: "{databases.shards}"
+    connector: opensearch
+    options: {url: "${env:OPENSEARCH_URL}", index: documents, shard_field: shard}
+    watermark_source:
+      connector: postgresql
+      options: {url: "{databases.url}", slot: indexer}
