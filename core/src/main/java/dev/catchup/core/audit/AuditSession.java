@@ -177,7 +177,7 @@ public final class AuditSession {
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
     boolean isThisHistory = newStart == null || newStart.historyId().equals(source.getHistoryId());
-    long watermark = findWatermark(snapshot, isThisHistory);
+    long watermark = findWatermark(snapshot, context, isThisHistory);
     long heldPosition =
         inference != null && isThisHistory ? snapshot.request().verifiedPosition() : Positions.NONE;
     CopyModel current =
@@ -235,7 +235,7 @@ public final class AuditSession {
         newStart.isWatermarkInferred() ? new WatermarkInference(source, policy.projection()) : null;
   }
 
-  private long findWatermark(Snapshot snapshot, boolean isThisHistory) {
+  private long findWatermark(Snapshot snapshot, RoundContext context, boolean isThisHistory) {
     if (inference == null) {
       return snapshot.watermark();
     }
@@ -244,7 +244,8 @@ public final class AuditSession {
       inference.observeWrite(write.key(), position, write.fingerprint());
     }
     long previous = isThisHistory ? snapshot.watermark() : Positions.BEFORE_FIRST;
-    return inference.inferWatermark(previous, lastVerifiedPosition);
+    return inference.inferWatermark(
+        previous, lastVerifiedPosition, context.compactionAge() != null);
   }
 
   /** A copy without a watermark that was never verified is most likely near the head. */

@@ -71,8 +71,9 @@ public final class WatermarkInference {
    * @param previousWatermark the last result in this history, of any session, or {@link
    *     Positions#BEFORE_FIRST}
    * @param verifiedPosition that of this session's last round, or {@link Positions#NONE}
+   * @param isCompacted whether the applier may never receive an overwritten entry
    */
-  public long inferWatermark(long previousWatermark, long verifiedPosition) {
+  public long inferWatermark(long previousWatermark, long verifiedPosition, boolean isCompacted) {
     long floor = source.getHistoryFloor();
     long watermark = previousWatermark;
     if (watermark < floor && verifiedPosition >= floor) {
@@ -94,7 +95,9 @@ public final class WatermarkInference {
     }
     roundWrites = new ArrayList<>();
     applierPosition =
-        Math.max(aligner.advancePosition(applierPosition), orderTracker.findPassedPosition());
+        Math.max(
+            aligner.advancePosition(applierPosition, isCompacted),
+            orderTracker.findPassedPosition());
     return Math.max(
         Math.max(watermark, applierPosition), Math.min(newestWrittenPosition, verifiedPosition));
   }

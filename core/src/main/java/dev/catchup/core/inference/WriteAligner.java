@@ -1,5 +1,9 @@
 package dev.catchup.core.inference;
 
+import static dev.catchup.core.inference.RangeSearch.MIN_SCORE;
+import static dev.catchup.core.inference.RangeSearch.UNWRITTEN_KEY_PENALTY;
+
+import dev.catchup.core.inference.RangeSearch.Vote;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -7,10 +11,9 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * repairs are scattered over the log, and a replay lies below the applier's known position.
  */
 final class WriteAligner {
-  /** The fewest distinct keys that can move the position. */
-  private static final int MIN_SCORE = 4;
-
-  /** Each written key of a range scores 1, and each unwritten key costs this much. */
-  private static final int UNWRITTEN_KEY_PENALTY = 2;
-
   /** A range may reach the required score by chance with a probability of e to the minus this. */
   private static final double SIGNIFICANCE = 12;
 
@@ -65,16 +62,6 @@ final class WriteAligner {
     }
   }
 
-  private enum Vote {
-    /** The copy stored the entry's version, or a later one. */
-    APPLIED,
-    /** The copy wrote the key, but stored no version as new as the entry. */
-    REWRITTEN,
-    UNWRITTEN,
-    /** The key is hot or outside the sample, or the entry changes nothing in the view. */
-    NONE
-  }
-
   private final SourceShard source;
   private final ChangeHistory history;
   private final int projection;
@@ -107,11 +94,11 @@ final class WriteAligner {
   }
 
   /** Ends a round, and returns the applier's position, which is at least {@code position}. */
-  long advancePosition(long position) {
+  long advancePosition(long position, boolean isCompacted) {
     if (!hasNewVersion) {
       return position;
     }
-    long alignedPosition = Math.max(position, alignRecentWrites(position));
+    long alignedPosition = Math.max(position, alignRecentWrites(position, isCompacted));
     if (alignedPosition > position) {
       writes.clear();
       sampleMask = 0;
@@ -133,7 +120,7 @@ final class WriteAligner {
   }
 
   /** Tries the last 1, 2, 4... rounds: reordered or rare writes fill a range only over several. */
-  private long alignRecentWrites(long position) {
+  private long alignRecentWrites(long position, boolean isCompacted) {
     long oldestRoundNumber =
         writes.values().stream().mapToLong(Write::roundNumber).min().orElse(roundNumber);
     // A position below the floor has no entries before it that could serve as the control.
@@ -148,14 +135,15 @@ final class WriteAligner {
           endPosition <= position && count / 2 <= roundNumber - oldestRoundNumber;
           count *= 2) {
         endPosition =
-            alignBatch(new Batch(roundNumber - count + 1, hotPeriod.toNanos()), startEntry);
+            alignBatch(
+                new Batch(roundNumber - count + 1, hotPeriod.toNanos()), startEntry, isCompacted);
       }
       alignedPosition = Math.max(alignedPosition, endPosition);
     }
     return alignedPosition;
   }
 
-  private long alignBatch(Batch batch, long startEntry) {
+  private long alignBatch(Batch batch, long startEntry, boolean isCompacted) {
     var newVersions =
         writes.values().stream()
             .filter(write -> batch.containsWrite(write) && !batch.isHot(write.rewriteNanos()))
@@ -165,15 +153,25 @@ final class WriteAligner {
     if (newVersions.getCount() < MIN_SCORE) {
       return Positions.NONE;
     }
-    // A range must explain half of a large batch and all of a small one: some of the few keys of a
-    // small repair are often adjacent by chance.
     int count = Math.toIntExact(newVersions.getCount());
-    double requiredScore =
-        Math.max(
-            Math.min(count, count / 2.0 + MIN_SCORE), computeSignificantScore(batch, startEntry));
-    return requiredScore > count
-        ? Positions.NONE
-        : findRangeEnd(batch, startEntry, newVersions.getMax(), requiredScore);
+    double significantScore = computeSignificantScore(batch, startEntry);
+    if (significantScore > count) {
+      return Positions.NONE;
+    }
+    long maxPosition = newVersions.getMax();
+    long endPosition =
+        findRangeEnd(
+            new RangeSearch(count, significantScore),
+            startEntry,
+            maxPosition,
+            entry -> getVote(batch, entry));
+    return endPosition != Positions.NONE || !isCompacted
+        ? endPosition
+        : findRangeEnd(
+            new RangeSearch(count, significantScore),
+            startEntry,
+            maxPosition,
+            entry -> mayBeRemoved(batch, entry) ? Vote.NONE : getVote(batch, entry));
   }
 
   /**
@@ -200,36 +198,33 @@ final class WriteAligner {
         : SIGNIFICANCE / Math.log(breakEvenShare / writtenShare);
   }
 
-  /** Returns where the score peaks in the first range that reaches {@code requiredScore}. */
-  private long findRangeEnd(Batch batch, long startEntry, long maxPosition, double requiredScore) {
-    Set<KeyId> scoredKeys = new HashSet<>();
-    int score = 0;
-    int peakScore = 0;
-    long peakPosition = Positions.NONE;
+  private long findRangeEnd(
+      RangeSearch search, long startEntry, long maxPosition, LongFunction<Vote> voteFunction) {
     long entry = startEntry;
     while (entry < history.getEndIndex() && history.getPosition(entry) <= maxPosition) {
       long position = history.getPosition(entry);
-      boolean isComplete = true;
       for (; entry < history.getEndIndex() && history.getPosition(entry) == position; entry++) {
-        Vote vote = getVote(batch, entry);
-        if (vote != Vote.NONE && scoredKeys.add(getKey(entry))) {
-          score += vote == Vote.APPLIED ? 1 : vote == Vote.UNWRITTEN ? -UNWRITTEN_KEY_PENALTY : 0;
-          isComplete &= vote != Vote.UNWRITTEN;
-        }
+        search.addVote(getKey(entry), voteFunction.apply(entry));
       }
-      if (score > peakScore) {
-        peakScore = score;
-        // The applier may still be inside a large transaction.
-        peakPosition = isComplete ? position : position - 1;
-      } else if (score < 0 && peakScore >= requiredScore) {
+      if (!search.endPosition(position)) {
         break;
-      } else if (score < 0) {
-        score = 0;
-        peakScore = 0;
-        scoredKeys = new HashSet<>();
       }
     }
-    return peakScore >= requiredScore ? peakPosition : Positions.NONE;
+    return search.getRangeEnd();
+  }
+
+  /**
+   * Returns whether compaction may have kept an entry from the applier. It then scores neither way:
+   * without a penalty, the writes of later versions would fit any range.
+   */
+  private boolean mayBeRemoved(Batch batch, long entry) {
+    KeyId key = getKey(entry);
+    Write write = writes.get(key);
+    boolean isStored =
+        write != null
+            && batch.containsWrite(write)
+            && write.position() == history.getPosition(entry);
+    return !isStored && source.getLatestVersion(key, projection).entryIndex() != entry;
   }
 
   private Vote getVote(Batch batch, long entry) {

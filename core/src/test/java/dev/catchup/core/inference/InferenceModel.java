@@ -116,7 +116,9 @@ final class InferenceModel {
         (key, value) ->
             inference.observeWrite(
                 SourceLog.hashKey(key), Positions.NONE, SourceLog.computeFingerprint(value)));
-    long inferred = inference.inferWatermark(watermark, verifiedPosition);
+    long inferred =
+        inference.inferWatermark(
+            watermark, verifiedPosition, disturbance == Disturbance.COMPACTION);
     if (inferred < watermark) {
       throw new AssertionError("the watermark fell from " + watermark + " to " + inferred);
     }

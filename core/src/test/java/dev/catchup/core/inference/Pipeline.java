@@ -28,7 +28,9 @@ final class Pipeline {
     /** The current rows of a third of the keys are copied once. */
     BULK_REPAIR,
     /** Every 40 s, the writes of 8 s are not observed and a new session starts. */
-    RESTARTS
+    RESTARTS,
+    /** The applier never receives an entry that was overwritten over 5 s earlier. */
+    COMPACTION
   }
 
   private static final int WORKER_COUNT = 8;
@@ -85,7 +87,9 @@ final class Pipeline {
     }
     for (Entry entry : scheduledEntries.getOrDefault(log.second, List.of())) {
       highestProcessedPosition = Math.max(highestProcessedPosition, entry.position());
-      if (!isDropped.test(entry)) {
+      boolean isCompacted =
+          disturbance == Disturbance.COMPACTION && log.wasOverwrittenBefore(entry, log.second - 5);
+      if (!isCompacted && !isDropped.test(entry)) {
         writeValue(entry.key(), readsCurrentRow ? log.getLatestValue(entry.key()) : entry.value());
       }
     }

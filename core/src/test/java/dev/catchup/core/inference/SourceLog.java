@@ -81,6 +81,12 @@ final class SourceLog {
     return versions == null ? DELETED : versions.getLast().value();
   }
 
+  boolean wasOverwrittenBefore(Entry entry, int endSecond) {
+    return entriesByKey.get(entry.key()).reversed().stream()
+        .takeWhile(version -> version.position() > entry.position())
+        .anyMatch(version -> version.second() < endSecond);
+  }
+
   /** Returns the highest position at which {@code key} had {@code value}. */
   long findValidUntil(int key, int value) {
     long validUntil = head;

@@ -5,6 +5,7 @@ import static dev.catchup.spi.Positions.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.inference.SourceLog.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,10 +24,9 @@ class WatermarkInferenceTest {
     Entry restored = log.commitValue(1, 0);
 
     observeWrite(inserted); // A duplicate, which equals the restored row.
-    assertThat(inference.inferWatermark(watermark, restored.position())).isEqualTo(watermark);
+    assertThat(inferWatermark(watermark, restored.position())).isEqualTo(watermark);
     observeWrite(softDeleted);
-    assertThat(inference.inferWatermark(watermark, restored.position()))
-        .isEqualTo(softDeleted.position());
+    assertThat(inferWatermark(watermark, restored.position())).isEqualTo(softDeleted.position());
   }
 
   @Test
@@ -37,7 +37,7 @@ class WatermarkInferenceTest {
 
     inference.observeWrite(SourceLog.hashKey(1), restoredPosition, SourceLog.computeFingerprint(0));
 
-    assertThat(inference.inferWatermark(watermark, restoredPosition)).isEqualTo(restoredPosition);
+    assertThat(inferWatermark(watermark, restoredPosition)).isEqualTo(restoredPosition);
   }
 
   @Test
@@ -46,7 +46,7 @@ class WatermarkInferenceTest {
 
     observeWrite(entries.getLast());
 
-    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST)).isEqualTo(BEFORE_FIRST);
+    assertThat(inferWatermark(BEFORE_FIRST, BEFORE_FIRST)).isEqualTo(BEFORE_FIRST);
   }
 
   @ParameterizedTest
@@ -56,21 +56,46 @@ class WatermarkInferenceTest {
 
     entries.stream().skip(1).forEach(this::observeWrite);
 
-    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST))
+    assertThat(inferWatermark(BEFORE_FIRST, BEFORE_FIRST))
         .isGreaterThanOrEqualTo(entries.get(entryCount * 99 / 100).position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void fourWritesPassASkippedEntryInTheLastBatchBeforeAStall(int earlierCount) {
+    commitInserts(earlierCount).forEach(this::observeWrite);
+    commitInserts(1);
+    commitInserts(4).forEach(this::observeWrite);
+
+    assertThat(inferWatermark(BEFORE_FIRST, BEFORE_FIRST)).isEqualTo(log.getHead());
+  }
+
+  @Test
+  void followsAnApplierThatReadsACompactedLog() {
+    List<Entry> retainedEntries = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      IntStream.range(3 * index, 3 * index + 3).forEach(log::commitUpdate);
+      retainedEntries.addAll(commitInserts(1));
+    }
+    IntStream.range(0, 60).forEach(log::commitUpdate);
+
+    retainedEntries.forEach(this::observeWrite);
+
+    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST, true))
+        .isEqualTo(retainedEntries.getLast().position());
   }
 
   @Test
   void updatesOfKeysThatWereJustLoadedPassASkippedEntry() {
     List<Entry> inserts = commitInserts(1000);
     inserts.forEach(this::observeWrite);
-    long watermark = inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST);
-    inference.inferWatermark(watermark, watermark); // An idle round.
+    long watermark = inferWatermark(BEFORE_FIRST, BEFORE_FIRST);
+    inferWatermark(watermark, watermark); // An idle round.
 
     log.commitUpdate(log.allocateKey());
     inserts.stream().limit(10).forEach(insert -> observeWrite(log.commitUpdate(insert.key())));
 
-    assertThat(inference.inferWatermark(watermark, watermark)).isEqualTo(log.getHead());
+    assertThat(inferWatermark(watermark, watermark)).isEqualTo(log.getHead());
   }
 
   @Test
@@ -78,8 +103,8 @@ class WatermarkInferenceTest {
     long floor = takeSnapshot();
     commitInserts(3);
 
-    assertThat(inference.inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
-    assertThat(inference.inferWatermark(BEFORE_FIRST, log.getHead())).isEqualTo(floor);
+    assertThat(inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
+    assertThat(inferWatermark(BEFORE_FIRST, log.getHead())).isEqualTo(floor);
   }
 
   @Test
@@ -89,7 +114,7 @@ class WatermarkInferenceTest {
 
     for (int round = 0; round < 10; round++) {
       commitInserts(10).forEach(this::observeWrite);
-      watermark = inference.inferWatermark(watermark, NONE);
+      watermark = inferWatermark(watermark, NONE);
     }
 
     assertThat(watermark).isEqualTo(log.getHead());
@@ -103,8 +128,12 @@ class WatermarkInferenceTest {
       IntStream.range(0, 50).forEach(index -> log.commitUpdate(index % 10));
       IntStream.range(0, 10).forEach(key -> observeWrite(log.commitUpdate(key)));
 
-      assertThat(inference.inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
+      assertThat(inferWatermark(BEFORE_FIRST, NONE)).isEqualTo(BEFORE_FIRST);
     }
+  }
+
+  private long inferWatermark(long previousWatermark, long verifiedPosition) {
+    return inference.inferWatermark(previousWatermark, verifiedPosition, false);
   }
 
   private long takeSnapshot() {
