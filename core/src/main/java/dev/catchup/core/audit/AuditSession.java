@@ -245,7 +245,9 @@ public final class AuditSession {
     }
     long previous = isThisHistory ? snapshot.watermark() : Positions.BEFORE_FIRST;
     return inference.inferWatermark(
-        previous, lastVerifiedPosition, context.compactionAge() != null);
+        previous,
+        lastVerifiedPosition,
+        context.compactionAge() == null ? null : logChecks::requestLookup);
   }
 
   /** A copy without a watermark that was never verified is most likely near the head. */

@@ -134,7 +134,9 @@ record KeyEvaluator(
   private SourceVersion findIntendedVersion(Deviation key, SourceVersion latest) {
     long position = Math.max(watermark, Math.max(heldPosition, key.heldPosition));
     SourceVersion version = findVersionAsOf(key, Math.min(position, context.head()));
-    if (version.isWritten() || key.heldPosition >= 0) {
+    boolean mayBeDroppedVersion =
+        key.heldPosition >= 0 && key.heldPosition <= source.getHistoryFloor();
+    if (version.isWritten() || mayBeDroppedVersion) {
       return version;
     }
     SourceVersion first = latest;

@@ -3,6 +3,7 @@ package dev.catchup.core.audit;
 import dev.catchup.core.round.KeyState.Trait;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds out whether compaction has removed the entries that one copy lacks. An entry that every
@@ -71,6 +72,15 @@ public final class LogChecks {
     }
     key.logCheck = check;
     return (key.isRemovedFromLog ? Trait.LOG_REMOVED : Trait.LOG_UNCHECKED).getMaskIf(true);
+  }
+
+  /** See {@link dev.catchup.core.inference.RemovalLookup}. */
+  BooleanSupplier requestLookup(long position) {
+    if (pendingChecks.size() >= MAX_PENDING_COUNT) {
+      return () -> false;
+    }
+    Check check = pendingChecks.computeIfAbsent(position, Check::new);
+    return () -> check.isRemoved;
   }
 
   private void answerCheck(long position, boolean isRemoved) {

@@ -71,9 +71,10 @@ public final class WatermarkInference {
    * @param previousWatermark the last result in this history, of any session, or {@link
    *     Positions#BEFORE_FIRST}
    * @param verifiedPosition that of this session's last round, or {@link Positions#NONE}
-   * @param isCompacted whether the applier may never receive an overwritten entry
+   * @param lookup null unless the log may be compacted
    */
-  public long inferWatermark(long previousWatermark, long verifiedPosition, boolean isCompacted) {
+  public long inferWatermark(
+      long previousWatermark, long verifiedPosition, @Nullable RemovalLookup lookup) {
     long floor = source.getHistoryFloor();
     long watermark = previousWatermark;
     if (watermark < floor && verifiedPosition >= floor) {
@@ -96,8 +97,7 @@ public final class WatermarkInference {
     roundWrites = new ArrayList<>();
     applierPosition =
         Math.max(
-            aligner.advancePosition(applierPosition, isCompacted),
-            orderTracker.findPassedPosition());
+            aligner.advancePosition(applierPosition, lookup), orderTracker.findPassedPosition());
     return Math.max(
         Math.max(watermark, applierPosition), Math.min(newestWrittenPosition, verifiedPosition));
   }

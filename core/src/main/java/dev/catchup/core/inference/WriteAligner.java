@@ -10,9 +10,13 @@ import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,9 @@ final class WriteAligner {
 
   private static final int HOT_REWRITE_COUNT = 4;
 
+  /** A lookup that takes more rounds than this is abandoned. */
+  private static final int MAX_COMPACTED_RANGE_COUNT = 8;
+
   /**
    * The last write of a key.
    *
@@ -62,10 +69,14 @@ final class WriteAligner {
     }
   }
 
+  /** A range that fits the writes of a round only if compaction has removed entries from it. */
+  private record CompactedRange(long endPosition, long roundNumber, BooleanSupplier isRemoved) {}
+
   private final SourceShard source;
   private final ChangeHistory history;
   private final int projection;
   private final Map<KeyId, Write> writes = new HashMap<>();
+  private final Deque<CompactedRange> compactedRanges = new ArrayDeque<>();
 
   /** A key is in the sample if these bits of its ID are zero. */
   private long sampleMask;
@@ -93,19 +104,60 @@ final class WriteAligner {
     putWrite(key, new Write(Positions.NONE, 0, roundNumber));
   }
 
-  /** Ends a round, and returns the applier's position, which is at least {@code position}. */
-  long advancePosition(long position, boolean isCompacted) {
+  /**
+   * Ends a round, and returns the applier's position, which is at least {@code previousPosition}.
+   *
+   * @param lookup null unless the log may be compacted
+   */
+  long advancePosition(long previousPosition, @Nullable RemovalLookup lookup) {
+    long position = Math.max(previousPosition, acceptCompactedRanges());
     if (!hasNewVersion) {
       return position;
     }
-    long alignedPosition = Math.max(position, alignRecentWrites(position, isCompacted));
+    long alignedPosition = Math.max(position, alignRecentWrites(position, false));
     if (alignedPosition > position) {
-      writes.clear();
-      sampleMask = 0;
+      forgetWritesThrough(roundNumber);
+    } else if (lookup != null) {
+      proposeCompactedRange(position, lookup);
     }
     hasNewVersion = false;
     roundNumber++;
     return alignedPosition;
+  }
+
+  /** A topic's policy proves nothing, so the range waits for a lookup of its last omitted entry. */
+  private void proposeCompactedRange(long position, RemovalLookup lookup) {
+    long endPosition = alignRecentWrites(position, true);
+    Batch lastRound = new Batch(roundNumber, 0);
+    long firstEntry = history.findIndexAbove(position);
+    for (long entry = history.findIndexAbove(endPosition) - 1; entry >= firstEntry; entry--) {
+      if (getVote(lastRound, entry) == Vote.UNWRITTEN && isOverwritten(entry)) {
+        BooleanSupplier isRemoved = lookup.requestLookup(history.getPosition(entry));
+        compactedRanges.addLast(new CompactedRange(endPosition, roundNumber, isRemoved));
+        break;
+      }
+    }
+    if (compactedRanges.size() > MAX_COMPACTED_RANGE_COUNT) {
+      compactedRanges.removeFirst();
+    }
+  }
+
+  private long acceptCompactedRanges() {
+    long position = Positions.NONE;
+    for (Iterator<CompactedRange> ranges = compactedRanges.iterator(); ranges.hasNext(); ) {
+      CompactedRange range = ranges.next();
+      if (range.isRemoved().getAsBoolean()) {
+        ranges.remove();
+        forgetWritesThrough(range.roundNumber());
+        position = Math.max(position, range.endPosition());
+      }
+    }
+    return position;
+  }
+
+  private void forgetWritesThrough(long lastRoundNumber) {
+    writes.values().removeIf(write -> write.roundNumber() <= lastRoundNumber);
+    sampleMask = writes.isEmpty() ? 0 : sampleMask;
   }
 
   private void putWrite(KeyId key, Write write) {
@@ -155,23 +207,13 @@ final class WriteAligner {
     }
     int count = Math.toIntExact(newVersions.getCount());
     double significantScore = computeSignificantScore(batch, startEntry);
-    if (significantScore > count) {
-      return Positions.NONE;
-    }
-    long maxPosition = newVersions.getMax();
-    long endPosition =
-        findRangeEnd(
-            new RangeSearch(count, significantScore),
-            startEntry,
-            maxPosition,
-            entry -> getVote(batch, entry));
-    return endPosition != Positions.NONE || !isCompacted
-        ? endPosition
+    return significantScore > count
+        ? Positions.NONE
         : findRangeEnd(
             new RangeSearch(count, significantScore),
             startEntry,
-            maxPosition,
-            entry -> mayBeRemoved(batch, entry) ? Vote.NONE : getVote(batch, entry));
+            newVersions.getMax(),
+            entry -> isCompacted && mayBeRemoved(batch, entry) ? Vote.NONE : getVote(batch, entry));
   }
 
   /**
@@ -218,13 +260,16 @@ final class WriteAligner {
    * without a penalty, the writes of later versions would fit any range.
    */
   private boolean mayBeRemoved(Batch batch, long entry) {
-    KeyId key = getKey(entry);
-    Write write = writes.get(key);
+    Write write = writes.get(getKey(entry));
     boolean isStored =
         write != null
             && batch.containsWrite(write)
             && write.position() == history.getPosition(entry);
-    return !isStored && source.getLatestVersion(key, projection).entryIndex() != entry;
+    return !isStored && isOverwritten(entry);
+  }
+
+  private boolean isOverwritten(long entry) {
+    return source.getLatestVersion(getKey(entry), projection).entryIndex() != entry;
   }
 
   private Vote getVote(Batch batch, long entry) {

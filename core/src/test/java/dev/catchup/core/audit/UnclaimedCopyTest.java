@@ -83,6 +83,18 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void attributesWrongContentThatClaimsAnEarlierPositionToTheInsertOfItsKey() {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_010, 500, 1);
+
+    fixture.putRecord(500, 1_005, -1);
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(gap -> gap.firstKey().kind(), GapGroup::fromPosition)
+        .containsExactly(tuple(GapKind.CORRUPT, 1_010L));
+  }
+
+  @Test
   void takesARecordThatWasLostInAnotherHistoryForLate() {
     fixture.runRounds(2);
     fixture.deleteRecord(5);

@@ -116,9 +116,7 @@ final class InferenceModel {
         (key, value) ->
             inference.observeWrite(
                 SourceLog.hashKey(key), Positions.NONE, SourceLog.computeFingerprint(value)));
-    long inferred =
-        inference.inferWatermark(
-            watermark, verifiedPosition, disturbance == Disturbance.COMPACTION);
+    long inferred = inference.inferWatermark(watermark, verifiedPosition, pipeline::requestLookup);
     if (inferred < watermark) {
       throw new AssertionError("the watermark fell from " + watermark + " to " + inferred);
     }

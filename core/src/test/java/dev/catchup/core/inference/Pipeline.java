@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** An applier and its copy, with an oracle that knows which entries the applier has processed. */
@@ -87,9 +88,7 @@ final class Pipeline {
     }
     for (Entry entry : scheduledEntries.getOrDefault(log.second, List.of())) {
       highestProcessedPosition = Math.max(highestProcessedPosition, entry.position());
-      boolean isCompacted =
-          disturbance == Disturbance.COMPACTION && log.wasOverwrittenBefore(entry, log.second - 5);
-      if (!isCompacted && !isDropped.test(entry)) {
+      if (!isRemoved(entry) && !isDropped.test(entry)) {
         writeValue(entry.key(), readsCurrentRow ? log.getLatestValue(entry.key()) : entry.value());
       }
     }
@@ -123,6 +122,17 @@ final class Pipeline {
       }
     }
     return keys;
+  }
+
+  /** Every log has a compacting policy, but the cleaner runs only as that disturbance. */
+  BooleanSupplier requestLookup(long position) {
+    boolean isRemoved =
+        log.entries.stream().anyMatch(entry -> entry.position() == position && isRemoved(entry));
+    return () -> isRemoved;
+  }
+
+  private boolean isRemoved(Entry entry) {
+    return disturbance == Disturbance.COMPACTION && log.wasOverwrittenBefore(entry, log.second - 5);
   }
 
   private void startDisturbance() {

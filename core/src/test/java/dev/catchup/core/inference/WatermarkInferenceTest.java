@@ -70,8 +70,9 @@ class WatermarkInferenceTest {
     assertThat(inferWatermark(BEFORE_FIRST, BEFORE_FIRST)).isEqualTo(log.getHead());
   }
 
-  @Test
-  void followsAnApplierThatReadsACompactedLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesOverwrittenEntriesOnlyIfTheLogLacksThem(boolean isRemoved) {
     List<Entry> retainedEntries = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
       IntStream.range(3 * index, 3 * index + 3).forEach(log::commitUpdate);
@@ -81,8 +82,10 @@ class WatermarkInferenceTest {
 
     retainedEntries.forEach(this::observeWrite);
 
-    assertThat(inference.inferWatermark(BEFORE_FIRST, BEFORE_FIRST, true))
-        .isEqualTo(retainedEntries.getLast().position());
+    RemovalLookup lookup = _ -> () -> isRemoved;
+    assertThat(inference.inferWatermark(BEFORE_FIRST, NONE, lookup)).isEqualTo(BEFORE_FIRST);
+    assertThat(inference.inferWatermark(BEFORE_FIRST, NONE, lookup))
+        .isEqualTo(isRemoved ? retainedEntries.getLast().position() : BEFORE_FIRST);
   }
 
   @Test
@@ -133,7 +136,7 @@ class WatermarkInferenceTest {
   }
 
   private long inferWatermark(long previousWatermark, long verifiedPosition) {
-    return inference.inferWatermark(previousWatermark, verifiedPosition, false);
+    return inference.inferWatermark(previousWatermark, verifiedPosition, null);
   }
 
   private long takeSnapshot() {
