@@ -50,7 +50,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
     run_directory = parser.parse_args().run_directory
-    truth, replies = Truth(run_directory), read_records(run_directory, "replies")
+    replies = read_records(run_directory, "replies")
+    truth = Truth(run_directory, replies)
     listings = extract_listings(truth, replies)
     exceptions = Exceptions(truth, listings)
     violation_counts, exception_counts = Counter(), Counter()

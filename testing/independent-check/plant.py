@@ -175,7 +175,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
     run_directory = parser.parse_args().run_directory
-    truth, replies = Truth(run_directory), read_records(run_directory, "replies")[::SAMPLE_INTERVAL]
+    all_replies = read_records(run_directory, "replies")
+    truth, replies = Truth(run_directory, all_replies), all_replies[::SAMPLE_INTERVAL]
     baseline_counts, missed_count = count_violations(truth, replies), 0
     for rule, falsify_reply in FALSIFICATIONS.items():
         falsified_replies = copy.deepcopy(replies)

@@ -5,6 +5,7 @@ A set of instants is a set of tick numbers, so that set operations combine outag
 
 import itertools
 import math
+from dataclasses import dataclass
 
 from deployment.topology import COPY, COPY_AGENT, MONITORS, SOURCE, SOURCE_AGENTS
 from deployment.upgrade_schedule import list_upgrades
@@ -14,6 +15,17 @@ TICK_SECONDS = 0.25
 RECOVERY_SECONDS = 8
 # A host that records no probe for this long has lost power.
 MAX_PROBE_INTERVAL_SECONDS = 4
+
+
+@dataclass
+class DiskLoss:
+    """Several processes lost their disks at one time. Each has a time through which it is kept, or -inf."""
+
+    time: float
+    log_time: float
+    """An old disk of the monitors has what they committed before this."""
+    table_time: float
+    """An old disk of the copy agent has every gap table as of this."""
 
 
 def get_ticks(start, end):
@@ -77,14 +89,11 @@ class Availability:
         return [outage for outage in outages if outage["start"] < end and self.get_recovery_time(outage) > start]
 
     def list_disk_losses(self, processes, start, end):
-        """Returns the times in the interval at which all the processes lost their disks together."""
+        """Returns each DiskLoss of all the processes in the interval."""
         losses = [outage for outage in self.outages if outage["action"].endswith("_disk")]
         times = [loss["start"] for loss in losses if loss["process"] == processes[0] and start < loss["start"] < end]
-        return [
-            time
-            for time in times
-            if {loss["process"] for loss in losses if abs(loss["start"] - time) < 1} >= set(processes)
-        ]
+        groups = ({loss["process"]: loss for loss in losses if abs(loss["start"] - time) < 1} for time in times)
+        return [_describe_disk_loss(time, group) for time, group in zip(times, groups) if set(group) >= set(processes)]
 
     def is_clock_running(self, view, time):
         return round(time / TICK_SECONDS) not in self._stopped_ticks[view]
@@ -132,6 +141,12 @@ class Availability:
         if self._plan["views"][view]["watermark"] == "group":
             ticks |= self._get_link(self._possible, COPY_AGENT, SOURCE)
         return ticks
+
+
+def _describe_disk_loss(time, outages_by_process):
+    log_time = min(outages_by_process[monitor]["disk_time"] or -math.inf for monitor in MONITORS)
+    table_times = outages_by_process.get(COPY_AGENT, {}).get("kept_checkpoint_times", {}).values()
+    return DiskLoss(time, log_time, min(table_times, default=-math.inf))
 
 
 def _list_majorities_with(monitor):

@@ -6,15 +6,12 @@ The copy's *progress* is the highest source position whose unique row it has app
 
 import bisect
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 # A commit is in the change feed slightly before it is visible.
 VISIBILITY_SECONDS = 0.2
 # A watermark may exceed the progress by this many entries that left no unique row, such as deletes.
 WATERMARK_SLACK_ENTRY_COUNT = 12
-# An inferred watermark may trail the progress by this many entries, of which few may have keys that are not hot.
-INFERENCE_SLACK_ENTRY_COUNT = 100
 
 
 @dataclass(eq=False)
@@ -28,24 +25,18 @@ class Gap:
     end: float
 
 
-@dataclass
-class Inference:
-    """The conditions under which the watermark of a copy is inferred."""
-
-    is_observed: Callable
-    """Tells whether an audit round sees the writes at a time."""
-    loss_times: list
-    """When every disk that held the inferred watermark was lost."""
-
-
 class CopyHistory:
     """certain_gaps held throughout their intervals; possible_gaps cover every instant at which one may have held."""
 
     def __init__(self, source_log, project_row, polls, table, faulty_keys, inference):
-        """inference is None if the copy stores a watermark."""
-        self.source_log, self._project_row, self._inference = source_log, project_row, inference
+        """inference is an InferredWatermark, or None if the copy stores a watermark."""
+        self.source_log, self._project_row = source_log, project_row
         self.first_damage_times, self._watermark, self._watermark_by_poll = {}, -1, []
-        self._observed_entry_count, self._write_counts = 0, []
+        self._tombstone_positions = {
+            key: [entry.position for entry in tombstones]
+            for key in source_log.entries_by_key.keys() - set(faulty_keys)
+            if (tombstones := source_log.list_removed_tombstones(key))
+        }
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
         self._limits, self._row_changes = {}, {}
         self._starts, self._ends, self._verified_positions, self._progress_by_poll = [], [], [], []
@@ -54,8 +45,11 @@ class CopyHistory:
         for poll in polls:
             self._starts.append(previous_sent)
             self._ends.append(poll["received"] + VISIBILITY_SECONDS)
-            self._replay_poll(poll, table)
-            self._advance_watermark(poll)
+            writes = self._replay_poll(poll, table)
+            self._watermark = self._progress
+            if inference:
+                self._watermark = inference.advance_watermark(previous_sent, poll["received"], writes, self._progress)
+            self._watermark_by_poll.append(self._watermark)
             self._track_gaps(faulty_keys, poll, previous_sent)
             previous_sent = poll["sent"]
 
@@ -81,18 +75,13 @@ class CopyHistory:
         """Returns a lower bound of the stored or inferred watermark."""
         return self._watermark_by_poll[bisect.bisect_left(self._ends, time) - 1]
 
-    def count_writes_since(self, position, time):
-        """Returns how many rows the copy wrote before the time, once its progress had reached the position."""
-        first_index = bisect.bisect_left(self._progress_by_poll, position)
-        return sum(self._write_counts[first_index : bisect.bisect_left(self._ends, time)])
-
     def get_lowest_key_limit(self, key, start, end):
         """Returns the lowest limit of the rows that the key had in the interval, against the source at its start."""
         return min(self._compute_limit(key, row, start) for row in self.list_rows(key, start, end))
 
     def get_highest_watermark(self, time):
         progress = self._progress_by_poll[bisect.bisect_right(self._starts, time) - 1]
-        return self.source_log.get_entry_above(progress, WATERMARK_SLACK_ENTRY_COUNT).position
+        return self.source_log.find_retained_position(progress, WATERMARK_SLACK_ENTRY_COUNT, time)
 
     def has_held_version(self, key, entry, time):
         row = self._project_row(entry.changes[key])
@@ -129,37 +118,25 @@ class CopyHistory:
         return bisect.bisect_left(self._ends, start), bisect.bisect_right(self._starts, end)
 
     def _replay_poll(self, poll, table):
-        entries = self.source_log.entries
+        """Returns the (key, position) of each write that advanced the progress."""
+        entries, writes = self.source_log.entries, []
         while self._source_index < len(entries) and entries[self._source_index].earliest <= poll["received"]:
             for key in entries[self._source_index].changes:
                 self._update_limit(key, poll["received"])
             self._source_index += 1
-        verified_position = min(self._limits.values(), default=math.inf)
+        verified_position, previous_progress = min(self._limits.values(), default=math.inf), self._progress
         for entry in poll["entries"].get(table, []):
             for key, row in entry["changes"].items():
                 self.rows[key] = row and tuple(row)
                 self._row_changes.setdefault(key, []).append((len(self._starts) - 1, self.rows[key]))
                 self._update_limit(key, poll["received"])
-                self._progress = max(self._progress, self.source_log.position_by_version.get(row and row[0], -1))
+                position = self.source_log.position_by_version.get(row and row[0], -1)
+                writes += [(key, position)] if position > previous_progress else []
+                self._progress = max(self._progress, position)
             verified_position = max(verified_position, min(self._limits.values()))
         self._verified_positions.append(verified_position)
-        self._write_counts.append(sum(len(entry["changes"]) for entry in poll["entries"].get(table, [])))
         self._progress_by_poll.append(self._progress)
-
-    def _advance_watermark(self, poll):
-        """Only writes that an audit round sees advance an inferred watermark."""
-        if self._inference is None:
-            self._watermark = self._progress
-        elif any(self._starts[-1] < time <= self._ends[-1] for time in self._inference.loss_times):
-            self._watermark, self._observed_entry_count = -1, 0
-        elif not self._inference.is_observed(poll["sent"]):
-            self._observed_entry_count = 0
-        elif len(self._progress_by_poll) > 1:
-            previous_index, index = map(self.source_log.count_entries_through, self._progress_by_poll[-2:])
-            self._observed_entry_count += index - previous_index
-            if self._observed_entry_count > INFERENCE_SLACK_ENTRY_COUNT:
-                self._watermark = self.source_log.entries[index - INFERENCE_SLACK_ENTRY_COUNT - 1].position
-        self._watermark_by_poll.append(self._watermark)
+        return sorted(writes, key=lambda write: write[1])
 
     def _is_damage(self, key, row):
         """The content is no version's, or the copy lost a row that the source has not removed from the view."""
@@ -182,21 +159,43 @@ class CopyHistory:
         return math.inf if versions or row is None else -1
 
     def _track_gaps(self, faulty_keys, poll, previous_sent):
-        highest_watermark = self.source_log.get_entry_above(self._progress, WATERMARK_SLACK_ENTRY_COUNT).position
+        highest_watermark = self.get_highest_watermark(poll["received"])
         for key in faulty_keys:
-            limit, row = self._limits.get(key, math.inf), self.rows.get(key)
-            is_damage = limit < highest_watermark and self._is_damage(key, row)
-            if is_damage:
-                self.first_damage_times.setdefault(key, previous_sent)
-            if limit < self._watermark:
-                gaps = self.certain_gaps.setdefault(key, [])
-                if gaps and gaps[-1].end == previous_sent and (gaps[-1].row, gaps[-1].limit) == (row, limit):
-                    gaps[-1].end = poll["sent"]
-                else:
-                    gaps.append(Gap(key, row, limit, self._watermark, is_damage, self._ends[-1], poll["sent"]))
-            gaps = self.possible_gaps.setdefault(key, [])
-            if gaps and gaps[-1].end == math.inf:
-                if limit >= highest_watermark:
-                    gaps[-1].end = self._ends[-1]
-            elif limit < highest_watermark:
-                gaps.append(Gap(key, row, limit, self._watermark, is_damage, previous_sent, math.inf))
+            limit = self._limits.get(key, math.inf)
+            self._track_gap(key, limit < self._watermark, limit < highest_watermark, poll, previous_sent)
+        # Without a fault, a key has a gap only if the copy keeps a row because compaction removed its tombstone.
+        for key, positions in self._tombstone_positions.items():
+            limit = self._limits.get(key, math.inf) if self.rows.get(key) else math.inf
+            is_possible = limit < highest_watermark and _has_value_in(positions, limit, highest_watermark)
+            if is_possible or (key in self.possible_gaps and self.possible_gaps[key][-1].end == math.inf):
+                due_position = self._find_position_at_watermark(key)
+                is_certain = is_possible and limit < due_position and due_position in positions
+                self._track_gap(key, is_certain, is_possible, poll, previous_sent)
+
+    def _find_position_at_watermark(self, key):
+        versions = self.source_log.get_versions(key)
+        index = bisect.bisect_right(versions, self._watermark, key=lambda entry: entry.position)
+        return versions[index - 1].position if index else -1
+
+    def _track_gap(self, key, is_certain, is_possible, poll, previous_sent):
+        limit, row = self._limits.get(key, math.inf), self.rows.get(key)
+        is_damage = is_possible and self._is_damage(key, row)
+        if is_damage:
+            self.first_damage_times.setdefault(key, previous_sent)
+        if is_certain:
+            gaps = self.certain_gaps.setdefault(key, [])
+            if gaps and gaps[-1].end == previous_sent and (gaps[-1].row, gaps[-1].limit) == (row, limit):
+                gaps[-1].end = poll["sent"]
+            else:
+                gaps.append(Gap(key, row, limit, self._watermark, is_damage, self._ends[-1], poll["sent"]))
+        gaps = self.possible_gaps.get(key)
+        if gaps and gaps[-1].end == math.inf:
+            if not is_possible:
+                gaps[-1].end = self._ends[-1]
+        elif is_possible:
+            gap = Gap(key, row, limit, self._watermark, is_damage, previous_sent, math.inf)
+            self.possible_gaps.setdefault(key, []).append(gap)
+
+
+def _has_value_in(sorted_values, exclusive_start, end):
+    return bisect.bisect_right(sorted_values, exclusive_start) < bisect.bisect_right(sorted_values, end)

@@ -4,18 +4,15 @@ Exceptions 1, 2 and 5 are part of the definitions of a gap and of P2's clock. No
 """
 
 import functools
-import itertools
 
 from checker.availability import TICK_SECONDS
 from checker.decidability import is_undecidable, is_version_compacted
 from checker.finding_rules import CLOSE_TIMEOUT_SECONDS, DETECTION_TIMEOUT_SECONDS
+from checker.inference import OBSERVATION_SECONDS
 from checker.listings import list_named_keys
 from checker.verdict_rules import get_window
 from deployment.topology import COPY_AGENT, MONITORS
 from workload.sources import get_shard
-
-# An audit round has certainly seen a gap of this age, and has asked the log for its entry.
-OBSERVATION_SECONDS = 3
 
 
 class Exceptions:
@@ -51,7 +48,8 @@ class _Case:
         return self._count_clock_seconds(self.gap.start, end) <= DETECTION_TIMEOUT_SECONDS
 
     def is_lagging_excused(self, time):
-        is_unseen = self._count_clock_seconds(self.gap.start, time) <= OBSERVATION_SECONDS
+        """No disk that is left has seen the gap, other than while compaction excused it."""
+        is_unseen = self._count_kept_seconds(time)[-1] <= OBSERVATION_SECONDS
         return is_unseen and is_version_compacted(self._history, self.gap, time)
 
     def is_closing_excused(self, time):
@@ -61,25 +59,35 @@ class _Case:
         return decidable_count * TICK_SECONDS <= CLOSE_TIMEOUT_SECONDS
 
     def is_found_again_in_time(self, end):
-        """The gap starts anew with each loss of every disk that held it."""
-        pairs = itertools.pairwise([self.gap.start, *self._list_total_losses(end), end])
-        return all(self._count_clock_seconds(*pair) <= DETECTION_TIMEOUT_SECONDS for pair in pairs)
+        return max(self._count_kept_seconds(end)) <= DETECTION_TIMEOUT_SECONDS
 
     def is_omission_excused(self, time):
-        """Every disk was lost, no reply has named the key since, and it is not yet due."""
+        """Every disk that held the finding was lost, no reply has named the key since, and it is not yet due."""
         losses = self._list_total_losses(time)
         if not losses:
             return False
-        listings = (item for item in self._listings if losses[-1] + 1 < item.reply["sent"])
-        was_named = any(item.reply["received"] < time and self.gap.key in list_named_keys(item) for item in listings)
-        return not was_named and self._count_clock_seconds(losses[-1], time) <= DETECTION_TIMEOUT_SECONDS
+        loss = losses[-1]
+        was_named = self._was_named(self.gap.start, loss.log_time) or self._was_named(loss.time + 1, time)
+        return not was_named and self._count_kept_seconds(time)[-1] <= DETECTION_TIMEOUT_SECONDS
+
+    def _was_named(self, start, end):
+        listings = (item for item in self._listings if start < item.reply["sent"] and item.reply["received"] < end)
+        return any(self.gap.key in list_named_keys(item) for item in listings)
+
+    def _count_kept_seconds(self, end):
+        """Returns the gap's age before each loss of every disk, and at end. An old disk keeps the age that it has."""
+        ages, kept_seconds, start = [], 0, self.gap.start
+        for loss in self._list_total_losses(end):
+            ages.append(self._count_clock_seconds(start, loss.time, kept_seconds))
+            kept_seconds = self._count_clock_seconds(self.gap.start, max(loss.table_time, self.gap.start))
+            start = loss.time
+        return [*ages, self._count_clock_seconds(start, end, kept_seconds)]
 
     def _list_total_losses(self, end):
         return self._truth.availability.list_disk_losses([COPY_AGENT, *MONITORS], self.gap.start, end)
 
-    def _count_clock_seconds(self, start, end):
-        """Returns the seconds on P2's clock without those of exception 4. Compaction ends no gap that was seen."""
-        seconds = 0
+    def _count_clock_seconds(self, start, end, seconds=0):
+        """Adds the seconds on P2's clock, without those of exception 4. Compaction ends no gap that was seen."""
         for tick in sorted(self._truth.availability.get_clock_ticks(self._view, start, end)):
             time, is_seen = tick * TICK_SECONDS, seconds > OBSERVATION_SECONDS
             if not self._is_undecidable(time) and (is_seen or not self._is_version_compacted(time)):

@@ -1,10 +1,11 @@
 """P2, P4 and the life of a finding. Each rule yields (rule name, reply, detail) for each violation."""
 
+import bisect
 import itertools
 import math
 from datetime import datetime
 
-from checker.decidability import may_hold_unknown_version
+from checker.decidability import list_snapshot_ranges, may_be_undecidable
 from checker.listings import list_covered_keys, list_named_keys, list_stated_positions
 from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
 from deployment.topology import MONITORS, has_watermark
@@ -12,6 +13,7 @@ from deployment.topology import MONITORS, has_watermark
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
 GAP_TIMEOUT_SECONDS = 45
+HISTORY_RETENTION_SECONDS = 300
 
 
 def measure_detection(truth, listings):
@@ -19,10 +21,15 @@ def measure_detection(truth, listings):
     for (view, shard), history in truth.histories.items():
         for gaps in history.certain_gaps.values():
             for gap in gaps:
-                candidates = (item for item in listings[view, shard] if gap.start < item.reply["received"] < gap.end)
+                candidates = _select_listings(listings[view, shard], gap.start, gap.end)
                 first = next((item for item in candidates if _is_gap_reported(truth, view, history, gap, item)), None)
                 end = first.reply["received"] if first else gap.end
                 yield gap, view, first, truth.availability.count_clock_seconds(view, gap.start, end)
+
+
+def _select_listings(listings, start, end):
+    first, last = (bisect.bisect(listings, time, key=lambda item: item.reply["received"]) for time in (start, end))
+    return listings[first:last]
 
 
 def check_findings(truth, listings):
@@ -95,9 +102,9 @@ def _check_foundation(truth, view, history, listings):
         for key in list_named_keys(listing):
             gap = history.get_last_possible_gap(key, reply["received"])
             # Before its fault a key can lack only a compacted version, which is lag.
-            if not gap or reply["received"] < truth.first_fault_times[view, key]:
+            if not gap or reply["received"] < truth.first_fault_times.get((view, key), 0):
                 yield "P2 false_finding", reply, {"view": view, "key": key}
-            elif not _may_be_finding(truth, view, history, key, reply):
+            elif not _may_be_finding(truth, view, history, key, listing):
                 yield "P2 finding_without_claim", reply, {"view": view, "key": key}
             elif listing.is_complete and gap.end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
                 if truth.availability.count_clock_seconds(view, gap.end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
@@ -110,24 +117,30 @@ def _check_foundation(truth, view, history, listings):
                 checked_findings.add(identity)
                 if not _has_true_position(truth, history, finding, reply):
                     yield "P2 wrong_position", reply, {"view": view, "finding": finding}
-                faulty_key_count = sum(
-                    gaps[0].start <= reply["received"] for gaps in history.possible_gaps.values() if gaps
-                )
+                faulty_key_count = sum(gaps[0].start <= reply["received"] for gaps in history.possible_gaps.values())
                 if finding["record_count"] > faulty_key_count:
                     yield "P2 false_finding", reply, {"view": view, "finding": finding}
 
 
-def _may_be_finding(truth, view, history, key, reply):
-    """Without a claim that takes damage, which includes a version that was overwritten before the history starts."""
-    time, versions = reply["received"], history.source_log.get_versions(key)
+def _may_be_finding(truth, view, history, key, listing):
+    """Without a claim that takes damage: a lost row, or content that no version in the history explains."""
+    time, log = listing.reply["received"], history.source_log
     if truth.plan["views"][view]["watermark"] != "none" or history.first_damage_times.get(key, math.inf) <= time:
         return True
-    # The finding of an earlier gap may still be closing.
-    starts = [gap.start for gap in history.possible_gaps[key] if gap.end >= reply["sent"] - CLOSE_TIMEOUT_SECONDS]
-    held_rows = history.list_rows(key, min([history.get_last_possible_gap(key, time).start, *starts]), time)
+    # The finding of an earlier gap may still be closing, and a monitor without a quorum may list any earlier one.
+    start = history.get_last_possible_gap(key, time).start
+    for gap in (gap for gap in reversed(history.possible_gaps[key]) if gap.start < start):
+        if listing.is_complete and truth.availability.count_clock_seconds(view, gap.end, time) > CLOSE_TIMEOUT_SECONDS:
+            break
+        start = gap.start
+    held_rows = history.list_rows(key, start, time)
+    progress_time = log.get_entry_above(history.get_highest_watermark(time)).latest
+    history_start = max(
+        [time - HISTORY_RETENTION_SECONDS, *(hole.end for hole in log.holes if hole.start <= min(time, progress_time))]
+    )
     return any(
-        entry.changes[key] and tuple(entry.changes[key]) in held_rows and truth.is_before_hole(successor, time)
-        for entry, successor in itertools.pairwise(versions)
+        entry.changes[key] and tuple(entry.changes[key]) in held_rows and successor.earliest <= history_start
+        for entry, successor in itertools.pairwise(log.get_versions(key))
     )
 
 
@@ -136,7 +149,7 @@ def _check_overdue_records(truth, view, history, listings):
     for listing in listings:
         for key in {record["first_key"] for record in listing.overdue_records} - {None}:
             is_founded = _may_have_timed_out(truth, view, history, key, *listing.evidence_window)
-            is_founded = is_founded or may_hold_unknown_version(truth, history, key, *listing.evidence_window)
+            is_founded = is_founded or may_be_undecidable(truth, history, key, *listing.evidence_window)
             if has_watermark(truth.plan, view) or not is_founded:
                 yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
 
@@ -153,11 +166,8 @@ def _has_true_position(truth, history, finding, reply):
     versions = history.source_log.get_versions(finding["first_key"])
     if not versions or any(entry.position == finding["from_position"] for entry in versions):
         return True
-    if not any(truth.is_before_hole(entry, reply["received"]) for entry in versions):
-        return False
-    # Behind a hole, a write is known by its snapshot's position, and a delete not at all.
-    is_snapshot_position = truth.plan["source"] == "postgresql" and finding["from_position"] > versions[0].position
-    return is_snapshot_position or finding["kind"] == "unexpected"
+    ranges = list_snapshot_ranges(truth, history.source_log, finding["first_key"], reply["received"])
+    return any(lowest <= finding["from_position"] <= highest for lowest, highest in ranges)
 
 
 def _check_inherited_notes(truth, view_shard, listings):
@@ -172,19 +182,25 @@ def _check_inherited_notes(truth, view_shard, listings):
             if any(finding["first_key"] == gap.key and finding["from_position"] > gap.limit for finding in findings):
                 acknowledgement_times[id(gap)] = min(time, reply["received"])
             elif time < reply["sent"] and gap.key in listing.keys - covered_keys:
-                if not truth.availability.list_disk_losses(MONITORS, gap.start, reply["received"]):
+                losses = truth.availability.list_disk_losses(MONITORS, gap.start, reply["received"])
+                if all(time < loss.log_time for loss in losses):
                     yield "P4 notes_not_inherited", reply, {"view": view_shard[0], "key": gap.key}
 
 
 def _check_identity(truth, listings):
-    """An ID names one finding and keeps its acknowledgement, unless all monitors lose their disks."""
-    resets = truth.availability.list_disk_losses(MONITORS, 0, math.inf)
-    first_seen_times, acknowledgement_times = {}, {}
+    """An ID names one finding and keeps its acknowledgement, unless every disk that held either was lost."""
+    losses = truth.availability.list_disk_losses(MONITORS, 0, math.inf)
+    first_listings, acknowledgement_times = {}, {}
     for listing in sorted(listings, key=lambda item: item.reply["received"]):
         reply = listing.reply
         for finding in listing.findings if listing.is_complete or reply["request"][0].endswith("/ack") else []:
-            identity = sum(time < reply["sent"] for time in resets), finding["id"]
-            if first_seen_times.setdefault(identity, finding["first_seen"]) != finding["first_seen"]:
+            while losses and losses[0].time < reply["sent"]:
+                log_time = losses.pop(0).log_time
+                first_listings = {key: value for key, value in first_listings.items() if value[0] < log_time}
+                acknowledgement_times = {key: time for key, time in acknowledgement_times.items() if time < log_time}
+            identity = finding["id"]
+            _, first_seen = first_listings.setdefault(identity, (reply["received"], finding["first_seen"]))
+            if first_seen != finding["first_seen"]:
                 yield "findings id_reused", reply, finding
             if finding.get("acknowledgement"):
                 acknowledgement_times.setdefault(identity, reply["received"])

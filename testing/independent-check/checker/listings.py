@@ -1,7 +1,9 @@
 """Extracts, from every kind of reply, the open findings and the keys that they name."""
 
+import functools
 from dataclasses import dataclass, field
 
+from checker.decidability import list_snapshot_ranges
 from checker.verdict_rules import get_window, list_verdicts
 
 
@@ -66,17 +68,24 @@ def _select_view_shard(items, view_shard):
 
 def list_covered_keys(truth, view_shard, findings, reply):
     """A range covers a faulty key that has a version in it, or whose version only a later snapshot has dated."""
-    history = truth.histories[view_shard]
     keys = {finding["first_key"] for finding in findings} - {None}
+    log = truth.histories[view_shard].source_log
+    hole_time = max((hole.start for hole in log.holes if hole.start <= reply["received"]), default=0)
     for finding in findings:
         if finding["record_count"] > 1 or finding["first_key"] is None:
-            for key in history.certain_gaps:
-                versions = history.source_log.get_versions(key)
-                if not versions or any(_may_be_in_range(truth, entry, finding, reply) for entry in versions):
-                    keys.add(key)
+            keys |= _list_keys_in_range(truth, view_shard, finding["from_position"], finding["to_position"], hole_time)
     return keys
 
 
-def _may_be_in_range(truth, entry, finding, reply):
-    is_undated = truth.plan["source"] == "postgresql" and truth.is_before_hole(entry, reply["received"])
-    return entry.position <= finding["to_position"] and (is_undated or entry.position >= finding["from_position"])
+@functools.cache
+def _list_keys_in_range(truth, view_shard, first_position, last_position, time):
+    history = truth.histories[view_shard]
+
+    def may_be_in_range(key):
+        ranges = [(entry.position, entry.position) for entry in history.source_log.get_versions(key)]
+        if not ranges:
+            return True
+        ranges += list_snapshot_ranges(truth, history.source_log, key, time)
+        return any(lowest <= last_position and first_position <= highest for lowest, highest in ranges)
+
+    return frozenset(filter(may_be_in_range, history.certain_gaps))

@@ -1,6 +1,7 @@
 """What one shard of the source committed, and when."""
 
 import bisect
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -23,6 +24,7 @@ class SourceLog:
     def __init__(self, shard, polls, writes, removals):
         write_by_version = {row[0]: write for write in writes for _, row in write["rows"] if row and row[0] > 0}
         self.entries, self.entries_by_key, self.position_by_version = [], {}, {}
+        self.holes = []
         previous_sent = 0
         for poll in polls:
             for fields in poll["entries"].get(str(shard), []):
@@ -56,6 +58,19 @@ class SourceLog:
     def find_first_position_after(self, time):
         index = bisect.bisect_right(self.entries, time, key=lambda entry: entry.earliest)
         return self.entries[index].position if index < len(self.entries) else math.inf
+
+    def find_last_position_before(self, time):
+        index = bisect.bisect_left(self.entries, time, key=lambda entry: entry.latest)
+        return self.entries[index - 1].position if index else -1
+
+    def find_retained_position(self, position, skip_count, time):
+        """Like get_entry_above, but counts only the entries that the log certainly had at the time."""
+        indexes = range(self.count_entries_through(position), len(self.entries))
+        positions = (self.entries[index].position for index in indexes if self.entries[index].removal_time > time)
+        return next(itertools.islice(positions, skip_count, None), math.inf)
+
+    def list_removed_tombstones(self, key):
+        return [entry for entry in self.get_versions(key) if not entry.changes[key] and entry.removal_time < math.inf]
 
     def get_versions(self, key):
         return self.entries_by_key.get(key, [])

@@ -1,19 +1,21 @@
-"""Everything that was true in a run. It depends on no reply of the product."""
+"""Everything that was true in a run. Of the replies it uses only the inferred watermarks, which are claims."""
 
 import functools
 import math
 
 from checker.availability import Availability
-from checker.copy_history import CopyHistory, Inference
-from checker.decidability import list_holes
+from checker.copy_history import CopyHistory
+from checker.holes import list_holes
+from checker.inference import InferredWatermark
 from checker.source_log import SourceLog
+from checker.verdict_rules import get_window, list_verdicts
 from deployment.topology import COPY_AGENT, MONITORS, get_table_name, has_watermark, list_view_shards, project_row
 from record import read_plan, read_records
 from workload.sources import get_shard
 
 
 class Truth:
-    def __init__(self, run_directory):
+    def __init__(self, run_directory, replies):
         self.plan = plan = read_plan(run_directory)
         (self.end,) = read_records(run_directory, "end")
         self.faults = read_records(run_directory, "faults")
@@ -25,9 +27,10 @@ class Truth:
             read_records(run_directory, name) for name in ["source-log", "copy-log", "writes", "probes-*", "outages-*"]
         )
         self.availability = Availability(plan, probes, outages)
-        self.holes = list_holes(plan, self.availability, self.end["start"])
         removals = read_records(run_directory, "removals")
         self.source_logs = [SourceLog(shard, source_polls, writes, removals) for shard in range(plan["shard_count"])]
+        for shard, source_log in enumerate(self.source_logs):
+            source_log.holes = list_holes(plan, self.availability, shard, source_log, self.end["start"])
         self.histories = {}
         for view, shard in list_view_shards(plan):
             keys = {key for fault in self.faults if fault["view"] == view for key in fault["keys"]}
@@ -37,7 +40,7 @@ class Truth:
                 copy_polls,
                 get_table_name(plan, view, shard),
                 [key for key in keys if get_shard(plan, key) == shard],
-                None if has_watermark(plan, view) else self._describe_inference(view),
+                None if has_watermark(plan, view) else self._create_inference(view, shard, replies),
             )
         self._assert_consistency(writes)
 
@@ -45,15 +48,20 @@ class Truth:
         """Tells whether the gap must become a finding. In a copy that claims nothing, a late record is only overdue."""
         return gap.is_damage or self.plan["views"][view]["watermark"] != "none"
 
-    def is_before_hole(self, entry, time):
-        """Tells whether the source agents may know the entry only from a snapshot, or not at all."""
-        return any(
-            hole.loss_time <= time and hole.start <= entry.latest and entry.earliest <= hole.end for hole in self.holes
+    def _create_inference(self, view, shard, replies):
+        stated_watermarks = [
+            (*get_window(reply, verdict["age_seconds"]), verdict["watermark"])
+            for reply in replies
+            for verdict in list_verdicts(reply)
+            if (verdict["view"], verdict["shard"]) == (view, shard) and verdict["watermark"] is not None
+            if reply["sent"] - verdict["age_seconds"] > self.availability.upgrade_end
+        ]
+        return InferredWatermark(
+            self.source_logs[shard],
+            functools.partial(self.availability.is_clock_running, view),
+            self.availability.list_disk_losses([COPY_AGENT, *MONITORS], 0, math.inf),
+            stated_watermarks,
         )
-
-    def _describe_inference(self, view):
-        loss_times = self.availability.list_disk_losses([COPY_AGENT, *MONITORS], 0, math.inf)
-        return Inference(functools.partial(self.availability.is_clock_running, view), loss_times)
 
     def _assert_consistency(self, writes):
         """Raises if the logs miss a write, which would be an error of the harness or of a store."""

@@ -99,12 +99,11 @@ def _check_evidence(truth, reply, verdict):
 
 
 def _check_undecidable_keys(truth, reply, verdict):
-    """A key is undecidable only behind a hole. While an outage stops P2's clock, the hole may be one agent's."""
+    """A key is undecidable only behind a hole."""
     history = truth.histories[verdict["view"], verdict["shard"]]
     for key in {group["first_key"] for group in verdict.get("undecidable_keys", [])} - {None}:
         start, end = get_window(reply, verdict["age_seconds"] or 0)
-        is_audited = all(truth.availability.is_clock_running(verdict["view"], time) for time in (start, end))
-        if is_audited and not may_be_undecidable(truth, history, key, start, end):
+        if not may_be_undecidable(truth, history, key, start, end):
             yield "status false_undecidable_key", key
 
 
