@@ -30,13 +30,14 @@ public final class BenchCommand implements Callable<Integer> {
     COPY,
     LUCENE,
     MONITOR,
+    FINDINGS,
     GROWTH
   }
 
   @Parameters(
       paramLabel = "NAME",
       description =
-          "index, projection, traffic, ingest, write-cost, copy, lucene, monitor or growth, which runs"
+          "index, projection, traffic, ingest, write-cost, copy, lucene, monitor, findings or growth, which runs"
               + " 'ingest' and 'copy' with a tenth of the records and with all.")
   List<Name> names = List.of(Name.values());
 
@@ -58,7 +59,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--seconds",
-      description = "The measured time of 'ingest', 'write-cost', 'copy' and 'monitor'.")
+      description =
+          "The measured time of 'ingest', 'write-cost', 'copy', 'monitor' and 'findings'.")
   int seconds = 45;
 
   @Option(
@@ -97,6 +99,7 @@ public final class BenchCommand implements Callable<Integer> {
         case COPY -> CopyHostBenchmark.runBenchmark(workload, copyOptions, duration, directory);
         case LUCENE -> LuceneBenchmark.runBenchmark(workload, directory);
         case MONITOR -> MonitorBenchmark.runBenchmark(duration, directory);
+        case FINDINGS -> MonitorBenchmark.runFindingsBenchmark(duration, directory);
         case GROWTH -> measureGrowth();
       }
     } finally {

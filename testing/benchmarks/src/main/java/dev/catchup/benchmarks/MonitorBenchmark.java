@@ -28,30 +28,52 @@ final class MonitorBenchmark implements AutoCloseable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
 
   private final int shardCount;
+
+  /** Of each view-shard. */
+  private final int findingCount;
+
+  private final String expectedStatus;
   private final List<Server> agents = new ArrayList<>();
   private final List<ProductProcess> monitors = new ArrayList<>();
   private final int httpPort = findFreePort();
   private final WebClient client = WebClient.of("h2c://127.0.0.1:" + httpPort);
 
-  private MonitorBenchmark(int shardCount) throws IOException {
+  private MonitorBenchmark(int shardCount, int findingCount) throws IOException {
     this.shardCount = shardCount;
+    this.findingCount = findingCount;
+    expectedStatus = findingCount == 0 ? "CAUGHT_UP" : "MISSING";
   }
 
   static void runBenchmark(Duration duration, Path directory)
       throws IOException, InterruptedException {
-    try (MonitorBenchmark benchmark = new MonitorBenchmark(4_000)) {
+    try (MonitorBenchmark benchmark = new MonitorBenchmark(4_000, 0)) {
       benchmark.startCluster(Files.createDirectory(directory.resolve("queries")));
-      benchmark.measureQueries(duration);
+      benchmark.measureQueries(duration, "monitor, 10,000 queries/s");
+      benchmark.measureExplanations(duration);
     }
-    try (MonitorBenchmark benchmark = new MonitorBenchmark(40_000)) {
+    try (MonitorBenchmark benchmark = new MonitorBenchmark(40_000, 0)) {
       benchmark.startCluster(Files.createDirectory(directory.resolve("collection")));
       Thread.sleep(WARMUP);
       double startCpuSeconds = benchmark.monitors.getFirst().getCpuSeconds();
       Thread.sleep(duration);
       double cpuSeconds = benchmark.monitors.getFirst().getCpuSeconds() - startCpuSeconds;
-      Measurements.checkResult(benchmark.isCaughtUp(), "a view-shard is not CAUGHT_UP");
+      Measurements.checkResult(benchmark.hasExpectedStatus(), "a view-shard is not CAUGHT_UP");
       Measurements.printFigure(
           "monitor, collecting 200,000 view-shards", cpuSeconds / duration.toSeconds(), "cores");
+    }
+  }
+
+  /** Queries a monitor with 80,000 findings, which also serves a full listing in every second. */
+  static void runFindingsBenchmark(Duration duration, Path directory)
+      throws IOException, InterruptedException {
+    try (MonitorBenchmark benchmark = new MonitorBenchmark(4_000, 4)) {
+      benchmark.startCluster(Files.createDirectory(directory.resolve("findings")));
+      try (ListingLoad listings = ListingLoad.start(benchmark.httpPort)) {
+        benchmark.measureQueries(duration, "monitor, 80,000 findings, 10,000 queries/s");
+        listings
+            .getLatencies(duration)
+            .forEach((path, micros) -> printLatency("monitor, 80,000 findings, " + path, micros));
+      }
     }
   }
 
@@ -93,7 +115,7 @@ final class MonitorBenchmark implements AutoCloseable {
               "m" + index));
     }
     long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
-    while (!isCaughtUp()) {
+    while (!hasExpectedStatus()) {
       Measurements.checkResult(
           monitors.getFirst().isAlive() && System.nanoTime() - deadlineNanos < 0,
           Files.readString(directory.resolve("0.log")));
@@ -105,7 +127,7 @@ final class MonitorBenchmark implements AutoCloseable {
   private String startAgent(int index) throws IOException {
     int ownedCount = shardCount / AGENT_COUNT;
     int firstShard = index * ownedCount;
-    int port = startServer(new HealthyAgent(VIEWS, firstShard, ownedCount));
+    int port = startServer(new StandInCopyAgent(VIEWS, firstShard, ownedCount, findingCount));
     StringBuilder entry =
         new StringBuilder(
             "- name: copy-%d\n  address: '127.0.0.1:%d'\n  copies:\n".formatted(index, port));
@@ -123,8 +145,8 @@ final class MonitorBenchmark implements AutoCloseable {
     return agents.getLast().getPort();
   }
 
-  private boolean isCaughtUp() {
-    String expected = "\"CAUGHT_UP\":" + shardCount * VIEWS.size();
+  private boolean hasExpectedStatus() {
+    String expected = "\"" + expectedStatus + "\":" + shardCount * VIEWS.size();
     return client
         .get("/api/v1/status?limit=1")
         .aggregate()
@@ -132,7 +154,7 @@ final class MonitorBenchmark implements AutoCloseable {
         .join();
   }
 
-  private void measureQueries(Duration duration) throws InterruptedException {
+  private void measureQueries(Duration duration, String name) throws InterruptedException {
     try (QueryLoad load = new QueryLoad(httpPort)) {
       // At the full rate, a cold JVM would leave its compiler no CPU.
       for (int rate = 1_000; rate < QUERIES_PER_SECOND; rate += 1_000) {
@@ -142,10 +164,13 @@ final class MonitorBenchmark implements AutoCloseable {
       double startCpuSeconds = monitors.getFirst().getCpuSeconds();
       Histogram micros = load.sendQueries(QUERIES_PER_SECOND, duration, this::createStatusQuery);
       double cpuSeconds = monitors.getFirst().getCpuSeconds() - startCpuSeconds;
-      printLatency("monitor, 10,000 queries/s", micros);
-      Measurements.printFigure(
-          "monitor, 10,000 queries/s, CPU", cpuSeconds / duration.toSeconds(), "cores");
+      printLatency(name, micros);
+      Measurements.printFigure(name + ", CPU", cpuSeconds / duration.toSeconds(), "cores");
+    }
+  }
 
+  private void measureExplanations(Duration duration) throws InterruptedException {
+    try (QueryLoad load = new QueryLoad(httpPort)) {
       load.sendQueries(EXPLAINS_PER_SECOND, WARMUP, MonitorBenchmark::createExplainQuery);
       printLatency(
           "monitor, explaining an absent key",
@@ -164,7 +189,9 @@ final class MonitorBenchmark implements AutoCloseable {
             + shard
             + ",\"host\":\"copy-"
             + shard / (shardCount / AGENT_COUNT)
-            + "\",\"status\":\"CAUGHT_UP\"");
+            + "\",\"status\":\""
+            + expectedStatus
+            + "\"");
   }
 
   private static QueryLoad.Query createExplainQuery(long index) {

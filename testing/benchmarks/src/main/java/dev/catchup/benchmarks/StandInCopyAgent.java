@@ -1,4 +1,12 @@
 package dev.catchup.benchmarks;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapSummary;
@@ -13,13 +21,15 @@ import dev.catchup.protocol.v1.ReportServiceGrpc;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 
-/** Stands in for a copy agent whose view-shards have all caught up. */
-final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
+/** Stands in for a copy agent that has a new result for each view-shard in every second. */
+final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
   private static final long HEAD = 9_400_112;
 
   private final CollectResponse response;
 
-  HealthyAgent(List<String> views, int firstShard, int shardCount) {
+  StandInCopyAgent(List<String> views, int firstShard, int shardCount, int findingCount) {
+    List<GapGroup> groups = LongStream.range(0, findingCount).mapToObj(StandInCopyAgent::createGap).toList();
+    long verifiedPosition = groups.isEmpty() ? HEAD : groups.getFirst().validUntil();
     CollectResponse.Builder builder =
         CollectResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT);
     for (String view : views) {
@@ -33,9 +43,8 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                     HEAD,
                     System.currentTimeMillis(),
                     HEAD,
-                    HEAD,
-                    Progress.Lag.NONE),
-                GapSummary.createEmpty(HEAD),
+                    verifiedPosition, Progress.Lag.NONE),
+                GapSummary.createEmpty(HEAD).withGroups(groups),
                 null);
         builder.addReports(
             ReportCodec.encodeViewShardReport(
@@ -48,7 +57,16 @@ final class HealthyAgent extends ReportServiceGrpc.ReportServiceImplBase {
 
   @Override
   public void collectReports(CollectRequest request, StreamObserver<CollectResponse> observer) {
-    observer.onNext(response);
+    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    CollectResponse.Builder builder = response.toBuilder().setCursor(second);
+    boolean isKnown = request.hasSinceCursor() && request.getSinceCursor() == second;
+    observer.onNext((isKnown ? builder.clearReports() : builder).build());
     observer.onCompleted();
+  }
+
+  private static GapGroup createGap(long index) {
+    long position = HEAD / 2 + 1_000 * index;
+    GapKey key = new GapKey(new KeyId(0, position), "document-" + position, GapKind.ABSENT, position, Positions.NONE);
+    return GapGroup.createForKey(index + 1, GapStatus.CONFIRMED, key, position - 1, 0);
   }
 }
