@@ -64,6 +64,8 @@ Such a topic stated no columns, so a sink's own columns were compared, and `NULL
 
 - **One schema for the topic** was rejected. Partitions are read in any order and by different agents, so whether a
   column counts as added, and with it each hash, would depend on that order. Each shard now has a schema of its own.
+  A table that holds several is read in the columns of all, and each row is hashed in those of its shard. The table is
+  read again when that difference changes, so a migration costs up to one scan for each partition that sees it late.
 - **Members of plain JSON** are collected by a second, streaming parse. That is on only if a table holds whole
   documents, so the first such view makes the source agents read the topic again.
 - Such a view ignores nulls, also inside a `jsonb` value.

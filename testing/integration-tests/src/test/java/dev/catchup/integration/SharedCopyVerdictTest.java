@@ -68,6 +68,31 @@ class SharedCopyVerdictTest extends SinkTestBase {
     auditor.waitForStatus("sink", 0, "CAUGHT_UP", _ -> true);
   }
 
+  /** Partition 0 has only rows from before ADD COLUMN, 1 has both kinds, and 2 only later ones. */
+  @Test
+  void comparesEachPartitionInItsOwnColumns() throws Exception {
+    postgres.executeSql(
+        "CREATE TABLE sink (id text PRIMARY KEY, part int, title text, synced_at timestamptz DEFAULT now())",
+        "INSERT INTO sink VALUES ('a', 0, 'x'), ('b', 1, 'x')");
+    produceRow(0, "a", false);
+    produceRow(1, "b", false);
+    commitOffsets(3);
+    startAuditor(3, "format: connect,", formatTableCopy("shard_column: part"));
+    waitUntilCaughtUp(3);
+
+    postgres.executeSql(
+        "ALTER TABLE sink ADD state text DEFAULT 'new'",
+        "INSERT INTO sink VALUES ('c', 1, 'x'), ('d', 2, 'x')");
+    produceRow(1, "c", true);
+    produceRow(2, "d", true);
+    commitOffsets(3);
+    waitUntilCaughtUp(3);
+
+    postgres.executeSql("UPDATE sink SET state = 'old' WHERE id IN ('b', 'd')");
+    waitForFindings("1:corrupt:b", "2:corrupt:d");
+    auditor.waitForStatus("sink", 0, "CAUGHT_UP", _ -> true);
+  }
+
   @Test
   void auditsIndexWhoseIdsHoldTheShard() throws Exception {
     createIndex();
@@ -82,6 +107,16 @@ class SharedCopyVerdictTest extends SinkTestBase {
     deleteDocument("2:same");
 
     waitForFindings("2:absent:same");
+  }
+
+  /** Writes a row as Kafka Connect's JSON converter does; the key is not one of its columns. */
+  private void produceRow(int partition, String key, boolean hasState) throws Exception {
+    String value =
+        "{'schema': {'type': 'struct', 'fields': [{'field': 'title', 'type': 'string'}%s]}, 'payload': {'title': 'x'%s}}"
+            .formatted(
+                hasState ? ", {'field': 'state', 'type': 'string', 'default': 'new'}" : "",
+                hasState ? ", 'state': 'new'" : "");
+    producer.send(new ProducerRecord<>(topic, partition, key, value.replace('\'', '"'))).get();
   }
 
   /** A null {@code title} is a tombstone. */
@@ -129,12 +164,17 @@ class SharedCopyVerdictTest extends SinkTestBase {
   }
 
   private void startAuditor(int shardCount, String copy) throws IOException {
+    startAuditor(shardCount, "", copy);
+  }
+
+  private void startAuditor(int shardCount, String sourceOptions, String copy) throws IOException {
     String topicOptions =
         "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), topic);
     auditor =
         new TestAuditor(
             directory,
-            "{connector: kafka, shards: %d, options: {%s}}".formatted(shardCount, topicOptions),
+            "{connector: kafka, shards: %d, options: {%s %s}}"
+                .formatted(shardCount, sourceOptions, topicOptions),
             "{sink: {watermark: contiguous, gap_timeout: 2s, max_lag: 1s}}",
             "[{view: sink, %s, watermark_source: {connector: kafka, options: {group: %s, %s}}}]"
                 .formatted(copy, topic, topicOptions));

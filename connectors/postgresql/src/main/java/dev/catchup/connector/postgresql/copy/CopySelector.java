@@ -11,8 +11,10 @@ import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -31,12 +33,18 @@ final class CopySelector implements TableSchema.Selector {
   private final String positionColumn;
   private final Set<String> ignoredFields;
   private final RecordLayout declaredLayout;
+  private Map<Integer, SourceSchema> schemasByShard = Map.of();
+
+  /** Has the members of all shards. */
   private @Nullable SourceSchema source;
 
   /** As of the last selection. */
   private List<Column> allColumns = List.of();
 
+  /** The columns that are read only to identify a row. */
   private Set<String> uncomparedNames = Set.of();
+
+  private Set<String> readMemberNames = Set.of();
 
   CopySelector(PostgresCopy copy) {
     fields = copy.view().fields();
@@ -49,13 +57,28 @@ final class CopySelector implements TableSchema.Selector {
     return declaredLayout.alignKey(source);
   }
 
-  /** Returns the columns that are read only to identify a row. */
-  Set<String> getUncomparedNames() {
-    return uncomparedNames;
+  /** A shard is not compared in a column that only other shards have so far. */
+  ShardHasher.Form chooseForm(int shard) {
+    SourceSchema schema = schemasByShard.get(shard);
+    if (schema == null || source == null || !fields.isEmpty()) {
+      return new ShardHasher.Form(uncomparedNames, "");
+    }
+    Set<String> names = listMemberNames(source);
+    names.retainAll(readMemberNames);
+    names.removeAll(listMemberNames(schema));
+    names.addAll(uncomparedNames);
+    return new ShardHasher.Form(
+        names, source.initialValues().isEmpty() ? schema.initialValues() : "");
   }
 
-  void setSourceSchema(SourceSchema schema) {
-    source = schema;
+  /** Returns the compared members of {@code shard}; none before its schema is known. */
+  SourceSchema getSchema(int shard) {
+    return omitIgnoredMembers(schemasByShard.getOrDefault(shard, UNKNOWN_SCHEMA));
+  }
+
+  void setSourceSchemas(Map<Integer, SourceSchema> newSchemas) {
+    schemasByShard = newSchemas;
+    source = SourceSchema.mergeSchemas(newSchemas.values());
   }
 
   List<String> getColumnNames() {
@@ -64,11 +87,12 @@ final class CopySelector implements TableSchema.Selector {
 
   /** Returns whether {@code storeId} identifies the source's own table. */
   boolean isSource(String storeId) {
-    return source != null && source.storeId().equals(storeId);
+    return schemasByShard.values().stream().anyMatch(schema -> schema.storeId().equals(storeId));
   }
 
   /** See {@link ColumnCheck#findProblem}. */
   Optional<String> findColumnProblem(
+      SourceSchema shardSchema,
       TableSchema schema,
       ColumnCatalog catalog,
       OptionalLong watermark,
@@ -76,13 +100,7 @@ final class CopySelector implements TableSchema.Selector {
       RowHasher.JsonRowHasher hasher)
       throws SQLException {
     ColumnCheck check =
-        new ColumnCheck(
-            source == null ? UNKNOWN_SCHEMA : omitIgnoredMembers(source),
-            schema,
-            catalog,
-            !fields.isEmpty(),
-            watermark,
-            replaysDdl);
+        new ColumnCheck(shardSchema, schema, catalog, !fields.isEmpty(), watermark, replaysDdl);
     Optional<String> problem = check.findProblem(hasher);
     return problem.isPresent() ? problem : check.findFieldProblem(fields);
   }
@@ -121,18 +139,26 @@ final class CopySelector implements TableSchema.Selector {
                         || layoutNames.contains(column.name())
                         || isCompared(column))
             .toList();
+    // The key of a log's record need not be a member of its value.
+    boolean isKeyCompared = declaredLayout.isKeyStoredId() && (source == null || !source.isLog());
     uncomparedNames =
         readColumns.stream()
             .filter(
                 column ->
-                    !isCompared(column)
-                        && !(declaredLayout.isKeyStoredId() && keyNames.contains(column.name())))
+                    !isCompared(column) && !(isKeyCompared && keyNames.contains(column.name())))
             .map(Column::name)
             .collect(Collectors.toUnmodifiableSet());
     List<Column> columns =
         readColumns.stream().map(column -> convertColumn(column, sourceKeyNames)).toList();
+    readMemberNames = columns.stream().map(Column::memberName).collect(Collectors.toSet());
     return schema.withColumns(
         columns, keyNames, source == null || !fields.isEmpty() ? "" : source.initialValues());
+  }
+
+  private static Set<String> listMemberNames(SourceSchema schema) {
+    return schema.members().stream()
+        .map(SourceSchema.Member::name)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private SourceSchema omitIgnoredMembers(SourceSchema schema) {

@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.RowListener;
@@ -26,7 +27,9 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -70,7 +73,12 @@ final class PostgresCopyReader implements CopyReader {
 
   @Override
   public void setSourceSchema(SourceSchema schema) {
-    selector.setSourceSchema(schema);
+    setSourceSchemas(Maps.toMap(shards, _ -> schema));
+  }
+
+  @Override
+  public void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
+    selector.setSourceSchemas(schemasByShard);
   }
 
   @Override
@@ -122,7 +130,9 @@ final class PostgresCopyReader implements CopyReader {
     return mapper
         .readDocuments(copy.table().database(), schema, requestedShard, new String(key, UTF_8))
         .stream()
-        .map(document -> mapper.getRowHasher().hashFields(document, 0, document.length))
+        .map(
+            document ->
+                mapper.getRowHasher(requestedShard).hashFields(document, 0, document.length))
         .map(
             row ->
                 new RowFields(row.hashesByName(), Sets.union(row.uncomparedNames(), unreadNames)))
@@ -224,12 +234,23 @@ final class PostgresCopyReader implements CopyReader {
         };
     TableSchema schema = follower.getSchema();
     var catalog = new ColumnCatalog(requireNonNull(session).getConnection(), schema.getOid());
-    Optional<String> problem =
-        selector
-            .findColumnProblem(
-                schema, catalog, watermark, status.isStandby(), mapper.getRowHasher())
-            .or(mapper::findMismatch);
+    Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
     for (int shard : shards) {
+      SourceSchema source = selector.getSchema(shard);
+      if (!problemsBySchema.containsKey(source)) {
+        problemsBySchema.put(
+            source,
+            selector
+                .findColumnProblem(
+                    source,
+                    schema,
+                    catalog,
+                    watermark,
+                    status.isStandby(),
+                    mapper.getRowHasher(shard))
+                .or(mapper::findMismatch));
+      }
+      Optional<String> problem = requireNonNull(problemsBySchema.get(source));
       watermark.ifPresent(position -> sink.setWatermark(shard, position));
       if (problem.isPresent()) {
         sink.markMisconfigured(shard, problem.get());

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -20,11 +21,12 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,13 +35,13 @@ import org.jspecify.annotations.Nullable;
 /** Passes the rows of a table to the shards and records that they belong to. */
 final class RowMapper {
   /** What must stay the same while the sink holds the rows. */
-  private record Form(List<String> keyNames, Set<String> uncomparedNames) {}
+  private record Form(List<String> keyNames, Map<Integer, ShardHasher.Form> formsByShard) {}
 
   private final Set<Integer> shards;
   private final RecordLayout layout;
   private final Form form;
   private final RowHasher hasher;
-  private final RowHasher.JsonRowHasher rowHasher;
+  private final Map<Integer, ShardHasher> hashersByShard = new HashMap<>();
 
   /** Receives the rows that state no shard. */
   private final int defaultShard;
@@ -54,22 +56,27 @@ final class RowMapper {
     this.shards = shards;
     this.hasher = hasher;
     layout = selector.alignLayout();
-    form = new Form(layout.getKeyNames(), selector.getUncomparedNames());
-    rowHasher =
-        hasher
-            .withIgnoredMembers(form.uncomparedNames())
-            .createJsonRowHasher(copy.positionColumn(), new BitSet());
+    form = new Form(layout.getKeyNames(), Maps.toMap(shards, selector::chooseForm));
+    Map<ShardHasher.Form, ShardHasher> hashersByForm = new HashMap<>();
+    form.formsByShard()
+        .forEach(
+            (shard, shardForm) ->
+                hashersByShard.put(
+                    shard,
+                    hashersByForm.computeIfAbsent(
+                        shardForm,
+                        _ -> new ShardHasher(hasher, copy.positionColumn(), shardForm))));
     defaultShard = layout.hasShards() ? 0 : Collections.min(shards);
     shardsByRowId.defaultReturnValue(layout.hasShards() ? RecordLayout.NO_SHARD : defaultShard);
   }
 
   boolean isCurrent(CopySelector selector) throws ConfigurationMismatchException {
     return form.equals(
-        new Form(selector.alignLayout().getKeyNames(), selector.getUncomparedNames()));
+        new Form(selector.alignLayout().getKeyNames(), Maps.toMap(shards, selector::chooseForm)));
   }
 
-  RowHasher.JsonRowHasher getRowHasher() {
-    return rowHasher;
+  RowHasher.JsonRowHasher getRowHasher(int shard) {
+    return Objects.requireNonNull(hashersByShard.get(shard));
   }
 
   /** Returns why some row cannot be identified. */
@@ -107,7 +114,7 @@ final class RowMapper {
     if (layout.hasShards()) {
       shardsByRowId.put(rowId, identity.shard());
     }
-    RowHasher.JsonRow row = rowHasher.hashRow(document, 0, document.length);
+    RowHasher.JsonRow row = getRowHasher(identity.shard()).hashRow(document, 0, document.length);
     if (layout.isKeyStoredId()) {
       sink.putRecord(identity.shard(), rowId, row.position(), row.hash());
     } else {
