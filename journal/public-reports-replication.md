@@ -72,4 +72,5 @@ Such a topic stated no columns, so a sink's own columns were compared, and `NULL
 
 ## Not solved
 
-- A sink that stores an encoded *key* never matches, and that reason does not name `decode_logical_types`.
+- A sink that stores an encoded *key* never matches. The reason points to `check-config --sample`, and only that names
+  `decode_logical_types`.

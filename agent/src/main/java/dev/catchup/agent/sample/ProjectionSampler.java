@@ -142,7 +142,7 @@ public final class ProjectionSampler {
     if (recordCount == 0) {
       throw new IOException(
           stored.hasRows() && versions.keySet().stream().allMatch(this::isAbsent)
-              ? "the copy has rows, but none of a sampled key; check the options for keys"
+              ? "the copy has rows, but none of a sampled key; check the options for keys, and the source's decode_logical_types if a key has a date, a decimal or bytes"
               : "the copy holds no sampled record in the same version; try another --shard");
     }
     if (unclaimedCount > 0) {

@@ -31,6 +31,7 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
         "user",
         "password",
         "table",
+        PostgresSource.STANDBY_URL,
         "scrub_period",
         "max_retained_wal_mib",
         ReadBudget.OPTION_NAME);

@@ -151,7 +151,7 @@ public final class ServerSession implements AutoCloseable {
   }
 
   /** Returns the system ID and the timeline. */
-  String getSystemId() {
+  public String getSystemId() {
     return systemId;
   }
 

@@ -58,8 +58,13 @@ public final class Database {
 
   /** Reads the options; {@code serverType} selects among the hosts of the URL. */
   public Database(Options options, String serverType) {
-    url = UrlPolicy.convertToJdbcUrl(options.getString("url"));
-    UrlPolicy.checkUrl(url);
+    this(options, "url", serverType);
+  }
+
+  /** Takes the URL from the option {@code urlOptionName}. */
+  public Database(Options options, String urlOptionName, String serverType) {
+    url = UrlPolicy.convertToJdbcUrl(options.getString(urlOptionName));
+    UrlPolicy.checkUrl(urlOptionName, url);
     options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
     options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
     if (TlsPolicy.needsDefaultVerification(url)) {

@@ -41,17 +41,25 @@ public final class SlotCatalog {
   private static final String DROP_SLOT =
       "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?";
 
-  private static final String UNUSED_SLOT_QUERY =
+  private static final String WITH_HEAD =
       """
-      SELECT slot_name || ' (' || coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), 'invalidated') || ')'
-      FROM pg_replication_slots
+      WITH server(head) AS (SELECT
+        CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END)
+      """;
+
+  private static final String UNUSED_SLOT_QUERY =
+      WITH_HEAD
+          + """
+      SELECT slot_name || ' (' || coalesce(pg_size_pretty(head - restart_lsn), 'invalidated') || ')'
+      FROM pg_replication_slots, server
       WHERE starts_with(slot_name, 'catchup_') AND NOT active AND database = current_database()
       ORDER BY slot_name
       """;
 
   private static final String RETAINED_WAL_QUERY =
-      """
-      SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
+      WITH_HEAD
+          + """
+      SELECT coalesce(max(head - restart_lsn), 0) FROM pg_replication_slots, server
       WHERE starts_with(slot_name, 'catchup_')
       """;
 

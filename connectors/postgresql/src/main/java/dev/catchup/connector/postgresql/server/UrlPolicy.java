@@ -58,7 +58,7 @@ final class UrlPolicy {
         + (database + parameters).replace("+", "%2B");
   }
 
-  static void checkUrl(String url) {
+  static void checkUrl(String optionName, String url) {
     Properties properties = Driver.parseURL(url, null);
     if (properties == null
         || properties.getProperty(PGProperty.PG_HOST.getName(), "").contains("@")
@@ -66,8 +66,10 @@ final class UrlPolicy {
             .filter(name -> !name.endsWith("password"))
             .anyMatch(name -> MISPLACED_PASSWORD.matcher(properties.getProperty(name)).find())) {
       throw new InvalidOptionException(
-          "url",
-          "option 'url' must have the form postgresql://USER@HOST:PORT/DATABASE or"
+          optionName,
+          "option '"
+              + optionName
+              + "' must have the form postgresql://USER@HOST:PORT/DATABASE or"
               + " jdbc:postgresql://HOST:PORT/DATABASE?NAME=VALUE&NAME=VALUE, with URL-encoded values");
     }
   }

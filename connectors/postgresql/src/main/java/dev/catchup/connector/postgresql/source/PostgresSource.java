@@ -30,13 +30,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
-/** Tables of one database on a primary, each of which is a shard. */
+/** Tables of one database, each of which is a shard. */
 public final class PostgresSource implements Source {
+  public static final String STANDBY_URL = "standby_url";
+
   private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
 
   private final SortedMap<Integer, TableLocation> tables;
   private final Database database;
+
+  /** Null unless {@code database} is a standby; only the head is then read from the primary. */
+  private final @Nullable Database remotePrimary;
 
   /** A part of the slot's name and of the snapshot lock's key. */
   private final String qualifier;
@@ -44,7 +50,11 @@ public final class PostgresSource implements Source {
   private final ScrubPolicy scrubPolicy;
 
   private PostgresSource(
-      SortedMap<Integer, TableLocation> tables, String qualifier, ScrubPolicy scrubPolicy) {
+      SortedMap<Integer, TableLocation> tables,
+      @Nullable Database remotePrimary,
+      String qualifier,
+      ScrubPolicy scrubPolicy) {
+    this.remotePrimary = remotePrimary;
     this.tables = tables;
     this.qualifier = qualifier;
     this.scrubPolicy = scrubPolicy;
@@ -55,12 +65,18 @@ public final class PostgresSource implements Source {
   public static PostgresSource parseOptions(
       Options options, Set<Integer> shards, boolean isSharded) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
+    Database primary = new Database(options, "primary");
+    Optional<Database> standby =
+        options
+            .findString(STANDBY_URL)
+            .map(_ -> new Database(options, STANDBY_URL, "preferSecondary"));
     SortedMap<Integer, TableLocation> tables =
-        TableLocation.parseOptions(options, "primary", shards);
+        TableLocation.parseOptions(options, standby.orElse(primary), shards);
     Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
     ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
     return new PostgresSource(
         tables,
+        standby.isPresent() ? primary : null,
         isSharded ? "" : tables.firstEntry().getValue().name(),
         new ScrubPolicy(period, budget, 1));
   }
@@ -68,7 +84,10 @@ public final class PostgresSource implements Source {
   @Override
   public Source divideReadBudget(int agentCount) {
     return new PostgresSource(
-        tables, qualifier, new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
+        tables,
+        remotePrimary,
+        qualifier,
+        new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
   }
 
   @Override
@@ -142,6 +161,11 @@ public final class PostgresSource implements Source {
   public List<String> checkStore() throws IOException {
     List<String> notes = new ArrayList<>();
     try (ServerSession session = ServerSession.openSession(List.copyOf(tables.values()))) {
+      if (remotePrimary != null) {
+        try (PrimaryHead head = new PrimaryHead(remotePrimary)) {
+          head.checkHistory(session);
+        }
+      }
       session.openFeed(0);
       for (TableLocation table : tables.values()) {
         new TableSession(session, table, TableSchema::selectPublishedColumns).readFeedSchema("");
@@ -174,7 +198,10 @@ public final class PostgresSource implements Source {
                     new SourceTable(shard, getTable(shard), scrubPolicy, resumePoints.get(shard)))
             .toList();
     return new PostgresSourceReader(
-        sourceTables, new SlotStarter(durableName, qualifier), scrubPolicy);
+        sourceTables,
+        new SlotStarter(durableName, qualifier),
+        scrubPolicy,
+        remotePrimary == null ? null : new PrimaryHead(remotePrimary));
   }
 
   private TableSchema readSchema(Connection connection, int shard)

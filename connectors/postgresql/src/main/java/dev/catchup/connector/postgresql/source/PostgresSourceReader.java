@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,19 @@ final class PostgresSourceReader implements SourceReader {
   private final List<SourceTable> tables;
   private final SlotStarter slotStarter;
   private final BulkReader bulkReader;
+
+  /** Null unless the tables are read from a standby. */
+  private final @Nullable PrimaryHead primaryHead;
+
   private @Nullable Session session;
   private boolean hasSlot;
 
-  PostgresSourceReader(List<SourceTable> tables, SlotStarter slotStarter, ScrubPolicy scrubPolicy) {
+  PostgresSourceReader(
+      List<SourceTable> tables,
+      SlotStarter slotStarter,
+      ScrubPolicy scrubPolicy,
+      @Nullable PrimaryHead primaryHead) {
+    this.primaryHead = primaryHead;
     this.tables = tables;
     this.slotStarter = slotStarter;
     bulkReader = new BulkReader(tables, scrubPolicy);
@@ -115,6 +125,9 @@ final class PostgresSourceReader implements SourceReader {
         ServerSession.openSession(tables.stream().map(SourceTable::getLocation).toList());
     session =
         new Session(server, slotStarter.createLock(server), new SlotRetention(server, tables));
+    if (primaryHead != null) {
+      primaryHead.checkHistory(server);
+    }
     tables.forEach(table -> table.joinSession(server));
     hasSlot = slotStarter.adoptSlot(server, tables);
     return session;
@@ -154,8 +167,12 @@ final class PostgresSourceReader implements SourceReader {
     ServerSession server = current.server();
     server.getEarlierValues().beginRead();
     long requestedNanos = System.nanoTime();
+    Optional<String> standbyProblem =
+        primaryHead == null
+            ? Optional.empty()
+            : primaryHead.awaitReplay(server, requestedNanos + timeout.toNanos() / 2);
     ServerStatus status = server.checkSlot();
-    receiveChanges(server.getRouter(), status, requestedNanos + timeout.toNanos());
+    receiveChanges(server.getRouter(), status, System.nanoTime() + timeout.toNanos());
     for (SourceTable table : listTables(SourceTable::isFollowing)) {
       table.finishChanges(status);
     }
@@ -177,7 +194,11 @@ final class PostgresSourceReader implements SourceReader {
     // A verification must not delay the heads of the other tables.
     for (SourceTable table :
         following.stream().sorted(Comparator.comparing(SourceTable::needsVerification)).toList()) {
-      table.synchronizeShard(status, requestedNanos, deadlineNanos);
+      if (standbyProblem.isPresent()) {
+        sink.markUnavailable(table.getShard(), standbyProblem.get());
+      } else {
+        table.synchronizeShard(status, requestedNanos, deadlineNanos);
+      }
     }
     current.retention().reportRetention(status, sink);
   }
@@ -219,6 +240,9 @@ final class PostgresSourceReader implements SourceReader {
     if (session != null) {
       session.server().close();
       session = null;
+    }
+    if (primaryHead != null) {
+      primaryHead.close();
     }
   }
 }

@@ -25,8 +25,7 @@ public record TableLocation(
 
   /** Returns the table of each of {@code shards}, all in one database. */
   public static SortedMap<Integer, TableLocation> parseOptions(
-      Options options, String serverType, Set<Integer> shards) {
-    Database database = new Database(options, serverType);
+      Options options, Database database, Set<Integer> shards) {
     SortedMap<Integer, TableLocation> tables = new TreeMap<>();
     Map<String, Integer> shardsByName = new HashMap<>();
     options

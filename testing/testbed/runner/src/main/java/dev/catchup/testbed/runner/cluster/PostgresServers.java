@@ -2,12 +2,17 @@ package dev.catchup.testbed.runner.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Two running PostgreSQL servers, as pgJDBC URLs, which the auditor reads in place of the testbed's
+ * Running PostgreSQL servers, as pgJDBC URLs, which the auditor reads in place of the testbed's
  * brokers and copy hosts.
+ *
+ * @param standbyUrl a physical standby that the source agents read; null if they read the primary
  */
-public record PostgresServers(String primaryUrl, String subscriberUrl) {
+public record PostgresServers(
+    String primaryUrl, @Nullable String standbyUrl, String subscriberUrl) {
   /** The name of the table, and of its publication and subscription. */
   public static final String TABLE = "catchup_latency";
 
@@ -20,8 +25,17 @@ public record PostgresServers(String primaryUrl, String subscriberUrl) {
     subscriberUrl = addDefaultSslMode(subscriberUrl);
   }
 
+  /** Returns the server that has the source agents' slots. */
+  public String getReadUrl() {
+    return standbyUrl == null ? primaryUrl : standbyUrl;
+  }
+
   Map<String, Object> declareSource() {
-    return Map.of("connector", CONNECTOR, "options", Map.of("url", primaryUrl, "table", TABLE));
+    Map<String, String> options = new TreeMap<>(Map.of("url", primaryUrl, "table", TABLE));
+    if (standbyUrl != null) {
+      options.put("standby_url", standbyUrl);
+    }
+    return Map.of("connector", CONNECTOR, "options", options);
   }
 
   Map<String, Object> declareViews() {

@@ -32,7 +32,8 @@ import picocli.CommandLine.Parameters;
 public final class LatencyCommand implements Callable<Integer> {
   private enum SourceKind {
     KAFKA,
-    POSTGRESQL
+    POSTGRESQL,
+    POSTGRESQL_STANDBY
   }
 
   @Parameters(
@@ -43,7 +44,7 @@ public final class LatencyCommand implements Callable<Integer> {
   @Option(
       names = "--source",
       paramLabel = "STORE",
-      description = "kafka (the default) or postgresql.")
+      description = "kafka (the default), postgresql, or postgresql_standby to read a standby.")
   private SourceKind sourceKind = SourceKind.KAFKA;
 
   @Option(
@@ -95,17 +96,25 @@ public final class LatencyCommand implements Callable<Integer> {
         interference);
   }
 
-  private static LatencyReport measurePostgres(
+  private LatencyReport measurePostgres(
       Scenario scenario, ClusterOptions options, CpuPlan cpus, Interference interference)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(
         options.workDirectory(), PosixFilePermissions.fromString("rwx--x--x"));
     try (PortAllocator ports = new PortAllocator();
-        LocalPostgres primary = createServer(options, Role.SOURCE, ports, cpus);
-        LocalPostgres subscriber = createServer(options, Role.COPY_HOST, ports, cpus)) {
+        LocalPostgres primary = createServer(options, "primary", Role.SOURCE, ports, cpus);
+        LocalPostgres standby = createServer(options, "standby", Role.COPY_HOST, ports, cpus);
+        LocalPostgres subscriber =
+            createServer(options, "subscriber", Role.COPY_HOST, ports, cpus)) {
       primary.startServer();
       subscriber.startServer();
-      PostgresServers servers = new PostgresServers(primary.getUrl(), subscriber.getUrl());
+      String standbyUrl = null;
+      if (sourceKind == SourceKind.POSTGRESQL_STANDBY) {
+        standby.startStandby(primary);
+        standbyUrl = standby.getUrl();
+      }
+      PostgresServers servers =
+          new PostgresServers(primary.getUrl(), standbyUrl, subscriber.getUrl());
       LocalLauncher launcher = new LocalLauncher(cpus::createCommandPrefix);
       return measureTarget(
           new PostgresTarget(scenario, options.withPostgres(servers), servers, launcher),
@@ -115,10 +124,11 @@ public final class LatencyCommand implements Callable<Integer> {
   }
 
   private static LocalPostgres createServer(
-      ClusterOptions options, Role role, PortAllocator ports, CpuPlan cpus) throws IOException {
+      ClusterOptions options, String name, Role role, PortAllocator ports, CpuPlan cpus)
+      throws IOException {
     return new LocalPostgres(
         options.projectDirectory(),
-        options.workDirectory().resolve(role == Role.SOURCE ? "primary" : "subscriber"),
+        options.workDirectory().resolve(name),
         ports.allocatePort(),
         cpus.createCommandPrefix(role));
   }

@@ -26,14 +26,32 @@ record LocalPostgres(Path projectDirectory, Path directory, int port, List<Strin
       autovacuum = off
       commit_delay = 500
       commit_siblings = 0
+      hot_standby_feedback = on
+      wal_receiver_status_interval = 1s
       """;
 
   void startServer() throws IOException, InterruptedException {
+    createDirectory();
+    runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
+    startProcess();
+  }
+
+  void startStandby(LocalPostgres primary) throws IOException, InterruptedException {
+    createDirectory();
+    String connectionInfo = "host=127.0.0.1 user=postgres port=" + primary.port;
+    runProgram(
+        "pg_basebackup", "-d", connectionInfo, "-R", "-N", "-c", "fast", "-C", "-S", "standby");
+    startProcess();
+  }
+
+  private void createDirectory() throws IOException, InterruptedException {
     Commands.runCommand(projectDirectory + "/scripts/install-servers.sh", "postgresql");
     // Under root, the server runs as another user.
     Files.setPosixFilePermissions(
         Files.createDirectories(directory), PosixFilePermissions.fromString("rwxrwxrwx"));
-    runProgram("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "-N");
+  }
+
+  private void startProcess() throws IOException, InterruptedException {
     Files.writeString(
         directory.resolve("data/postgresql.conf"),
         SETTINGS + "port = " + port + "\n",

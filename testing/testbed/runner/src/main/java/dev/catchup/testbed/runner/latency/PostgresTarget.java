@@ -29,6 +29,7 @@ final class PostgresTarget implements LatencyTarget {
   private static final Duration SERVER_DELAY = Duration.ofMillis(150);
 
   private final WalSenders walSenders;
+  private final boolean hasStandby;
   private final Cluster cluster;
   private final ReplicatedTable table;
   private final PostgresLoad load;
@@ -41,7 +42,8 @@ final class PostgresTarget implements LatencyTarget {
       Scenario scenario, ClusterOptions options, PostgresServers servers, NodeLauncher launcher)
       throws IOException, InterruptedException {
     cluster = new Cluster(scenario, options, launcher);
-    walSenders = new WalSenders(servers.primaryUrl());
+    walSenders = new WalSenders(servers.getReadUrl());
+    hasStandby = servers.standbyUrl() != null;
     table = new ReplicatedTable(servers);
     load = new PostgresLoad(scenario, servers.primaryUrl());
   }
@@ -70,6 +72,12 @@ final class PostgresTarget implements LatencyTarget {
       throw new TestbedException("Cannot write the initial records: " + e.getMessage(), e);
     }
     table.startReplication();
+    if (hasStandby) {
+      // A slot on a standby waits for this record, which the primary writes only every 15 s.
+      var _ =
+          damageThread.scheduleWithFixedDelay(
+              table::logStandbySnapshot, 0, 500, TimeUnit.MILLISECONDS);
+    }
     new ClusterStartup(cluster).startAuditor();
   }
 

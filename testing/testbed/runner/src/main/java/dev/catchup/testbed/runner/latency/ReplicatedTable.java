@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /** A table on the primary and its logical replica. Closing it drops only what it created. */
@@ -37,6 +38,9 @@ final class ReplicatedTable implements AutoCloseable {
 
   private final PostgresServers servers;
   private final Deque<Runnable> dropActions = new ArrayDeque<>();
+
+  /** Ends when the server stops. */
+  private @Nullable Connection primaryConnection;
 
   ReplicatedTable(PostgresServers servers) {
     this.servers = servers;
@@ -67,6 +71,20 @@ final class ReplicatedTable implements AutoCloseable {
         () -> executeSql(servers.subscriberUrl(), query));
     executeSql(servers.primaryUrl(), "VACUUM ANALYZE " + TABLE);
     executeSql(servers.primaryUrl(), "CHECKPOINT");
+  }
+
+  /** Keeps its connection, because starting a server process would raise the primary's p99. */
+  void logStandbySnapshot() {
+    try {
+      if (primaryConnection == null) {
+        primaryConnection = DriverManager.getConnection(servers.primaryUrl());
+      }
+      try (Statement statement = primaryConnection.createStatement()) {
+        statement.execute("SELECT pg_log_standby_snapshot()");
+      }
+    } catch (SQLException e) {
+      throw new TestbedException("Cannot log a standby snapshot: " + e.getMessage(), e);
+    }
   }
 
   void deleteCopiedRow(String key) {

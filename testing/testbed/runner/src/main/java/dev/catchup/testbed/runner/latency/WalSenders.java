@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Stops the agents' WAL senders on a primary of this machine, which each commit would wake. */
+/** Stops the agents' WAL senders on a server of this machine, which each commit would wake. */
 final class WalSenders {
   /** The numbers of epoll_wait and epoll_pwait on x86-64, and of epoll_pwait on AArch64. */
   private static final Set<String> WAIT_SYSCALLS =
@@ -22,11 +22,11 @@ final class WalSenders {
   private static final String SESSIONS =
       "SELECT pid FROM pg_stat_activity WHERE application_name = 'catchup' AND ";
 
-  private final String primaryUrl;
+  private final String serverUrl;
   private final List<String> stoppedPids = new ArrayList<>();
 
-  WalSenders(String primaryUrl) {
-    this.primaryUrl = primaryUrl;
+  WalSenders(String serverUrl) {
+    this.serverUrl = serverUrl;
   }
 
   /** A stopped agent's transaction would keep the server from pruning. */
@@ -62,7 +62,7 @@ final class WalSenders {
   }
 
   private List<String> listPids(String condition) {
-    try (Connection connection = DriverManager.getConnection(primaryUrl);
+    try (Connection connection = DriverManager.getConnection(serverUrl);
         ResultSet result = connection.createStatement().executeQuery(SESSIONS + condition)) {
       List<String> pids = new ArrayList<>();
       while (result.next()) {
@@ -70,7 +70,7 @@ final class WalSenders {
       }
       return pids;
     } catch (SQLException e) {
-      throw new TestbedException("Cannot list the sessions of the primary: " + e.getMessage(), e);
+      throw new TestbedException("Cannot list the sessions of the server: " + e.getMessage(), e);
     }
   }
 }

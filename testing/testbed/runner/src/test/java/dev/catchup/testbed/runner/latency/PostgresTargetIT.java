@@ -9,10 +9,17 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.PostgresServers;
+import dev.catchup.testbed.runner.network.PortAllocator;
 import dev.catchup.testbed.runner.process.LocalLauncher;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -60,6 +67,37 @@ class PostgresTargetIT {
   }
 
   @Test
+  void auditsThroughStandbyWithoutWalSenderOnThePrimary() throws Exception {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
+    try (PortAllocator ports = new PortAllocator();
+        LocalPostgres primary = createServer("primary", ports);
+        LocalPostgres standby = createServer("standby", ports);
+        TestServer subscriber = TestServer.startPrimary()) {
+      primary.startServer();
+      standby.startStandby(primary);
+      try (LatencyTarget target =
+              createTarget(
+                  new PostgresServers(primary.getUrl(), standby.getUrl(), subscriber.getUrl()));
+          Connection connection = DriverManager.getConnection(primary.getUrl())) {
+        target.startNodes();
+        target.startWorkload((_, _) -> {});
+        target.pauseAgents();
+        target.resumeAgents();
+
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    target.getCluster().getMonitorClient().describeSummary(0).equals("1 MISSING"));
+        ResultSet result = connection.createStatement().executeQuery(SENT_POSITION_QUERY);
+        assertThat(result.next()).isTrue();
+        assertThat(result.getObject(1)).isNull();
+        target.requireNoFailure();
+      }
+    }
+  }
+
+  @Test
   void keepsExistingTable() throws Exception {
     try (TestServer server = TestServer.startPrimary()) {
       server.executeSql("CREATE TABLE " + PostgresServers.TABLE + " (id int)");
@@ -73,6 +111,18 @@ class PostgresTargetIT {
   }
 
   private LatencyTarget createTarget(TestServer primary, TestServer subscriber) throws Exception {
+    return createTarget(new PostgresServers(primary.getUrl(), null, subscriber.getUrl()));
+  }
+
+  private LocalPostgres createServer(String name, PortAllocator ports) throws IOException {
+    return new LocalPostgres(
+        Path.of(System.getProperty("catchup.home")),
+        directory.resolve(name),
+        ports.allocatePort(),
+        List.of());
+  }
+
+  private LatencyTarget createTarget(PostgresServers servers) throws Exception {
     Scenario scenario =
         ScenarioParser.parseFile(
             Files.writeString(
@@ -82,7 +132,6 @@ class PostgresTargetIT {
                 topology: {shards: 1, source_nodes: 2, copy_hosts: 1, monitors: 1}
                 workload: {initial_records: 5000, writes_per_second: 100}
                 """));
-    PostgresServers servers = new PostgresServers(primary.getUrl(), subscriber.getUrl());
     Path projectDirectory = Path.of(System.getProperty("catchup.home"));
     return new PostgresTarget(
         scenario,
