@@ -101,6 +101,19 @@ heads. The reader had a counting sink and shared three cores with the brokers; t
 
 Write latency was not measured again: without absent offsets, no request is added.
 
+### What stays hidden
+
+A first batch of a segment whose base offset has moved down stays hidden if no follower has it, and no lookup by
+timestamp returns it. A copy that holds its records then gets findings. These further signals were rejected by reasoning:
+
+| Signal | Why not |
+|---|---|
+| The log's size from `DescribeLogDirs`, against the bytes that fetches return | Needs a cluster privilege and a second read of the log, and is not atomic with appends or the cleaner |
+| No hole may precede the active segment | A client does not see where that segment begins |
+| Call a key undecidable if the copy has it and an unverified hole might | That is also what a missed delete looks like once its tombstone has expired, which must stay a finding |
+
+With the privileges of a consumer, the hidden batch and that missed delete give the same responses.
+
 ### Tombstones during a rebuild
 
 The check for expired tombstones started at the first head, so a read from the log start had none. It could deliver a

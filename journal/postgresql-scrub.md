@@ -25,7 +25,9 @@ position for three laps. Two source agents would take each other's blocks, so a 
 With 32 MB of buffers, a 110 MB table and a 6 MB table that was read once, a snapshot and a pass left none of the small table's pages
 cached before, and all of them after (`keepsSharedBuffersOfOtherTablesAndStillReadsEveryRow`). The time of a pass and the write latency were not measured again.
 
-**Still evicting:** TOAST values, which are read through an index, and partitions below the threshold.
+**Still evicting:** TOAST values, which are read through an index, and partitions below the threshold. The server has no
+ring buffer for either. A sequential scan of the TOAST table needs a privilege on `pg_toast` and returns chunks, not values,
+and not reading the values would hide damage in them. `standby_url` takes these reads off the primary; a copy has no such remedy.
 
 ## Other load on the server
 

@@ -160,3 +160,22 @@ start windows ended in a paced read.
 
 **Not done.** Reading a standby, one WAL sender for both agents, Kafka's other read paths, and the cost to copies. The testbed's
 arrivals are evenly spaced, and its start windows cover only seconds 2 to 4.5 after the agents are ready.
+
+## Reading a standby, and smaller fetches
+
+**A standby (`standby_url`).** The session on the standby is the one that a copy's reader already uses. Each read first takes the
+primary's flush position, system ID and timeline, and states a head only once the standby has replayed that position.
+
+| Case | Choice |
+|---|---|
+| The standby is over half a second behind, or the primary does not answer | `UNKNOWN`. The feed and its slot continue, so the history is kept |
+| The primary's flush ends inside a record, which no standby can replay | The head counts as replayed if the primary's snapshot is that of the last replayed head |
+| The timelines differ | The session ends, and the next one starts a new history |
+| Choosing a standby from the hosts of `url` by default | Rejected: a standby is often a copy, and its damage would become the source's truth |
+
+**Paced decoding on a primary** was not built or measured. Consuming changes by SQL confirms them, so a durable slot could no
+longer wait for the agent's checkpoint, and peeking sends everything since that checkpoint again. A full socket buffer does
+not help either, as far as we know the server: a sender that waits for its socket still wakes for each flush.
+
+**Rule for the runs, fixed before them.** The statistic and the controls stay as in `docs/development/testbed.md`. There is one run
+each of Kafka, PostgreSQL and PostgreSQL through a standby, with the committed scenarios, on one quiet machine. None is repeated or dropped.
