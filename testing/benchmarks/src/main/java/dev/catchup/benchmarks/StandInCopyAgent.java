@@ -1,14 +1,10 @@
 package dev.catchup.benchmarks;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
-import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
+
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
-
-import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
@@ -18,8 +14,12 @@ import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Stands in for a copy agent that has a new result for each view-shard in every second. */
 final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
@@ -28,7 +28,8 @@ final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
   private final CollectResponse response;
 
   StandInCopyAgent(List<String> views, int firstShard, int shardCount, int findingCount) {
-    List<GapGroup> groups = LongStream.range(0, findingCount).mapToObj(StandInCopyAgent::createGap).toList();
+    List<GapGroup> groups =
+        LongStream.range(0, findingCount).mapToObj(StandInCopyAgent::createGap).toList();
     long verifiedPosition = groups.isEmpty() ? HEAD : groups.getFirst().validUntil();
     CollectResponse.Builder builder =
         CollectResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT);
@@ -43,7 +44,8 @@ final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                     HEAD,
                     System.currentTimeMillis(),
                     HEAD,
-                    verifiedPosition, Progress.Lag.NONE),
+                    verifiedPosition,
+                    Progress.Lag.NONE),
                 GapSummary.createEmpty(HEAD).withGroups(groups),
                 null);
         builder.addReports(
@@ -66,7 +68,13 @@ final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
 
   private static GapGroup createGap(long index) {
     long position = HEAD / 2 + 1_000 * index;
-    GapKey key = new GapKey(new KeyId(0, position), "document-" + position, GapKind.ABSENT, position, Positions.NONE);
+    GapKey key =
+        new GapKey(
+            new KeyId(0, position),
+            "document-" + position,
+            GapKind.ABSENT,
+            position,
+            Positions.NONE);
     return GapGroup.createForKey(index + 1, GapStatus.CONFIRMED, key, position - 1, 0);
   }
 }
