@@ -48,10 +48,15 @@ plugin that never asks for a transfer. It is refused across a truncation, whose 
 
 Until then the agent refuses one round per 30, which sends the copy to the peer. Refusing every round would leave a copy that
 cannot reach the peer with no verdict, where it could have a partial one. Both steps require that the peer's history reaches
-the copy. With "the peer has more", two agents at `history_max_size` would chase each other, as each sees the other's older floor.
+the copy, or that the agent's own starts at a hole and the peer's earlier. With "the peer has more", two agents at `history_max_size` would chase each other, as each sees the other's older floor.
 
 A stopping agent waits for a starting peer. An orchestrator that checks only the port stops the second agent before the first
 has asked for anything.
+
+A compacted log needed more, since an agent that resumes from its checkpoint asks for no transfer and meets its hole later. The stopping
+agent now also waits while its peer lacks history that a copy needs, and polls on a new channel: the old one was still waiting to reconnect,
+and took a listening peer for a dead one. The redirect is decided after the round has waited for the head, not at the last poll, and a new hole
+restarts the intervals between redirects and transfers.
 
 Four mechanisms were disabled together, and five cases of `ContinuousHistoryTest` failed: the standby's case (shared
 watermarks), the redirect, both extensions and the quick restart.
@@ -106,7 +111,7 @@ primary can pass its limit and drop the slots of both agents.
 |---|---|
 | An agent has no checkpoint, or the source no longer has the entries after it | It fetches the shard from its peer, at up to 128 MiB/s. It waits up to 10 s for a peer that is starting |
 | No peer had the shard | It reads the source from the start. Keys that are known to be unchanged keep their positions |
-| One agent lacks history that a copy needs and its peer has | It sends the copy to the peer, and fetches that history after 10 rounds |
-| An agent is stopped while its peer is starting | It first serves that peer, for up to 15 s |
+| One agent lacks history that a copy needs and its peer has | It sends the copy to the peer, and fetches that history after 4 rounds |
+| An agent is stopped while its peer is starting, or lacks such history | It first serves that peer, for up to 15 s |
 | A round fails | The copy agent tries the next source agent, and reports the failure once all have failed |
 | A new projection, or DDL that changes a column which a projection reads | A temporary second reader reads the shard for that projection. Its views are `rebuilding` meanwhile; the others continue. Versions that the source no longer has are undecidable in those views only |

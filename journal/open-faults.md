@@ -4,9 +4,8 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 
 | Case | What catchup does | Record |
 |---|---|---|
-| A row is lost seconds after all agents were killed | Says `record_overdue`, and opens no finding | [Independent check](independent-check.md) |
-| A copy without a watermark holds a version older than the history | Opens a `corrupt` finding, although the record is only old | The same |
-| A sink with an inferred watermark skips a row before a stall | One run reported nothing for 130 s; not analyzed | The same |
+| A copy without a claim loses a row after the copy agent and all monitors lost their disks, and before the next audit | Says `record_overdue`, and opens no finding. A row that never arrived looks the same | [Independent check](independent-check.md#the-causes) |
+| A copy without a claim replays a version that is older than the history | Opens a `corrupt` finding, although the record is only old. Damage looks the same | The same |
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; not analyzed | `finding_not_closed` in one of three runs |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |

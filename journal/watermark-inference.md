@@ -70,6 +70,23 @@ if sparse, which follows an applier that drops half of all keys.
 The last row was meant to let updates right after a bulk load count, and lost the whole gain. Ending the four rounds at an idle
 round serves that purpose with the numbers of the chosen row. A false finding is worse than a late one, since a frozen watermark still reads as growing lag.
 
+## Compacted logs, and a skip before a stall
+
+The independent check found a watermark that stayed behind a lagging consumer of a compacted topic, and one that stopped just short of a skip
+when the applier stalled. The model had shown neither, so the writes of seven recorded runs were replayed through the inference, at three phases
+of the round. The measure is how many newly inserted keys the copy had applied above the watermark.
+
+| Rule | Compacted (10,648 rounds): p99.9, maximum | Plain (7,411 rounds): maximum | Model: false |
+|---|---|---|---|
+| As above | 355, 494 | 10 | 0 of 1,120; 5 of 120 hard runs |
+| If no range fits, overwritten entries do not score | 7, 35 | 10 | |
+| And a skipped entry does not count against explaining all of a small batch | 4, 8 | 4 | 3 of 1,120 |
+| And the score must still reach half of the batch | 4, 8 | 4 | 1 of 1,120; 5 of 120 hard runs, but 17 if the cleaner never runs |
+| And a lookup must show that the range's last omitted entry is removed (chosen) | 3, 6, one round later | 4 | 5 of 120 hard runs, even then |
+
+The hard runs have reordering workers, on 50 keys or a fixed cycle. The tolerance for a skip doubled those that were ahead for under 45 s, from 12 to 25.
+The manual had excluded only keys "rewritten every few seconds" from its four; that was never true of keys rewritten every ten.
+
 ## What remains
 
 The rule is statistical, which is why only `watermark: inferred` turns it into findings. No run without a disturbance was

@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Tests the checker: falsifies the replies of a recorded run in several ways, and expects the matching rule to fire.
 
+It then removes the proof of each exception from the record, and expects the cases that it excused to be violations.
 A falsification that the run offers no reply for is reported as skipped. Use a run with outages and dense faults.
 """
 
 import argparse
 import copy
+import shutil
 import sys
+import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -15,7 +18,7 @@ from checker.listings import extract_listings
 from checker.rules import find_violations
 from checker.truth import Truth
 from checker.verdict_rules import list_verdicts
-from record import read_records
+from record import RecordWriter, read_records
 
 # Only one reply in this many is used, which is faster.
 SAMPLE_INTERVAL = 10
@@ -119,8 +122,9 @@ def has_reason(*reasons):
 
 HEALTHY = {"status": "CAUGHT_UP", "reason": None, "findings": []}
 INTACT_RECORD = {"first_key": "churn-1", "record_count": 1}
+INTACT_COLD_RECORD = {"first_key": "cold-0", "record_count": 1}
 UNREACHABLE_REASONS = "copy_agent_unreachable", "copy_unreadable", "source_unreachable", "source_agent_unreachable"
-# The expected rule, and a function that falsifies a reply in place and returns whether it did.
+# The expected rule, with a variant after a colon, and a function that falsifies a reply in place and returns whether it did.
 FALSIFICATIONS = {
     "P1 verified_too_high": change_verdicts(
         has_status("MISSING"),
@@ -130,11 +134,17 @@ FALSIFICATIONS = {
     "P2 wrong_position": change_findings(
         lambda finding: (finding["first_key"] or "").startswith("skipped"), {"from_position": 1}
     ),
+    "P2 wrong_position: a key from before the first snapshot": change_findings(
+        lambda finding: (finding["first_key"] or "").startswith("cold"), {"from_position": 1 << 40}
+    ),
     "P2 gap_not_reported": remove_findings,
     "P2 finding_without_claim": change_verdicts(
         lambda verdict: verdict.get("overdue_records"), promote_overdue_records
     ),
     "P2 false_overdue_record": change_verdicts(has_status("LAGGING"), lambda _: {"overdue_records": [INTACT_RECORD]}),
+    "P2 false_overdue_record: an intact key behind a hole": change_verdicts(
+        has_reason("record_overdue"), lambda _: {"overdue_records": [INTACT_COLD_RECORD]}
+    ),
     "P3 age_understated": change_verdicts(
         lambda verdict: (verdict["age_seconds"] or 0) > 1, lambda _: {"age_seconds": 0}
     ),
@@ -157,6 +167,9 @@ FALSIFICATIONS = {
     "status false_undecidable_key": change_verdicts(
         has_status("LAGGING"), lambda _: {"undecidable_keys": [INTACT_RECORD]}
     ),
+    "status false_undecidable_key: an intact key behind a hole": change_verdicts(
+        lambda verdict: verdict.get("undecidable_keys"), lambda _: {"undecidable_keys": [INTACT_COLD_RECORD]}
+    ),
     "explain correct_for_wrong_record": change_explanations("MISSING", {}, {"status": "CAUGHT_UP"}),
     "explain behind_for_lost_record": change_explanations("MISSING", {}, {"status": "LAGGING"}),
     "explain missing_for_intact_record": change_explanations("CAUGHT_UP", {}, {"status": "MISSING"}),
@@ -165,10 +178,53 @@ FALSIFICATIONS = {
 }
 
 
+def keep_disk(outage):
+    """An old or empty disk becomes one that has everything."""
+    if not outage["action"].endswith("_disk"):
+        return outage
+    return outage | {"kept_checkpoint_times": outage["checkpoint_times"], "disk_time": outage["start"]}
+
+
+# The files of the record, a function that falsifies one line, and the exception that must lose cases.
+RECORD_FALSIFICATIONS = {
+    "no entry was removed": ("removals", lambda removal: removal | {"positions": {}}, "4"),
+    "every disk was kept": ("outages-*", keep_disk, "7"),
+}
+
+
 def count_violations(truth, replies):
-    """Omits the exceptions, so that one that covers too much makes a falsification go unnoticed."""
+    """Counts the exceptions apart, so that one that covers too much makes a falsification go unnoticed."""
     exceptions = Exceptions(truth, extract_listings(truth, replies))
-    return Counter(item[0] for item in find_violations(truth, replies) if not exceptions.find_exception(*item))
+    violation_counts, exception_counts = Counter(), Counter()
+    for violation in find_violations(truth, replies):
+        if exception := exceptions.find_exception(*violation):
+            exception_counts[exception.split(":")[0]] += 1
+        else:
+            violation_counts[violation[0]] += 1
+    return violation_counts, exception_counts
+
+
+def falsify_record(run_directory, name_pattern, falsify_line, replies):
+    """Returns the truth of a falsified copy of the record, or None if the run has no such line."""
+    lines = read_records(run_directory, name_pattern)
+    falsified_lines = [falsify_line(line) for line in lines]
+    if falsified_lines == lines:
+        return None
+    with tempfile.TemporaryDirectory() as name:
+        directory, ignore = Path(name), shutil.ignore_patterns(f"{name_pattern}.jsonl", "replies.jsonl")
+        shutil.copy(run_directory / "plan.json", directory)
+        shutil.copytree(run_directory / "record", directory / "record", ignore=ignore)
+        writer = RecordWriter(directory, name_pattern.replace("*", "all"))
+        for line in falsified_lines:
+            writer.append(**line)
+        return Truth(directory, replies)
+
+
+def report_outcome(name, caught_count, candidate_count, candidate_name):
+    """Returns whether the falsification was missed."""
+    outcome = "caught" if caught_count > 0 else "MISSED" if candidate_count else "skipped"
+    print(f"{outcome}: {name}: {caught_count} violations from {candidate_count} {candidate_name}", flush=True)
+    return outcome == "MISSED"
 
 
 def main():
@@ -177,14 +233,18 @@ def main():
     run_directory = parser.parse_args().run_directory
     all_replies = read_records(run_directory, "replies")
     truth, replies = Truth(run_directory, all_replies), all_replies[::SAMPLE_INTERVAL]
-    baseline_counts, missed_count = count_violations(truth, replies), 0
-    for rule, falsify_reply in FALSIFICATIONS.items():
-        falsified_replies = copy.deepcopy(replies)
+    (baseline_counts, exception_counts), missed_count = count_violations(truth, replies), 0
+    for name, falsify_reply in FALSIFICATIONS.items():
+        rule, falsified_replies = name.split(":")[0], copy.deepcopy(replies)
         falsified_count = sum([falsify_reply(reply) for reply in falsified_replies])
-        caught_count = count_violations(truth, falsified_replies)[rule] - baseline_counts[rule]
-        outcome = "caught" if caught_count > 0 else "MISSED" if falsified_count else "skipped"
-        missed_count += outcome == "MISSED"
-        print(f"{outcome}: {rule}: {caught_count} violations in {falsified_count} falsified replies")
+        caught_count = count_violations(truth, falsified_replies)[0][rule] - baseline_counts[rule]
+        missed_count += report_outcome(name, caught_count, falsified_count, "falsified replies")
+    for name, (name_pattern, falsify_line, exception) in RECORD_FALSIFICATIONS.items():
+        if falsified_truth := falsify_record(run_directory, name_pattern, falsify_line, all_replies):
+            caught_count = (count_violations(falsified_truth, replies)[0] - baseline_counts).total()
+            missed_count += report_outcome(name, caught_count, exception_counts[exception], "excused cases")
+        else:
+            report_outcome(name, 0, 0, "excused cases")
     sys.exit(1 if missed_count else 0)
 
 
