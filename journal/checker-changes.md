@@ -127,3 +127,30 @@ The review also changed three rules that were wrong. No other model has checked 
 - **P1** required the copy and the source to agree at one instant. An audit reads the head after the copy, and an entry committed in between can make a key
   correct. The rule now also accepts one state of the copy that is correct against the log through the verdict's own source position.
 - **`finding_without_claim`** judged a closing finding by its key's next gap, as in `bb5bee5`. It now includes the gaps that ended in the last 15 s.
+
+## Exceptions need proof
+
+A model that wrote none of the checker read all of its excusing code. The record now has the time of each checkpoint that an outage
+leaves or takes. No other model has checked these changes.
+
+| Excuse | Before | Now |
+|---|---|---|
+| A hole in a compacted log | Any common outage with a restart, or of 13 s | Per shard and agent: an entry after its checkpoint or pause was seen removed before it recovered. The hole ends when an agent without it recovers |
+| A hole on PostgreSQL | Both disks old or empty, at one time | A disk is empty, or older than a checkpoint that its slot may have passed. The losses need only overlap |
+| An undecidable key | On PostgreSQL every key behind a hole; on Kafka any deleted one; any key while P2's clock was stopped | Its row is no version that an agent knows, and its version at the watermark may be hidden. An old checkpoint dates the rows that are unchanged since |
+| A late closing | The key is behind a hole | The same rule, so a repaired row that matches a known version must close |
+| A position or range behind a hole | Any later position; any `unexpected` one | Only that of a snapshot which may have dated the key |
+| An old disk under exception 7 | Like an empty one | It keeps the findings, IDs, notes, ages and inferred watermark that it had |
+| An inferred watermark | It may trail by 100 entries, or by 100 writes after a hole | At least what any verdict has stated, and what the manual promises: four later keys that are not hot |
+| A removed tombstone | Excused if superseded | Never. The row that the copy keeps is a gap, also of a key without a fault, which must be reported and [may be a finding](compaction-excuse.md) |
+
+Four rules became wider, each because it contradicted the design:
+
+- A watermark may pass entries that the log was seen to lack, beyond the 12 that leave no unique row.
+- Without a claim, a finding may name a version that was overwritten before the five minutes of history, as it already could before a hole. It now needs the copy to have reached that hole.
+- A finding is judged by its key's gaps of the last 15 s on P2's clock, not by the wall clock, and in a `no_quorum` reply by all of them.
+- Compaction can excuse a gap that was seen, if every disk that had seen it was lost since.
+
+`plant.py` gained three falsifications behind a hole, and two of the record itself: with no removal, or with every disk kept, the excused replies must
+become violations. All 30 were caught on at least one of seeds 1002 and 1005. Each seed missed one: in 1002 every long gap was behind a proven hole, and 1005 had no outage
+that was long enough for `unreachable_not_unknown`.

@@ -3,7 +3,7 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../testing/independent-check/README.md).
 
-The [latest runs](#results-with-the-gap-table) are too few for a whole pass, and the last has open violations. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
+The [latest runs](#results-with-the-gap-table) are too few for a whole pass, and [later ones](#the-causes) followed. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
 documented limit that falls short of P2 or P4, and three had [violations](#results-at-e402dbd): the open
 [defects 18 to 20](#defects-found), and a probable error of the checker. None broke P1 or P3's rules for verdicts, or had a false
 finding. The later change to Raft's start (`ac42da5`) is not covered, and the runs on several machines were not repeated.
@@ -105,7 +105,7 @@ tested the checker's new rules. The numbers 601 and 602 had been used before, 60
 In seed 601 one verdict was one position above the checker's bound. The copy lacked a row, and the source archived that row 0.17 s after the
 verdict's evidence began, at the verdict's own source position. The other 11 replies listed one true finding for up to 3 s after its repair.
 
-Seed 903 has two causes, and neither was fixed:
+Seed 903 has two causes, both [since fixed](#the-causes):
 
 - **The product.** After all monitors returned with old disks, one `MISSING` verdict listed a finding that had been repaired 178 s earlier, beside
   four others. Probably the rebuild ends in the batch that commits the new findings, and the restored one can merge only in the next.
@@ -240,7 +240,7 @@ after the monitors and the copy agent lost their disks (`a84a3d4`), and the firs
 ## 23 seeds at `719e616`
 
 Seeds 316 to 319, 330, 332, 333, 335 and 400 to 414 ran with the [upgrade fixes](upgrade.md), each on at least two cores. Thirteen had no violation. None
-broke P1, P3 or P4. No cause below was fixed or confirmed in that review, and only the seeds from 400 were checked again with the later rules, which cleared 403.
+broke P1, P3 or P4. [The causes](#the-causes) were found later. Only the seeds from 400 were checked again with the later rules, which cleared 403.
 
 | Rule | Seeds | Example |
 |---|---|---|
@@ -250,3 +250,21 @@ broke P1, P3 or P4. No cause below was fixed or confirmed in that review, and on
 | `not_closed` | 410 | A repaired row, in the same copy |
 | `wrong_position` | 319 | After the loss of the inferred watermark, an altered row is `unexpected` at the position that it claims |
 | `healthy_with_gap`, `false_undecidable_key` | 402, 332 | On a compacted topic, for 1 s and 7 s |
+
+### The causes
+
+They come from the kept records of 402, 410, 411, 413 and 903. Those of 317 to 319, 332 and 335 and their options were lost, so their causes are
+inferred from the same symptoms. Each fix has a unit or agent test; none was first reproduced in the simulation.
+
+| Rule, seed | Cause | Outcome |
+|---|---|---|
+| `false_overdue_record`, 411; `healthy_with_gap`, 402 | The inference counted each compacted entry as a key that the applier had not written. It froze for 47 s, below a hole | [Fixed](watermark-inference.md#compacted-logs-and-a-skip-before-a-stall) |
+| `false_overdue_record`, 411; presumably `false_undecidable_key`, 332 | An agent with a later hole than its peer neither redirected the copy nor fetched the history, since the copy was behind both | [Fixed](continuous-history.md#an-agent-that-started-without-its-peer). Its test showed that a rolling restart lost the history of a compacted log |
+| `gap_not_reported`, 413 | The skip was in the last batch before a stall, and a small batch had to fit a range without any skip | [Fixed](watermark-inference.md#compacted-logs-and-a-skip-before-a-stall) |
+| `not_closed`, 410 | An old disk restored a finding. Another key was overdue, and kept it from closing by position | Fixed: the gap table adopts such a finding |
+| `not_closed`, 903 | The rebuild ended one batch before a restored finding could merge | Fixed |
+| `wrong_position`, 319 | Wrong content claimed a position from before its key's insert, and the inferred watermark was lost | Fixed: it is named by the insert |
+| `finding_without_claim`, 411 | A monitor without a quorum listed an earlier finding, which the checker judged by the key's next gap | [The checker was wrong](checker-changes.md#exceptions-need-proof) |
+| `healthy_with_gap`, 903 | Every disk that had seen the gap was lost, and compaction then excused its version | The same |
+| `finding_without_claim`, 413 | A row went back to a version that had left the five minutes of history | [Open](open-faults.md). The design calls such content damage |
+| `gap_not_reported`, 410 | The copy agent and all monitors lost their disks, and a row was deleted before the agent next ran | [Open](open-faults.md) |
