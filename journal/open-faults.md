@@ -12,5 +12,6 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | Simulation seed 6187: wrong content changes while the history has a hole | Starts the gap's age again | [Simulation](simulation.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
 | A flipped base offset hides a batch of a compacted topic, and neither a follower nor a timestamp exposes it | Takes it for compaction, and blames the copies that hold its records | [Reading Kafka](kafka-reader.md#what-stays-hidden) |
+| A key moved to an added Kafka partition and was deleted there, and no running agent or checkpoint knows that tombstone | Reports the old partition's version as `absent` | [Shared copies](shared-copies.md) |
 
 The two reviews list further cases, and the refusals that remain.

@@ -11,8 +11,6 @@ copies:
     options:
       url: ${env:OPENSEARCH_URL}
       index: orders
-      partition_count: 3
-      partition_key: '{"id":{_id}}'
     watermark_source:
       connector: kafka
       options: {bootstrap_servers: "${env:KAFKA_ADDRESS}", topic: shop.public.orders, group: search-sink}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 
 /** A configured source store. Thread-safe. */
 public interface Source extends Checkable {
@@ -43,6 +44,22 @@ public interface Source extends Checkable {
    */
   default Source withColumns() {
     return this;
+  }
+
+  /**
+   * Returns whether a key's entry overwrites its earlier entries in other shards, as in a topic
+   * that has gained partitions. Otherwise a record leaves a shard only by a delete there.
+   */
+  default boolean overwritesKeysAcrossShards() {
+    return false;
+  }
+
+  /**
+   * Reads the commit times of a few entries of such a source, in milliseconds by position. It omits
+   * those that it no longer has.
+   */
+  default Map<Long, Long> readCommitTimes(int shard, SortedSet<Long> positions) throws IOException {
+    return Map.of();
   }
 
   /**

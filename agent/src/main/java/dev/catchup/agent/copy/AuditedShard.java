@@ -16,8 +16,11 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +60,7 @@ public final class AuditedShard {
   private boolean isRestored;
   private boolean isClosed;
   private boolean isInRound;
+  private boolean isRoundDeferred;
   private boolean isFlooded;
   private boolean needsSecondRead;
   private long nextRoundNanos;
@@ -174,6 +178,27 @@ public final class AuditedShard {
     sourceAgents = agents;
   }
 
+  /** Returns the source agents, starting with the one that the next round goes to. */
+  synchronized List<AgentConfig> listSourceAgents() {
+    List<AgentConfig> agents = new ArrayList<>(sourceAgents);
+    Collections.rotate(agents, -sourceAgentIndex);
+    return agents;
+  }
+
+  /**
+   * Returns every key that the next round could confirm. While a round is open, it defers the next
+   * until a later call.
+   */
+  synchronized List<KeyId> listUnconfirmedKeys() {
+    isRoundDeferred = isInRound;
+    return outcome.callTable(table -> table.listIncorrectKeys(false, Integer.MAX_VALUE));
+  }
+
+  /** Like {@link #skipNextRound}, unless the present read has a problem of its own. */
+  synchronized void skipNextRoundIfReadable(Problem problem) {
+    readProblem = readProblem == null ? problem : readProblem;
+  }
+
   /** Returns whether an early round would confirm a gap. A flood waits for its regular one. */
   synchronized boolean needsSecondRead() {
     return needsSecondRead && !isFlooded;
@@ -192,7 +217,7 @@ public final class AuditedShard {
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the configuration has no source agent"));
       return Optional.empty();
     }
-    if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
+    if (isInRound || isRoundDeferred || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
     Snapshot snapshot =

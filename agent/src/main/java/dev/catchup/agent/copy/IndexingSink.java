@@ -11,7 +11,7 @@ import dev.catchup.spi.KeyId;
 import java.util.Collection;
 
 /** Applies the changes that a reader delivers to the indexes of their view-shards. */
-final class IndexingSink implements CopySink {
+sealed class IndexingSink implements CopySink permits PlacedRecords {
   private final Collection<AuditedShard> shards;
   private final AuditedShard[] shardsByNumber;
   private final ChangeBatch[] batchesByNumber;

@@ -31,6 +31,7 @@ import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardStorage;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -125,7 +126,19 @@ final class StoreAuditor implements AutoCloseable {
             .build();
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
-    checkpoints = new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards);
+    RecordPlacer placer =
+        copy.shardStorage() == ShardStorage.UNLABELED
+            ? new RecordPlacer(
+                shards,
+                client,
+                requestHeader,
+                view.projection().ttl() != null,
+                new OverwrittenVersions(
+                    checkpointDirectory.openFileByBinding(
+                        "overwritten", identity.view() + "/" + identity.projectionFingerprint())))
+            : null;
+    checkpoints =
+        new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards, placer);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
     orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     reader =

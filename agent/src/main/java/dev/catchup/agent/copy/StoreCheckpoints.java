@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,22 @@ final class StoreCheckpoints {
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
   private final GapCheckpoint gaps;
+  private final Set<Integer> shardNumbers;
+
+  /** If present, it fills the indexes, which are then not saved. */
+  private final @Nullable RecordPlacer placer;
+
   private boolean hasLoaded;
 
   StoreCheckpoints(
       CheckpointDirectory directory,
       StoreAuditor.Identity identity,
       long hashSeed,
-      Map<Integer, AuditedShard> shards) {
+      Map<Integer, AuditedShard> shards,
+      @Nullable RecordPlacer placer) {
     this.directory = directory;
+    this.placer = placer;
+    shardNumbers = shards.keySet();
     String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
     indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
     gaps = new GapCheckpoint(directory.openFileByBinding("gaps", binding), shards);
@@ -41,13 +50,21 @@ final class StoreCheckpoints {
     if (!hasLoaded) {
       hasLoaded = true;
       gaps.restoreTables();
-      reader = indexes.resumeReader(config, hasher);
+      if (placer == null) {
+        reader = indexes.resumeReader(config, hasher);
+      } else {
+        placer.getOverwrittenVersions().restoreVersions(shardNumbers);
+      }
     }
     return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
   }
 
   void readChanges(CopyReader reader) throws IOException {
-    indexes.readChanges(reader);
+    if (placer == null) {
+      indexes.readChanges(reader);
+    } else {
+      placer.readChanges(reader);
+    }
   }
 
   /** Returns why the agent cannot write its checkpoints. May be called on any thread. */
@@ -58,11 +75,17 @@ final class StoreCheckpoints {
 
   void continueWriting(CopyReader reader) {
     gaps.writeIfDue(directory.getShortInterval());
-    indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
+    if (placer == null) {
+      indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
+    } else {
+      placer.getOverwrittenVersions().writeIfDue(directory.getShortInterval());
+    }
   }
 
   void writeFinal(CopyReader reader) {
-    indexes.writeShards(reader, FINAL_TIMEOUT);
+    if (placer == null) {
+      indexes.writeShards(reader, FINAL_TIMEOUT);
+    }
   }
 
   void discardWritten() {
@@ -72,5 +95,8 @@ final class StoreCheckpoints {
   void close() {
     gaps.close();
     indexes.close();
+    if (placer != null) {
+      placer.getOverwrittenVersions().close();
+    }
   }
 }

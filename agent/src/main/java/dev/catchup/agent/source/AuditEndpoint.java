@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import dev.catchup.agent.source.FollowedShard.SessionKey;
 import dev.catchup.agent.source.SourceRole.AuditedView;
 import dev.catchup.agent.support.AccessPolicy;
+import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
@@ -16,6 +17,8 @@ import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
 import dev.catchup.protocol.v1.CopyMessageProto;
+import dev.catchup.protocol.v1.KeyLookupRequest;
+import dev.catchup.protocol.v1.KeyLookupResponse;
 import dev.catchup.spi.SourceSchema;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -69,6 +72,11 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
         .setProcessingMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
     observer.onNext(response.build());
     observer.onCompleted();
+  }
+
+  @Override
+  public void locateKeys(KeyLookupRequest request, StreamObserver<KeyLookupResponse> observer) {
+    UnaryCalls.completeCall(observer, new KeyLocator(role, accessPolicy, request)::locateKeys);
   }
 
   /** Answers with the source's schema, and ends the round, if the copy was read under another. */

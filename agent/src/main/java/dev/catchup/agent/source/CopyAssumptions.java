@@ -30,7 +30,10 @@ final class CopyAssumptions {
     this.copies =
         copies.stream()
             .filter(
-                copy -> copy.shardRule() != null || copy.shardStorage() != ShardStorage.SEPARATE)
+                copy ->
+                    copy.shardRule() != null
+                        || copy.shardStorage() == ShardStorage.SHARED
+                        || copy.shardStorage() == ShardStorage.LOG_REPLICA)
             .toList();
     this.shards = shards;
     for (CopyConfig copy : copies) {
@@ -95,7 +98,7 @@ final class CopyAssumptions {
     return new Problem(
         Reason.CONFIGURATION_MISMATCH,
         ("the key '%s' differs in shard %d, but the source also has it in shard %d, and the copy holds one record for both."
-                + " If partitions were added, write a tombstone to each moved key's old partition, and then its record again")
+                + " If keys move between shards, remove the option that names a record's shard, so that it is looked up")
             .formatted(key, shard, otherShard));
   }
 }

@@ -409,6 +409,10 @@ public final class FollowedShard {
         : Optional.empty();
   }
 
+  synchronized boolean hasHeadSince(long nanos) {
+    return synchronization != null && synchronization.requestedNanos() - nanos >= 0;
+  }
+
   /** Returns 0 before the first head. */
   synchronized long getHeadAgeMillis() {
     return synchronization == null

@@ -15,6 +15,7 @@ import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
 import dev.catchup.protocol.Transport;
+import dev.catchup.spi.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,8 @@ public final class SourceRole {
       long projectionFingerprint,
       SourcePaths sourcePaths,
       CopyAssumptions assumptions,
-      AlternativeCheck alternatives) {}
+      AlternativeCheck alternatives,
+      Source source) {}
 
   private final Transport transport;
   private final ThrottleEndpoint throttles;
@@ -90,7 +92,8 @@ public final class SourceRole {
                   cluster.source().source(),
                   view.projection(),
                   policy.projection(),
-                  cluster.hashSeed())));
+                  cluster.hashSeed()),
+              cluster.source().source()));
     }
     viewsByName = views;
   }

@@ -11,6 +11,7 @@ import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.Copy;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.ViewDefinition;
 import java.net.URI;
 import java.util.ArrayList;
@@ -55,11 +56,12 @@ public final class CopyParser {
             source.getShardCount(),
             shards.size(),
             view.projection().ignoredFields());
-    ConfiguredStore<Copy> configured = storeParser.parseCopy(copy, definition, requiresSecrets);
+    ConfiguredStore<Copy> configured =
+        storeParser.parseCopy(copy, definition, shards, source::isOneLog, requiresSecrets);
     if (configured.store().hasSharedWatermark() && !source.isOneLog(shards)) {
       throw copy.createError(
           "watermark_source",
-          "it gives one position, but shards %s are not in one log; list a copy for each server of the source, or use a query that returns (shard, position)"
+          "it gives one position, but shards %s are not in one log; list one entry with its shards for each server of the source, or use a query that returns (shard, position)"
               .formatted(shards));
     }
     URI healthUrl = copy.findScalar("health_url", Scalars::parseHealthUrl).orElse(null);
@@ -67,6 +69,13 @@ public final class CopyParser {
       throw node.createError(
           "connector '%s' requires 'health_url', because its store stays readable when its server is dead"
               .formatted(configured.connector()));
+    }
+    ShardStorage storage = storeParser.getShardStorage(copy, configured, definition);
+    if (storage == ShardStorage.UNLABELED && shards.size() < view.shards().size()) {
+      throw copy.createError(
+          "shards",
+          "the copy lists only some shards of view '%s', so an option must name each record's shard, such as shard_field or shard_column"
+              .formatted(view.name()));
     }
     return new CopyConfig(
         view.name(),
@@ -76,7 +85,7 @@ public final class CopyParser {
         configured.store(),
         configured.signature(),
         storeParser.findShardRule(copy, configured).orElse(null),
-        storeParser.getShardStorage(copy, configured, definition));
+        storage);
   }
 
   private ViewConfig getView(String name) {

@@ -2,8 +2,10 @@ package dev.catchup.config.store;
 
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.Scalars;
+import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.store.SecretResolver.UnavailableSecretException;
+import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
@@ -24,8 +26,10 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Turns the {@code connector} and {@code options} keys of a mapping into a configured store. Where
@@ -113,7 +117,11 @@ public final class StoreParser {
   }
 
   public ConfiguredStore<Copy> parseCopy(
-      YamlMapping mapping, ViewDefinition view, boolean requiresSecrets) {
+      YamlMapping mapping,
+      ViewDefinition view,
+      ShardSet shards,
+      Predicate<ShardSet> isOneLog,
+      boolean requiresSecrets) {
     WatermarkSourceOption option =
         WatermarkSourceOption.parseOption(
             mapping,
@@ -127,21 +135,56 @@ public final class StoreParser {
             (connector, options) -> connector.configure(options, view),
             requiresSecrets,
             UnavailableStore::new);
+    Optional<YamlNode> list = mapping.findValue("watermark_source").filter(YamlNode::isList);
+    if (list.isPresent()) {
+      return addWatermarkSource(
+          copy, parseWatermarkList(list.get(), shards, isOneLog, requiresSecrets));
+    }
     return option.externalSource() == null
         ? copy
-        : addWatermarkSource(copy, option.externalSource(), requiresSecrets);
+        : addWatermarkSource(copy, parseWatermarkSource(option.externalSource(), requiresSecrets));
   }
 
-  private ConfiguredStore<Copy> addWatermarkSource(
-      ConfiguredStore<Copy> copy, YamlMapping mapping, boolean requiresSecrets) {
-    ConfiguredStore<WatermarkSource> watermarks =
-        parseStore(
-            mapping,
-            mapping.getMappingOrEmpty("options"),
-            watermarkConnectors,
-            WatermarkConnector::configure,
-            requiresSecrets,
-            UnavailableStore::new);
+  private ConfiguredStore<WatermarkSource> parseWatermarkList(
+      YamlNode list, ShardSet copyShards, Predicate<ShardSet> isOneLog, boolean requiresSecrets) {
+    Map<ShardSet, WatermarkSource> sourcesByShards = new LinkedHashMap<>();
+    Set<Integer> remainingShards = new TreeSet<>(copyShards);
+    StringBuilder signature = new StringBuilder();
+    for (YamlNode node : list.asList()) {
+      YamlMapping entry = node.asMapping("shards", "connector", "options");
+      ShardSet shards = ShardSetParser.parseShards(entry, copyShards, "the copy");
+      ConfiguredStore<WatermarkSource> source = parseWatermarkSource(entry, requiresSecrets);
+      if (!remainingShards.containsAll(shards)) {
+        throw node.createError("an earlier entry already has some of the shards " + shards);
+      }
+      if (source.store().hasSharedWatermark() && !isOneLog.test(shards)) {
+        throw node.createError(
+            "it gives one position, but shards %s are not in one log".formatted(shards));
+      }
+      remainingShards.removeAll(shards);
+      sourcesByShards.put(shards, source.store());
+      signature.append(shards).append('=').append(source.signature()).append(';');
+    }
+    if (!remainingShards.isEmpty()) {
+      throw list.createError("no entry has shard " + remainingShards.iterator().next());
+    }
+    return new ConfiguredStore<>(
+        "", new CombinedWatermarkSource(sourcesByShards), signature.toString(), "");
+  }
+
+  private ConfiguredStore<WatermarkSource> parseWatermarkSource(
+      YamlMapping mapping, boolean requiresSecrets) {
+    return parseStore(
+        mapping,
+        mapping.getMappingOrEmpty("options"),
+        watermarkConnectors,
+        WatermarkConnector::configure,
+        requiresSecrets,
+        UnavailableStore::new);
+  }
+
+  private static ConfiguredStore<Copy> addWatermarkSource(
+      ConfiguredStore<Copy> copy, ConfiguredStore<WatermarkSource> watermarks) {
     return new ConfiguredStore<>(
         copy.connector(),
         new ExternalWatermarkCopy(copy.store(), watermarks.store()),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code watermark_source} of a copy: a mapping of {@code connector} and {@code options}, or
- * the connector's name alone.
+ * the connector's name alone. {@link StoreParser} reads a list of them.
  *
  * @param copyOptions the copy's options, with the source's name if its own connector implements it
  * @param externalSource the mapping, if it names a watermark connector
@@ -28,7 +28,7 @@ record WatermarkSourceOption(YamlMapping copyOptions, @Nullable YamlMapping exte
       throw copyOptions.createError(KEY, "put 'watermark_source' beside 'options', not inside it");
     }
     YamlNode node = copy.findValue(KEY).orElse(null);
-    if (node == null) {
+    if (node == null || node.isList()) {
       return new WatermarkSourceOption(copyOptions, null);
     }
     YamlMapping source =

@@ -40,6 +40,10 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node, Inv
     return node.getTag().equals(Tag.NULL);
   }
 
+  public boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
   public boolean isMapping() {
     return node instanceof MappingNode;
   }

@@ -93,6 +93,14 @@ public final class CopyIndex {
     finishChange(slot, acceptPosition(position), Fingerprints.computeRowTerm(rowHash, hasTtl));
   }
 
+  /** Replaces a record without a position by the sum of its rows' terms, which may be none. */
+  public void putFingerprint(KeyId key, long fingerprint) {
+    finishChange(
+        beginChange(key.high(), key.low()),
+        fingerprint == ABSENT ? Positions.BEFORE_FIRST : acceptPosition(Positions.NONE),
+        fingerprint);
+  }
+
   public void deleteRecord(KeyId key) {
     finishChange(beginChange(key.high(), key.low()), Positions.BEFORE_FIRST, ABSENT);
   }

@@ -248,6 +248,20 @@ public final class GapTable {
     rows.forEachRow(row -> Optional.ofNullable(describeKey(row)).ifPresent(consumer));
   }
 
+  /** Lists up to {@code maxCount} keys that are not correct, and either confirmed or not. */
+  public List<KeyId> listIncorrectKeys(boolean isConfirmed, int maxCount) {
+    List<KeyId> keys = new ArrayList<>();
+    rows.forEachRow(
+        row -> {
+          if (keys.size() < maxCount
+              && row.state().type() != KeyState.Type.CORRECT
+              && isConfirmed == (row.gap() != null && row.gap().stage() == Stage.CONFIRMED)) {
+            keys.add(row.state().getKey());
+          }
+        });
+    return keys;
+  }
+
   /** Returns the listed keys whose names only a scan of the copy can find. */
   public List<KeyId> listKeysToSearch() {
     return names.listKeysToSearch();

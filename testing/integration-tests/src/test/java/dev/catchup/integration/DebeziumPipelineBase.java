@@ -36,6 +36,8 @@ abstract class DebeziumPipelineBase {
   /** The source table, and the prefix of every other name in a test. */
   String name;
 
+  int partitionCount = 1;
+
   @BeforeAll
   static void startServers(@TempDir Path serverDirectory) throws Exception {
     kafka = new TestCluster(serverDirectory, 1);
@@ -129,7 +131,7 @@ abstract class DebeziumPipelineBase {
   }
 
   private void createTopic() throws Exception {
-    admin.createTopics(List.of(new NewTopic(getTopic(), 1, (short) 1))).all().get();
+    admin.createTopics(List.of(new NewTopic(getTopic(), partitionCount, (short) 1))).all().get();
   }
 
   TestAuditor startAuditor(String sourceOptions) throws IOException {
@@ -141,8 +143,8 @@ abstract class DebeziumPipelineBase {
         "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
     return new TestAuditor(
         directory,
-        "{connector: kafka, options: {format: %s, %s %s}}"
-            .formatted(format, sourceOptions, topicOptions),
+        "{connector: kafka, shards: %d, options: {format: %s, %s %s}}"
+            .formatted(partitionCount, format, sourceOptions, topicOptions),
         "{sink: {watermark: contiguous}}",
         """
             [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
@@ -168,15 +170,17 @@ abstract class DebeziumPipelineBase {
 
   /** Waits until the sink is verified through all that the topic holds. */
   void waitUntilVerified(TestAuditor auditor) throws Exception {
-    TopicPartition partition = new TopicPartition(getTopic(), 0);
-    long head =
-        admin
-                .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .partitionResult(partition)
-                .get()
-                .offset()
-            - 1;
-    auditor.waitForStatus(
-        "sink", 0, "CAUGHT_UP", verdict -> verdict.get("verified_position").asLong() >= head);
+    for (int shard = 0; shard < partitionCount; shard++) {
+      TopicPartition partition = new TopicPartition(getTopic(), shard);
+      long head =
+          admin
+                  .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                  .partitionResult(partition)
+                  .get()
+                  .offset()
+              - 1;
+      auditor.waitForStatus(
+          "sink", shard, "CAUGHT_UP", verdict -> verdict.get("verified_position").asLong() >= head);
+    }
   }
 }

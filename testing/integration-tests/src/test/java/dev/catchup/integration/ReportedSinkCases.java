@@ -1,15 +1,46 @@
 package dev.catchup.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.kafka.TestAuditor;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 /** Pipelines with the settings and tables of the reports in public-reports-replication.md. */
 abstract class ReportedSinkCases extends DebeziumPipelineBase {
+  @Test
+  void auditsSinkOfSeveralPartitions() throws Exception {
+    name = "partitioned";
+    partitionCount = 3;
+    postgres.executeSql(
+        "CREATE TABLE partitioned (id int PRIMARY KEY, title text)",
+        "CREATE TABLE partitioned_sink (LIKE partitioned INCLUDING ALL)",
+        "INSERT INTO partitioned SELECT i, 'a' FROM generate_series(1, 60) i");
+    try (TestAuditor auditor = startPipeline("", "", "")) {
+      postgres.executeSql(
+          "UPDATE partitioned SET title = 'b' WHERE id <= 20",
+          "DELETE FROM partitioned WHERE id > 50");
+      waitUntilCaughtUp(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+
+      postgres.executeSql("DELETE FROM partitioned_sink WHERE id = 7");
+
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          auditor
+                              .fetchJson("findings")
+                              .path("findings")
+                              .findValuesAsString("first_key"))
+                      .containsExactly("7"));
+    }
+  }
 
   @Test
   void ignoresOwnColumnsAndComparesAddedColumnAlsoAfterRestart() throws Exception {

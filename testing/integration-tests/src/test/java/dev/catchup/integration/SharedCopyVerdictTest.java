@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -18,9 +19,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Audits one table or index that several Kafka partitions feed. */
 class SharedCopyVerdictTest extends SinkTestBase {
@@ -44,13 +46,18 @@ class SharedCopyVerdictTest extends SinkTestBase {
     kafka.close();
   }
 
-  @BeforeEach
-  void createTopic() throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, 3, (short) 1))).all().get();
+  private void createTopic(String cleanupPolicy) throws Exception {
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(topic, 3, (short) 1).configs(Map.of("cleanup.policy", cleanupPolicy))))
+        .all()
+        .get();
   }
 
   @Test
   void auditsTableThatStoresEachRowsShard() throws Exception {
+    createTopic("delete");
     postgres.executeSql(
         "CREATE TABLE sink (part int, id text, title text, PRIMARY KEY (part, id))");
     for (int shard = 0; shard < 3; shard++) {
@@ -71,6 +78,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
   /** Partition 0 has only rows from before ADD COLUMN, 1 has both kinds, and 2 only later ones. */
   @Test
   void comparesEachPartitionInItsOwnColumns() throws Exception {
+    createTopic("delete");
     postgres.executeSql(
         "CREATE TABLE sink (id text PRIMARY KEY, part int, title text, synced_at timestamptz DEFAULT now())",
         "INSERT INTO sink VALUES ('a', 0, 'x'), ('b', 1, 'x')");
@@ -95,6 +103,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
 
   @Test
   void auditsIndexWhoseIdsHoldTheShard() throws Exception {
+    createTopic("delete");
     createIndex();
     for (int shard = 0; shard < 3; shard++) {
       produceRecord(shard, "same", "title " + shard);
@@ -107,6 +116,80 @@ class SharedCopyVerdictTest extends SinkTestBase {
     deleteDocument("2:same");
 
     waitForFindings("2:absent:same");
+  }
+
+  @Test
+  void findsShardOfEachDocumentOfIndex() throws Exception {
+    createTopic("delete");
+    createIndex();
+    for (int id = 0; id < 6; id++) {
+      produceRecord(id % 3, "k" + id, "a");
+      putDocument("doc-k" + id, "{'id': 'k%d', 'title': 'a'}".formatted(id));
+    }
+    commitOffsets(3);
+    startAuditor(3, formatIndexCopy("key_template: 'doc-{id}'"));
+    waitUntilCaughtUp(3);
+
+    deleteDocument("doc-k1");
+    putDocument("doc-k2", "{'id': 'k2', 'title': 'damaged'}");
+    putDocument("doc-extra", "{}");
+
+    waitForFindings("0:unexpected:extra", "1:absent:k1", "2:corrupt:k2");
+  }
+
+  /**
+   * A compacted topic has no history at the start, so the order of a key's versions is read from
+   * Kafka.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact"})
+  void followsKeysIntoAddedPartitions(String cleanupPolicy) throws Exception {
+    createTopic(cleanupPolicy);
+    postgres.executeSql("CREATE TABLE sink (id text PRIMARY KEY, title text)");
+    for (int id = 0; id < 30; id++) {
+      replicateRecord(id % 3, "k" + id, "old");
+    }
+    commitOffsets(3);
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
+    for (int id = 0; id < 10; id++) {
+      replicateRecord(id % 4, "k" + id, id == 7 ? null : "new");
+    }
+    commitOffsets(4);
+    auditor.replaceInConfig("shards: 3", "shards: 4");
+    waitUntilCaughtUp(4);
+
+    // The sink is behind a rewrite, an unchanged rewrite and a delete, each in another partition.
+    produceRecord(3, "k12", "new");
+    produceRecord(3, "k13", "old");
+    produceRecord(3, "k14", null);
+    auditor.waitForStatus("sink", 3, "LAGGING", _ -> true);
+    postgres.executeSql(
+        "UPDATE sink SET title = 'new' WHERE id = 'k12'", "DELETE FROM sink WHERE id = 'k14'");
+    commitOffsets(4);
+    waitUntilCaughtUp(4);
+    auditor.stopAgent();
+    auditor.startAgent();
+    replicateRecord(0, "k15", "new");
+    commitOffsets(4);
+    waitUntilCaughtUp(4);
+
+    produceRecord(3, "k16", "skipped");
+    commitOffsets(4);
+    postgres.executeSql(
+        "UPDATE sink SET title = 'old' WHERE id = 'k5'", "DELETE FROM sink WHERE id = 'k20'");
+    waitForFindings("3:absent:k16", "1:corrupt:k5", "2:absent:k20");
+  }
+
+  private void replicateRecord(int partition, String key, String title) throws Exception {
+    produceRecord(partition, key, title);
+    postgres.executeSql(
+        title == null
+            ? "DELETE FROM sink WHERE id = '%s'".formatted(key)
+            : "INSERT INTO sink VALUES ('%s', '%s') ON CONFLICT (id) DO UPDATE SET title = excluded.title"
+                .formatted(key, title));
   }
 
   /** Writes a row as Kafka Connect's JSON converter does; the key is not one of its columns. */

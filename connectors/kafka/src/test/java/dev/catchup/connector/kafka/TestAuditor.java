@@ -23,7 +23,8 @@ public final class TestAuditor implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final int httpPort = findFreePort();
-  private final ClusterConfig config;
+  private final Path configFile;
+  private ClusterConfig config;
   private final Monitor monitor;
   private Agent agent;
 
@@ -46,13 +47,23 @@ public final class TestAuditor implements AutoCloseable {
                 views.replace('\n', ' '),
                 findFreePort(),
                 copies.replace('\n', ' '));
-    config = ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
+    configFile = Files.writeString(directory.resolve("catchup.yaml"), text);
+    config = ConfigLoader.load(configFile);
     monitor = Monitor.start(config, "monitor");
     startAgent();
   }
 
   public void startAgent() throws IOException {
     agent = Agent.start(config, "agent");
+  }
+
+  /** Edits the configuration file, and reloads both nodes. */
+  public void replaceInConfig(String oldText, String newText) throws IOException {
+    config =
+        ConfigLoader.load(
+            Files.writeString(configFile, Files.readString(configFile).replace(oldText, newText)));
+    agent.applyConfig(config);
+    monitor.applyConfig(config);
   }
 
   public void stopAgent() {

@@ -47,8 +47,8 @@ record KafkaPartitioner(String keyTemplate, int partitionCount) implements Shard
 
   @Override
   public String describeRule() {
-    return ("partition_count %d and partition_key '%s'. Set partition_key to the exact bytes of a Kafka key, with {_id} for the ID,"
-            + " or use shard_field. If partitions were added, write a tombstone to each moved key's old partition, and then its record again")
+    return ("partition_count %d and partition_key '%s'. Remove both options, so that each key's partition is looked up,"
+            + " or set partition_key to the exact bytes of a Kafka key, with {_id} for the record's key")
         .formatted(partitionCount, keyTemplate);
   }
 }

@@ -5,7 +5,6 @@ import dev.catchup.connector.opensearch.follow.IndexOptions;
 import dev.catchup.connector.opensearch.follow.IndexReader;
 import dev.catchup.connector.opensearch.http.Endpoint;
 import dev.catchup.connector.opensearch.http.RestClient;
-import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.CopyReader;
@@ -36,9 +35,10 @@ public final class OpenSearchConnector implements CopyConnector {
   public ShardStorage getShardStorage(Options options, ViewDefinition view) {
     RecordLayout layout = DocumentFormat.parseLayout(options);
     boolean hasShards = layout.hasShards() || KafkaPartitioner.parseOptions(options) != null;
-    return layout.hasShardInTemplate() || (!hasShards && view.copyShardCount() == 1)
-        ? ShardStorage.SEPARATE
-        : ShardStorage.SHARED;
+    if (!hasShards) {
+      return view.copyShardCount() > 1 ? ShardStorage.UNLABELED : ShardStorage.SEPARATE;
+    }
+    return layout.hasShardInTemplate() ? ShardStorage.SEPARATE : ShardStorage.SHARED;
   }
 
   @Override
@@ -92,10 +92,7 @@ public final class OpenSearchConnector implements CopyConnector {
 
     @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-      if (!options.format().hasSourceShards() && shards.size() > 1) {
-        throw new ConfigurationMismatchException(
-            "partition_count or shard_field is required to audit the shards " + shards);
-      }
+
       return new IndexReader(options, shards, hasher);
     }
   }

@@ -213,8 +213,12 @@ class ServerSafetyTest {
     assertThatThrownBy(() -> connector.configure(options, 2)).hasMessageContaining("source.shards");
     assertThatThrownBy(() -> connector.configure(options, new ViewDefinition(List.of(), true, 1)))
         .hasMessageContaining("'rows'");
-    assertThatThrownBy(() -> connector.configure(options, new ViewDefinition(List.of(), false, 2)))
-        .hasMessageContaining("shard_column");
+    Options subscriberOptions =
+        new MapOptions(
+            Map.of("url", primary.getUrl(), "table", "t", "watermark_source", "subscription"));
+    assertThatThrownBy(
+            () -> connector.configure(subscriberOptions, new ViewDefinition(List.of(), false, 2)))
+        .hasMessageContaining("one shard");
   }
 
   private static ServerStatus createStatus(long head, long slotPosition) {

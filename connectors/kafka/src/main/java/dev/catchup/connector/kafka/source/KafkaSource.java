@@ -17,10 +17,12 @@ import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -72,6 +74,25 @@ public record KafkaSource(
   @Override
   public Source withColumns() {
     return new KafkaSource(settings, format, shardCount, budgets, true, columnsByShard);
+  }
+
+  @Override
+  public boolean overwritesKeysAcrossShards() {
+    return true;
+  }
+
+  @Override
+  public Map<Long, Long> readCommitTimes(int shard, SortedSet<Long> positions) throws IOException {
+    Map<Long, Long> timesByPosition = new HashMap<>();
+    try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
+      for (long position : positions) {
+        ConsumerRecord<byte[], byte[]> record = fetcher.findRecord(shard, position);
+        if (record != null && record.timestamp() >= 0) {
+          timesByPosition.put(position, record.timestamp());
+        }
+      }
+    }
+    return timesByPosition;
   }
 
   @Override

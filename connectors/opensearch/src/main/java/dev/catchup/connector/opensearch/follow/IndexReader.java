@@ -106,7 +106,7 @@ public final class IndexReader implements CopyReader {
   @Override
   public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
     for (ShardFollower follower : shards) {
-      follower.listKeys(shard, id -> consumer.accept(id.getBytes(UTF_8)));
+      follower.listKeys(findStoredShard(shard), id -> consumer.accept(id.getBytes(UTF_8)));
     }
   }
 
@@ -114,7 +114,8 @@ public final class IndexReader implements CopyReader {
   public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
     List<RowFields> rows = new ArrayList<>();
     for (ShardFollower follower : shards) {
-      rows.addAll(runChecked(() -> follower.readRecord(shard, new String(key, UTF_8))));
+      rows.addAll(
+          runChecked(() -> follower.readRecord(findStoredShard(shard), new String(key, UTF_8))));
     }
     return rows;
   }
@@ -167,6 +168,10 @@ public final class IndexReader implements CopyReader {
     shardsByHistoryId.clear();
     reads.forEach((historyId, read) -> shardsByHistoryId.put(historyId, read.follower()));
     shards = reads.values().stream().map(ShardRead::follower).toList();
+  }
+
+  private int findStoredShard(int shard) {
+    return options.format().hasSourceShards() ? shard : Collections.min(sourceShards);
   }
 
   private List<ReplicaFollower> listReplicas() {

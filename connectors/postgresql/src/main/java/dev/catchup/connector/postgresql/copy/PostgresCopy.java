@@ -37,11 +37,7 @@ public record PostgresCopy(
           "table",
           "the view has 'rows', so set key_columns to the columns that hold the source's key");
     }
-    if (view.copyShardCount() > 1 && !copy.layout.hasShards()) {
-      throw new InvalidOptionException(
-          "table",
-          "the copy lists %d shards, so set shard_column".formatted(view.copyShardCount()));
-    }
+
     if (view.copyShardCount() > 1 && copy.watermarkSource != WatermarkSource.INFERRED) {
       throw new InvalidOptionException(
           "table",
@@ -54,6 +50,9 @@ public record PostgresCopy(
   /** A table whose own key is the source's holds one row for all shards that have a key. */
   public static ShardStorage getShardStorage(Options options, ViewDefinition view) {
     RecordLayout layout = parseLayout(options);
+    if (view.copyShardCount() > 1 && !layout.hasShards()) {
+      return ShardStorage.UNLABELED;
+    }
     return view.sourceShardCount() > 1
             && layout.findShardMember().isPresent()
             && layout.getKeyMembers().isEmpty()

@@ -132,7 +132,7 @@ final class RowMapper {
         new RowCursor(connection, columns, columns.name(), RowCursor.BULK_FETCH_BYTE_COUNT)) {
       for (StoredRow stored; (stored = cursor.readRow()) != null; ) {
         Identity identity = identifyRow(stored.row().encodeKey(), encoder.encodeRow(stored.row()));
-        if (identity != null && identity.shard() == shard) {
+        if (identity != null && identity.shard() == findStoredShard(shard)) {
           consumer.accept(identity.key().getBytes(UTF_8));
         }
       }
@@ -153,12 +153,16 @@ final class RowMapper {
         database.runQueries(
             connection -> RowLookup.readRecord(connection, lookupSchema, lookupKey))) {
       byte[] document = new JsonEncoder().encodeRow(row);
-      if (new Identity(key, shard)
+      if (new Identity(key, findStoredShard(shard))
           .equals(identifyRow(row.convertTo(schema).encodeKey(), document))) {
         documents.add(document);
       }
     }
     return documents;
+  }
+
+  private int findStoredShard(int shard) {
+    return layout.hasShards() ? shard : defaultShard;
   }
 
   /** Returns null for a row that the filter excludes, or that belongs to another reader. */

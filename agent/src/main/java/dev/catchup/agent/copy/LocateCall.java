@@ -1,0 +1,138 @@
+package dev.catchup.agent.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.core.placement.KeyHolder;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import dev.catchup.protocol.PlacementCodec;
+import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.KeyHolderProto;
+import dev.catchup.protocol.v1.KeyLookupRequest;
+import dev.catchup.protocol.v1.KeyLookupResponse;
+import dev.catchup.protocol.v1.ShardLookupProto;
+import dev.catchup.spi.KeyId;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** One lookup of some keys, by the source agents of each shard in turn. */
+final class LocateCall {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration STORE_CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Map<Integer, AuditedShard> shards;
+  private final KeyLookupRequest.Builder request;
+  private final Map<Integer, ShardLookupProto.Builder> lookups = new HashMap<>();
+  private final ListMultimap<KeyId, KeyHolder> holdersByKey = ArrayListMultimap.create();
+  private final Map<Integer, Problem> problemsByShard = new TreeMap<>();
+
+  LocateCall(Map<Integer, AuditedShard> shards, KeyLookupRequest header, boolean needsNewHead) {
+    this.shards = shards;
+    request = header.toBuilder().setNeedsNewHead(needsNewHead);
+  }
+
+  void requestExactTimes() {
+    request.setNeedsExactTimes(true);
+  }
+
+  void addRecordForAllShards(KeyId key, long fingerprint) {
+    PlacementCodec.encodeRecord(key, fingerprint, request::addCommonRecords);
+  }
+
+  void addRecord(int shard, KeyId key, long fingerprint) {
+    PlacementCodec.encodeRecord(key, fingerprint, getLookup(shard)::addRecords);
+  }
+
+  void sendRequests(SourceAgentClient client) {
+    Set<Integer> remainingShards =
+        Set.copyOf(request.getCommonRecordsCount() > 0 ? shards.keySet() : lookups.keySet());
+    for (int attempt = 0; !remainingShards.isEmpty(); attempt++) {
+      Map<String, AgentConfig> agentsByName = new HashMap<>();
+      Map<String, KeyLookupRequest.Builder> requestsByName = new HashMap<>();
+      for (int shard : remainingShards) {
+        List<AgentConfig> agents = requireNonNull(shards.get(shard)).listSourceAgents();
+        if (attempt < agents.size()) {
+          AgentConfig agent = agents.get(attempt);
+          agentsByName.put(agent.name(), agent);
+          requestsByName
+              .computeIfAbsent(agent.name(), _ -> request.clone())
+              .addShards(getLookup(shard));
+        }
+      }
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        requestsByName.forEach(
+            (name, part) ->
+                executor.execute(
+                    () ->
+                        sendRequest(client, requireNonNull(agentsByName.get(name)), part.build())));
+      }
+      remainingShards = requestsByName.isEmpty() ? Set.of() : Set.copyOf(problemsByShard.keySet());
+    }
+  }
+
+  List<KeyHolder> getHolders(KeyId key) {
+    return holdersByKey.get(key);
+  }
+
+  /** Returns the shards for which no agent has answered. */
+  Map<Integer, Problem> getProblems() {
+    return problemsByShard;
+  }
+
+  private ShardLookupProto.Builder getLookup(int shard) {
+    return lookups.computeIfAbsent(shard, _ -> ShardLookupProto.newBuilder().setShard(shard));
+  }
+
+  private void sendRequest(SourceAgentClient client, AgentConfig agent, KeyLookupRequest part) {
+    KeyLookupResponse response;
+    try {
+      response =
+          client.locateKeys(
+              agent, part, part.getNeedsExactTimes() ? STORE_CALL_TIMEOUT : CALL_TIMEOUT);
+    } catch (StatusRuntimeException e) {
+      Problem problem =
+          new Problem(
+              Reason.SOURCE_AGENT_UNREACHABLE,
+              "the call failed with " + Transport.describeError(e));
+      part.getShardsList().forEach(lookup -> recordProblem(agent, lookup.getShard(), problem));
+      return;
+    }
+    recordResponse(agent, part, response);
+  }
+
+  private synchronized void recordResponse(
+      AgentConfig agent, KeyLookupRequest part, KeyLookupResponse response) {
+    part.getShardsList().forEach(lookup -> problemsByShard.remove(lookup.getShard()));
+    response
+        .getProblemsMap()
+        .forEach(
+            (shard, problem) -> recordProblem(agent, shard, ReportCodec.decodeProblem(problem)));
+    for (KeyHolderProto holder : response.getHoldersList()) {
+      if (!response.containsProblems(holder.getShard())) {
+        holdersByKey.put(
+            new KeyId(holder.getKeyHigh(), holder.getKeyLow()),
+            PlacementCodec.decodeHolder(holder));
+      }
+    }
+  }
+
+  private synchronized void recordProblem(AgentConfig agent, int shard, Problem problem) {
+    problemsByShard.put(
+        shard,
+        new Problem(
+            problem.reason(),
+            "source agent %s at %s cannot look up keys in shard %d: %s"
+                .formatted(agent.name(), agent.address(), shard, problem.detail())));
+  }
+}

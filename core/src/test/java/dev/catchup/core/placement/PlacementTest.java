@@ -1,0 +1,70 @@
+package dev.catchup.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementTest {
+  /**
+   * Each holder is {@code STATE TIME MATCH_TIME}, and its shard is its index. A time is a number,
+   * {@code <N} for an upper bound, {@code ?} in a table, or {@code -} if no version matches the
+   * copy.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      row is in both tables            | live ? ?, live ? ?     | [0, 1] | []  | []
+      row has moved                    | gone ? ?, live ? ?     | [1]    | []  | []
+      copy is behind the move          | gone ? ?, live ? -     | [0]    | []  | []
+      tables differ                    | live ? -, live ? ?     | [1]    | []  | [0]
+      copy is corrupt                  | gone ? -, live ? -     | [1]    | []  | []
+      key is rewritten                 | live <5 -, live 9 9    | [1]    | [0] | []
+      key is rewritten unchanged       | live 5 5, live 9 9     | [1]    | [0] | []
+      copy is behind the rewrite       | live <5 <5, live 9 -   | [0]    | []  | []
+      key is deleted in new partition  | live 5 -, gone 9 9     | [1]    | [0] | []
+      old partition is written last    | live 9 -, live 5 5     | [1]    | []  | []
+      copy is behind a third write     | live 7 -, live 9 5     | [1]    | []  | []
+      order is forgotten               | live <5 -, live <9 <9  | [1]    | []  | [0]
+      order of a delete is forgotten   | live <5 -, gone <9 <9  | [1]    | []  | [0]
+      times are equal                  | live 5 -, live 5 5     | [1]    | []  | [0]
+      """)
+  void placesRecord(
+      String name,
+      String holderTexts,
+      String expectedShards,
+      String expectedOverwritten,
+      String expectedUndecided) {
+    List<KeyHolder> holders = new ArrayList<>();
+    for (String text : holderTexts.split(", ", -1)) {
+      String[] words = text.split(" ", -1);
+      holders.add(
+          new KeyHolder(
+              holders.size(),
+              0,
+              words[0].equals("live") ? 1 : 0,
+              parseTime(words[1]),
+              words[2].equals("-") ? null : parseTime(words[2])));
+    }
+
+    Placement placement = Placement.placeRecord(holders);
+
+    assertThat(placement.shards()).hasToString(expectedShards);
+    assertThat(placement.overwritten().stream().map(KeyHolder::shard).toList())
+        .hasToString(expectedOverwritten);
+    assertThat(placement.undecided().stream().map(KeyHolder::shard).toList())
+        .hasToString(expectedUndecided);
+  }
+
+  private static CommitTime parseTime(String text) {
+    if (text.equals("?")) {
+      return CommitTime.UNORDERED;
+    }
+    long millis = Long.parseLong(text.replace("<", ""));
+    return new CommitTime(text.startsWith("<") ? Long.MIN_VALUE : millis, millis);
+  }
+}
