@@ -173,9 +173,14 @@ primary's flush position, system ID and timeline, and states a head only once th
 | The timelines differ | The session ends, and the next one starts a new history |
 | Choosing a standby from the hosts of `url` by default | Rejected: a standby is often a copy, and its damage would become the source's truth |
 
+**Smaller Kafka fetches.** A paced reader fetched up to 16 MiB from all backlogs of a broker, and then paused for seconds. A fetch
+now has 1 MiB per partition, and at the default budget about one backlog per broker. A partition whose new writes accumulate
+is read regardless, since those are not paced.
+
 **Paced decoding on a primary** was not built or measured. Consuming changes by SQL confirms them, so a durable slot could no
 longer wait for the agent's checkpoint, and peeking sends everything since that checkpoint again. A full socket buffer does
 not help either, as far as we know the server: a sender that waits for its socket still wakes for each flush.
 
 **Rule for the runs, fixed before them.** The statistic and the controls stay as in `docs/development/testbed.md`. There is one run
-each of Kafka, PostgreSQL and PostgreSQL through a standby, with the committed scenarios, on one quiet machine. None is repeated or dropped.
+each of Kafka, PostgreSQL and PostgreSQL through a standby, on one quiet machine. The committed scenarios are shortened to fit the
+available time: 540 s, 400 s and 480 s. None is repeated or dropped.

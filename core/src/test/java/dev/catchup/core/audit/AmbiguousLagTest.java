@@ -33,6 +33,25 @@ class AmbiguousLagTest {
         .containsExactly(tuple(GapStatus.CONFIRMED, 100L));
   }
 
+  @Test
+  void confirmsNoVersionFromBeforeTheHistoryWhileItsSuccessorMayBeBuffered() {
+    AuditFixture fixture = new AuditFixture(true);
+    fixture.replicateWrite(1, 1);
+    fixture.replicateWrite(2, 2);
+    fixture.commitEntry(2, 2, 22);
+    fixture.source.trimHistory(fixture.nowNanos + 1, fixture.head);
+    fixture.copy.setWatermark(Positions.BEFORE_FIRST);
+    fixture.copy.setTentativeWatermark(2, false);
+
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.OVERDUE);
+    fixture.copy.setWatermark(2);
+    assertThat(fixture.runRounds(2).gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.CONFIRMED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void infersNoWatermarkFromUnchangedRecordWhoseValueRepeats(boolean hasFailover) {

@@ -24,7 +24,7 @@ public final class KafkaSettings {
           "enable.metrics.push", "false",
           "receive.buffer.bytes", "-1",
           "fetch.max.bytes", "16777216",
-          "max.partition.fetch.bytes", "8388608",
+          "max.partition.fetch.bytes", "1048576",
           "max.poll.records", "5000");
 
   /** Verdicts, or the load on the brokers, depend on these; {@code properties} cannot set them. */

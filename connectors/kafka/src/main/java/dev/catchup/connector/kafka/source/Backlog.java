@@ -48,6 +48,15 @@ final class Backlog {
     return Math.min(1, (double) paidCount / Math.max(1, nextOffset - startOffset));
   }
 
+  long getOffsetCount() {
+    return offsetCount;
+  }
+
+  /** Returns how many offsets from {@code nextOffset} on can be read before any is charged. */
+  long countFreeOffsets(long nextOffset) {
+    return Math.max(0, endOffset - nextOffset - offsetCount);
+  }
+
   boolean isEmpty() {
     return offsetCount == 0;
   }

@@ -2,8 +2,11 @@ package dev.catchup.connector.kafka.source;
 
 import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.SourceSink;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -11,6 +14,12 @@ import org.apache.kafka.common.Node;
 
 /** One agent's share of each broker's budget, for all of its readers. Thread-safe. */
 public final class BrokerBudgets {
+  /** A backlog of this many offsets is taken to fill the 1 MiB that a fetch has for a partition. */
+  private static final long PARTITION_FETCH_OFFSET_COUNT = 1000;
+
+  /** A higher budget makes the fetches larger instead of more frequent. */
+  private static final long FETCHES_PER_SECOND = 8;
+
   private final long mibPerSecond;
   private final int agentCount;
   private final Map<Integer, ReadBudget> budgetsByBroker = new ConcurrentHashMap<>();
@@ -24,20 +33,42 @@ public final class BrokerBudgets {
     return new BrokerBudgets(mibPerSecond, newAgentCount);
   }
 
-  /** Returns whether {@code log} must wait for the budget, and states its progress if so. */
-  boolean deferRead(PartitionLog log, TopicDescription description, SourceSink sink) {
-    if (log.getBacklog().isEmpty()) {
-      return false;
+  /**
+   * Returns the {@code logs} that the next fetch may read. It has few backlogs of each broker, so
+   * that the budget is spent in small responses instead of one burst; earlier logs go first.
+   */
+  Set<PartitionLog> admitReads(List<PartitionLog> logs, TopicDescription description) {
+    long maxOffsetCount =
+        PARTITION_FETCH_OFFSET_COUNT * Math.ceilDiv(mibPerSecond, agentCount * FETCHES_PER_SECOND);
+    Map<ReadBudget, Long> offsetCounts = new HashMap<>();
+    Set<PartitionLog> admittedLogs = new HashSet<>();
+    for (PartitionLog log : logs) {
+      if (!log.getBacklog().isEmpty()) {
+        ReadBudget budget = getBudget(log, description);
+        // New writes are free, and would become one unpaced burst if they waited too.
+        boolean isFree =
+            log.getBacklog().countFreeOffsets(log.getNextOffset()) >= PARTITION_FETCH_OFFSET_COUNT;
+        boolean isFull = offsetCounts.getOrDefault(budget, 0L) >= maxOffsetCount;
+        if ((isFull && !isFree) || budget.isExhausted()) {
+          continue;
+        }
+        long offsetCount =
+            isFree ? 0 : Math.min(log.getBacklog().getOffsetCount(), PARTITION_FETCH_OFFSET_COUNT);
+        offsetCounts.merge(budget, offsetCount, Long::sum);
+      }
+      admittedLogs.add(log);
     }
-    ReadBudget budget = getBudget(log, description);
-    if (!budget.isExhausted()) {
-      return false;
-    }
+    return admittedLogs;
+  }
+
+  /** States the progress of a log that waits for the budget. */
+  void reportWait(PartitionLog log, TopicDescription description, SourceSink sink) {
     sink.markRebuilding(
         log.getPartition().partition(),
-        budget.describeProgress(
-            "the backlog of partition " + log.getPartition(), log.getBacklog().getReadFraction()));
-    return true;
+        getBudget(log, description)
+            .describeProgress(
+                "the backlog of partition " + log.getPartition(),
+                log.getBacklog().getReadFraction()));
   }
 
   /** Charges the {@code records} that {@code log} has just read from {@code startOffset} on. */

@@ -40,6 +40,9 @@ final class PartitionFetcher implements AutoCloseable {
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
 
+  /** The logs whose wait for the budget the present read has reported. */
+  private final Set<PartitionLog> waitingLogs = new HashSet<>();
+
   /** Other fills had used up their poll's limit. One resumes per poll, to avoid repeated reads. */
   private final SequencedSet<TopicPartition> deferredPartitions = new LinkedHashSet<>();
 
@@ -65,6 +68,10 @@ final class PartitionFetcher implements AutoCloseable {
     consumer.pause(logs.keySet());
     // A poll fails while any partition has no position, even a paused one.
     logs.keySet().forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  void beginRead() {
+    waitingLogs.clear();
   }
 
   /** Polls once. Returns false, without any request, if no partition may be read. */
@@ -143,12 +150,19 @@ final class PartitionFetcher implements AutoCloseable {
     if (!deferredPartitions.isEmpty()) {
       deferredPartitions.removeFirst();
     }
+    List<PartitionLog> dueLogs =
+        logs.values().stream()
+            .filter(log -> log.needsRecords() && !deferredPartitions.contains(log.getPartition()))
+            .toList();
+    Set<PartitionLog> admittedLogs = budgets.admitReads(dueLogs, description);
+    for (PartitionLog log : dueLogs) {
+      if (!admittedLogs.contains(log) && waitingLogs.add(log)) {
+        budgets.reportWait(log, description, sink);
+      }
+    }
     logs.forEach(
         (partition, log) -> {
-          boolean needsFetch =
-              log.needsRecords()
-                  && !deferredPartitions.contains(partition)
-                  && !budgets.deferRead(log, description, sink);
+          boolean needsFetch = admittedLogs.contains(log);
           if (needsFetch && resumedPartitions.add(partition)) {
             consumer.resume(List.of(partition));
           } else if (!needsFetch && resumedPartitions.remove(partition)) {

@@ -93,6 +93,7 @@ final class TopicReader implements AutoCloseable {
   void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceSink sink)
       throws IOException, InterruptedException {
     headRequests.sendRequests(logs, initialSnapshot.description(), sink);
+    fetcher.beginRead();
     long nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     Snapshot snapshot = initialSnapshot;
     while (snapshot != null && isReaderOf(snapshot)) {

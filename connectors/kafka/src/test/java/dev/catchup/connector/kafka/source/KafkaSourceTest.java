@@ -372,6 +372,13 @@ class KafkaSourceTest extends SourceConnectorContract {
   }
 
   @Nested
+  class Backlogs extends BacklogCases {
+    Backlogs() {
+      super(cluster, admin);
+    }
+  }
+
+  @Nested
   class ReplicatedTopic extends ReplicatedTopicCases {
     ReplicatedTopic() {
       super(KafkaSourceTest.this, cluster, admin);
