@@ -43,6 +43,30 @@ class ScrubTest extends StoreTestBase {
   }
 
   @Test
+  void scansAShardOfManyFilesWithDamageInSeveral() throws Exception {
+    openUncachedStore(false);
+    for (int file = 0; file < 10; file++) {
+      // Each file overlaps the next one, so each part of the scan merges two.
+      for (int i = file * 1000; i < file * 1000 + 1500; i++) {
+        store.put(
+            "d/0/key-%05d".formatted(i), "%-100s".formatted("file-%d-%05d".formatted(file, i)));
+      }
+      store.flush();
+    }
+    Set<String> keys = mirror.readEntries().keySet();
+    assertThat(keys).hasSize(10_500);
+
+    TestStore.flipBit(store.listTableFiles().get(2), "file-2-03000");
+    TestStore.flipBit(store.listTableFiles().get(7), "file-7-07000");
+    mirror.completeScrubPass();
+
+    assertThat(mirror.readEntries())
+        .doesNotContainKey("d/0/key-07000")
+        .isEqualTo(store.readServableEntries(keys));
+    assertThat(mirror.damagedShards).contains(0);
+  }
+
+  @Test
   void failsOnManifestThatIsDamagedAfterItWasRead() throws Exception {
     openStore();
     putEntries(0, 10, "initial");

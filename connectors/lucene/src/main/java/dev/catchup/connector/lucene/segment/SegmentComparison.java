@@ -4,24 +4,50 @@ import dev.catchup.connector.lucene.row.RowDeriver;
 import dev.catchup.connector.lucene.row.RowTable;
 import dev.catchup.connector.lucene.row.StoredDocuments;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the documents that read differently in the intact and the damaged form of a segment. */
 final class SegmentComparison {
+  /**
+   * Ranges are compared in parallel. A multiple of 64, so that no two share a word of a bit set.
+   */
+  private static final int RANGE_SIZE = 1 << 16;
+
   private SegmentComparison() {}
 
   /** Returns the documents whose stored fields differ or are unreadable. */
   static FixedBitSet compareStoredFields(SegmentReader intact, SegmentReader damaged)
       throws IOException {
     FixedBitSet changedDocuments = new FixedBitSet(intact.maxDoc());
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (int range = 0; range < Math.ceilDiv(intact.maxDoc(), RANGE_SIZE); range++) {
+      int firstDocument = range * RANGE_SIZE;
+      tasks.add(
+          () -> {
+            compareRange(intact, damaged, firstDocument, changedDocuments);
+            return null;
+          });
+    }
+    new TaskExecutor(ForkJoinPool.commonPool()).invokeAll(tasks);
+    return changedDocuments;
+  }
+
+  private static void compareRange(
+      SegmentReader intact, SegmentReader damaged, int firstDocument, FixedBitSet changedDocuments)
+      throws IOException {
     StoredDocuments intactDocuments = new StoredDocuments(intact);
     StoredDocuments damagedDocuments = new StoredDocuments(damaged);
-    for (int document = 0; document < intact.maxDoc(); document++) {
+    int endDocument = firstDocument + Math.min(RANGE_SIZE, intact.maxDoc() - firstDocument);
+    for (int document = firstDocument; document < endDocument; document++) {
       Optional<List<?>> values =
           damagedDocuments.readDocument(document).map(SegmentComparison::listValues);
       if (values.isEmpty()
@@ -30,7 +56,6 @@ final class SegmentComparison {
         changedDocuments.set(document);
       }
     }
-    return changedDocuments;
   }
 
   static FixedBitSet compareRows(RowDeriver deriver, SegmentReader intact, SegmentReader damaged)

@@ -3,17 +3,29 @@ package dev.catchup.connector.rocksdb.table;
 import dev.catchup.connector.rocksdb.key.KeyRange;
 import dev.catchup.connector.rocksdb.log.WriterOptions;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -30,10 +42,18 @@ public final class StoreSnapshot implements AutoCloseable {
   /** The engine refuses a database that has more levels than its options allow. */
   private static final int MAX_LEVEL_COUNT = 64;
 
+  /** Beyond this, the consumer is the bottleneck. */
+  private static final int MAX_THREAD_COUNT =
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private static final ThreadFactory THREAD_FACTORY =
+      Thread.ofPlatform().name("rocksdb-scan-", 0).daemon().factory();
+
   private final Path directory;
   private final Options options;
   private final RocksDB database;
-  private final Set<String> missingFileNames = new HashSet<>();
+  private final Set<String> missingFileNames = ConcurrentHashMap.newKeySet();
+  private final NavigableSet<byte[]> firstKeysOfFiles = new TreeSet<>(Arrays::compareUnsigned);
 
   private StoreSnapshot(Path directory, Path walDirectory, WriterOptions writerOptions)
       throws IOException {
@@ -45,6 +65,7 @@ public final class StoreSnapshot implements AutoCloseable {
       options.close();
       throw EngineErrors.wrapError(e);
     }
+    database.getLiveFilesMetaData().forEach(file -> firstKeysOfFiles.add(file.smallestKey()));
   }
 
   /**
@@ -68,23 +89,35 @@ public final class StoreSnapshot implements AutoCloseable {
   }
 
   /**
-   * Passes each entry in {@code range} that a point lookup can return to {@code consumer}.
+   * Passes each entry in {@code range} that a point lookup can return to {@code consumer}, in any
+   * order. The calls come from several threads, and do not overlap: one thread would take longer
+   * for a large shard than a verdict lasts.
    *
    * @return false if the range has damage
    */
   public boolean readRange(KeyRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    List<KeyRange> skippedRanges;
-    try (Slice upperBound = new Slice(range.getEnd());
-        ReadOptions readOptions = new ReadOptions()) {
-      readOptions.setFillCache(false).setTotalOrderSeek(true).setIterateUpperBound(upperBound);
-      skippedRanges =
-          new RangeReader<>(() -> database.newIterator(readOptions), RocksIterator::key)
-              .readRange(range, (key, iterator) -> consumer.accept(key, iterator.value()));
+    Object consumerLock = new Object();
+    Deque<KeyRange> parts = new ConcurrentLinkedDeque<>(splitRange(range));
+    Callable<Boolean> task = () -> readParts(parts, new EntryBatch(consumerLock, consumer));
+    int threadCount = Math.min(parts.size(), MAX_THREAD_COUNT);
+    // Closing waits for every thread, also after a failure, so that none outlives the handle.
+    try (ExecutorService executor = Executors.newCachedThreadPool(THREAD_FACTORY)) {
+      List<Future<Boolean>> helpers =
+          Stream.generate(() -> executor.submit(task)).limit(threadCount - 1L).toList();
+      boolean isIntact = readParts(parts, new EntryBatch(consumerLock, consumer));
+      for (Future<Boolean> helper : helpers) {
+        isIntact &= helper.get();
+      }
+      return isIntact;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during a scan of " + directory);
     }
-    for (KeyRange skippedRange : skippedRanges) {
-      readAroundDamage(skippedRange, consumer);
-    }
-    return skippedRanges.isEmpty();
   }
 
   /**
@@ -131,6 +164,37 @@ public final class StoreSnapshot implements AutoCloseable {
   public void close() {
     database.close();
     options.close();
+  }
+
+  /** Splits {@code range} where a file begins. */
+  private List<KeyRange> splitRange(KeyRange range) {
+    List<KeyRange> parts = new ArrayList<>();
+    byte[] start = range.getStart();
+    for (byte[] key : firstKeysOfFiles.subSet(range.getStart(), false, range.getEnd(), false)) {
+      parts.add(new KeyRange(start, key));
+      start = key;
+    }
+    parts.add(new KeyRange(start, range.getEnd()));
+    return parts;
+  }
+
+  /** Reads until {@code parts} is empty; returns false if a part has damage. */
+  private boolean readParts(Deque<KeyRange> parts, EntryBatch batch) throws IOException {
+    List<KeyRange> skippedRanges = new ArrayList<>();
+    for (KeyRange part = parts.poll(); part != null; part = parts.poll()) {
+      try (Slice upperBound = new Slice(part.getEnd());
+          ReadOptions readOptions = new ReadOptions()) {
+        readOptions.setFillCache(false).setTotalOrderSeek(true).setIterateUpperBound(upperBound);
+        skippedRanges.addAll(
+            new RangeReader<>(() -> database.newIterator(readOptions), RocksIterator::key)
+                .readRange(part, (key, iterator) -> batch.addEntry(key, iterator.value())));
+      }
+    }
+    for (KeyRange skippedRange : skippedRanges) {
+      readAroundDamage(skippedRange, batch::addEntry);
+    }
+    batch.deliverEntries();
+    return skippedRanges.isEmpty();
   }
 
   /** One damaged file stops the merging iterator, though other files hold keys of that range. */

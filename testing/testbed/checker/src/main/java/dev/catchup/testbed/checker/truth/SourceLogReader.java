@@ -43,6 +43,8 @@ final class SourceLogReader implements AutoCloseable {
                 "earliest",
                 ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
                 50,
+                ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+                -1,
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
                 50_000,
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
