@@ -85,6 +85,10 @@ of the round. The measure is how many newly inserted keys the copy had applied a
 | And a lookup must show that the range's last omitted entry is removed (chosen) | 3, 6, one round later | 4 | 5 of 120 hard runs, even then |
 
 The hard runs have reordering workers, on 50 keys or a fixed cycle. The tolerance for a skip doubled those that were ahead for under 45 s, from 12 to 25.
+A new seed then stalled in the same way, because the copy agent did not send two kinds of write that the replay had: a key that was inserted and deleted
+within one round, which then counted as skipped, and (found by reading) all writes of a failed round and of a new session. It now sends both. Sending the first writes to an empty copy
+too failed 2 of 3,000 simulation seeds: a manual load of most rows looks like an applier that skipped the others.
+
 The manual had excluded only keys "rewritten every few seconds" from its four; that was never true of keys rewritten every ten.
 
 ## What remains

@@ -124,7 +124,7 @@ HEALTHY = {"status": "CAUGHT_UP", "reason": None, "findings": []}
 INTACT_RECORD = {"first_key": "churn-1", "record_count": 1}
 INTACT_COLD_RECORD = {"first_key": "cold-0", "record_count": 1}
 UNREACHABLE_REASONS = "copy_agent_unreachable", "copy_unreadable", "source_unreachable", "source_agent_unreachable"
-# The expected rule, with a variant after a colon, and a function that falsifies a reply in place and returns whether it did.
+# The expected rule (a colon adds a variant), and a function that falsifies a reply and returns whether it did.
 FALSIFICATIONS = {
     "P1 verified_too_high": change_verdicts(
         has_status("MISSING"),

@@ -41,6 +41,8 @@ public final class CopySession {
   /** The last snapshot, and the table that it was taken for. */
   private record Round(GapTable table, StoreRead read) {}
 
+  private static final int MAX_REPEATED_WRITE_COUNT = 4096;
+
   private final CopyIndex index;
   private final long instanceId;
   private long sequence;
@@ -53,6 +55,9 @@ public final class CopySession {
   private boolean areWritesOrdered;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
+
+  /** The last writes of failed rounds. If the applier then stalls, only they show its position. */
+  private List<StoredRecord> unevaluatedWrites = List.of();
 
   /** Creates a session; {@code instanceId} must differ from that of any earlier one. */
   public CopySession(long instanceId, boolean hasTtl) {
@@ -127,11 +132,13 @@ public final class CopySession {
             : Math.max(
                 storedWatermark, areWritesOrdered ? index.getPositionBound() : Positions.NONE);
     boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
-    boolean isStarting =
-        !isEvaluated
-            || !hasSeenEveryWrite
+    boolean isNewState =
+        !hasSeenEveryWrite
             || isPositionless != index.isPositionless()
             || (round != null && round.read().hasStoredWatermark() != hasStoredWatermark);
+    boolean isStarting = isNewState || !isEvaluated;
+    // A new session needs the writes only to continue an inference.
+    boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
     round =
         new Round(
             table,
@@ -145,8 +152,14 @@ public final class CopySession {
     selectionProblem = null;
     isEvaluated = false;
     isPositionless = index.isPositionless();
-    ChangeCollector changes = new ChangeCollector(table, isStarting, hasStoredWatermark);
+    ChangeCollector changes = new ChangeCollector(table, sendsWrites, hasStoredWatermark);
+    if (sendsWrites) {
+      changes.overrides.addAll(unevaluatedWrites);
+    }
     index.takeSnapshot(changes);
+    int writeCount = hasStoredWatermark ? 0 : changes.overrides.size();
+    unevaluatedWrites =
+        changes.overrides.subList(Math.max(0, writeCount - MAX_REPEATED_WRITE_COUNT), writeCount);
     SessionStart start = null;
     if (isStarting) {
       start =
@@ -206,6 +219,7 @@ public final class CopySession {
       isEvaluated = true;
     }
     historyFloor = evaluation.historyFloor();
+    unevaluatedWrites = List.of();
     return Optional.of(result);
   }
 
@@ -237,12 +251,12 @@ public final class CopySession {
     final PositionList frontier = new PositionList();
     final List<StoredRecord> overrides = new ArrayList<>();
     private final GapTable table;
-    private final boolean isStarting;
+    private final boolean sendsWrites;
     private final boolean hasStoredWatermark;
 
-    ChangeCollector(GapTable table, boolean isStarting, boolean hasStoredWatermark) {
+    ChangeCollector(GapTable table, boolean sendsWrites, boolean hasStoredWatermark) {
       this.table = table;
-      this.isStarting = isStarting;
+      this.sendsWrites = sendsWrites;
       this.hasStoredWatermark = hasStoredWatermark;
     }
 
@@ -256,7 +270,13 @@ public final class CopySession {
         long fingerprint) {
       boolean isRemoval = fingerprint == ABSENT && oldFingerprint != ABSENT;
       table.markWritten(keyHigh, keyLow, isRemoval && !hasStoredWatermark);
-      if (isStarting || (position == oldPosition && fingerprint == oldFingerprint)) {
+      // The inference would take a key that was inserted and deleted again for a skipped one.
+      // Other unchanged records may only have been read again.
+      boolean isWrite =
+          position != oldPosition
+              || fingerprint != oldFingerprint
+              || (fingerprint == ABSENT && !hasStoredWatermark);
+      if (!isWrite || !sendsWrites) {
         return;
       }
       // The source can tell the key and the content of an ordinary write from its position alone.

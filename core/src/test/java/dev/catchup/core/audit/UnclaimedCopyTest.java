@@ -53,6 +53,41 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void passesASkippedWriteAmongKeysThatAreInsertedAndDeletedWithinARound() {
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 500, 1);
+    for (int key = 600; key < 604; key++) {
+      fixture.commitEntry(fixture.head + 1, key + 100, 1);
+      fixture.putRecord(key + 100, Positions.NONE, 1);
+      fixture.commitEntry(fixture.head + 1, key + 100, null);
+      fixture.deleteRecord(key + 100);
+      fixture.commitEntry(fixture.head + 1, key, 1);
+      fixture.putRecord(key, Positions.NONE, 1);
+    }
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.OVERDUE, 1_001L));
+  }
+
+  @Test
+  void passesASkippedWriteWhenTheLastWritesBeforeAStallWereInAFailedRound() {
+    fixture.runRounds(2);
+    fixture.commitEntry(fixture.head + 1, 500, 1);
+    for (int key = 600; key < 604; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 1);
+      fixture.putRecord(key, Positions.NONE, 1);
+    }
+
+    fixture.takeSnapshot();
+    fixture.replaceSession();
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.OVERDUE, 1_001L));
+  }
+
+  @Test
   void keepsALateRecordOverdueOnceItsVersionHasLeftTheHistory() throws IOException {
     fixture.runRounds(2);
     fixture.commitEntry(fixture.head + 1, 5, 77);
