@@ -2,6 +2,7 @@ package dev.catchup.monitor;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.catchup.config.Address;
+import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.peer.ReachedAgents;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 final class AgentPoller implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentPoller.class);
 
-  /** Every so often a call asks for all reports, in case the inventory made it ignore one. */
-  private static final int FULL_CALL_INTERVAL = 20;
+  /** Only every so many calls list the orphans, which takes time for each open finding. */
+  private static final int ORPHAN_CALL_INTERVAL = 4;
 
   private final String agentName;
   private final Address address;
@@ -90,9 +91,7 @@ final class AgentPoller implements AutoCloseable {
         CollectRequest.newBuilder()
             .setAgentName(agentName)
             .setProtocolVersion(ProtocolVersion.CURRENT);
-    if (++callCount % FULL_CALL_INTERVAL != 0) {
-      cursor.ifPresent(request::setSinceCursor);
-    }
+    cursor.ifPresent(request::setSinceCursor);
     state
         .read(locked -> locked.listBackups(agentName))
         .forEach(
@@ -102,12 +101,14 @@ final class AgentPoller implements AutoCloseable {
                         .setView(viewShard.view())
                         .setShard(viewShard.shard())
                         .setBackup(UnsafeByteOperations.unsafeWrap(backup.getBytes()))));
-    state
-        .read(locked -> locked.listOrphans(agentName))
-        .forEach(
-            (viewShard, orphans) ->
-                orphans.forEach(
-                    orphan -> request.addOrphans(ReportCodec.encodeOrphan(viewShard, orphan))));
+    if (++callCount % ORPHAN_CALL_INTERVAL == 0) {
+      state
+          .read(locked -> locked.listOrphans(agentName))
+          .forEach(
+              (viewShard, orphans) ->
+                  orphans.forEach(
+                      orphan -> request.addOrphans(ReportCodec.encodeOrphan(viewShard, orphan))));
+    }
     return request.build();
   }
 
@@ -124,8 +125,15 @@ final class AgentPoller implements AutoCloseable {
       long responseNanos = System.nanoTime();
       ProtocolVersion.checkVersion(response.getProtocolVersion());
       List<ViewShardReport> reports = ReportCodec.decodeViewShardReports(response.getReportsList());
-      state.update(locked -> locked.recordReports(agentName, reports, requestNanos, responseNanos));
-      cursor = OptionalLong.of(response.getCursor());
+      List<ReportRenewal> renewals =
+          response.getRenewalsList().stream().map(ReportCodec::decodeRenewal).toList();
+      boolean hasAllResults =
+          state.compute(
+              locked -> {
+                locked.recordReports(agentName, reports, requestNanos, responseNanos);
+                return locked.recordRenewals(agentName, renewals, requestNanos, responseNanos);
+              });
+      cursor = hasAllResults ? OptionalLong.of(response.getCursor()) : OptionalLong.empty();
       reachedAgents.recordCall(agentName, true);
       watch.startCall();
       if (state.read(MonitorState::hasPendingChanges)) {

@@ -9,6 +9,7 @@ import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
+import dev.catchup.core.round.SourceMessage.Renewal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.v1.AnswerProto;
 import dev.catchup.protocol.v1.CopyMessageProto;
@@ -47,6 +48,7 @@ public final class AuditCodec {
     SourceMessageProto.Builder proto = SourceMessageProto.newBuilder();
     return switch (message) {
       case Evaluation evaluation -> proto.setEvaluation(encodeEvaluation(evaluation)).build();
+      case Renewal(long headTimeMillis) -> proto.setRenewalHeadTimeMillis(headTimeMillis).build();
       case Query query -> proto.setQuery(encodeQuery(query)).build();
       case Restart _ -> proto.setRestart(true).build();
       case Refusal refusal ->
@@ -57,6 +59,7 @@ public final class AuditCodec {
   public static SourceMessage decodeSourceMessage(SourceMessageProto proto) {
     return switch (proto.getBodyCase()) {
       case EVALUATION -> decodeEvaluation(proto.getEvaluation());
+      case RENEWAL_HEAD_TIME_MILLIS -> new Renewal(proto.getRenewalHeadTimeMillis());
       case QUERY -> decodeQuery(proto.getQuery());
       case RESTART -> new Restart();
       case REFUSAL -> new Refusal(ReportCodec.decodeProblem(proto.getRefusal()));
@@ -68,6 +71,7 @@ public final class AuditCodec {
     CopySnapshotProto.Builder proto =
         CopySnapshotProto.newBuilder()
             .setWatermark(snapshot.watermark())
+            .setIsRepeated(snapshot.isRepeated())
             .setRoot(DigestCodec.encodeDigest(snapshot.root()));
     encodeFrontier(snapshot, proto);
     if (!snapshot.overrides().isEmpty()) {
@@ -102,7 +106,8 @@ public final class AuditCodec {
         decodeFrontier(proto),
         DigestCodec.decodeRecords(proto.getOverrides()),
         DigestCodec.decodeDigest(proto.getRoot()),
-        KeyStateCodec.decodeRequest(proto.getRequest()));
+        KeyStateCodec.decodeRequest(proto.getRequest()),
+        proto.getIsRepeated());
   }
 
   private static void encodeFrontier(Snapshot snapshot, CopySnapshotProto.Builder proto) {

@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.inventory.ViewShard;
@@ -13,6 +14,7 @@ import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.Round;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
@@ -22,6 +24,7 @@ import dev.catchup.protocol.v1.GapKeyProto;
 import dev.catchup.protocol.v1.OrphanProto;
 import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ProgressProto;
+import dev.catchup.protocol.v1.ReportRenewalProto;
 import dev.catchup.protocol.v1.ViewShardReportProto;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Secrets;
@@ -29,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Converts the records of {@code dev.catchup.core.report} to and from protobuf messages. Decoding
@@ -85,6 +89,37 @@ public final class ReportCodec {
         proto.getStorageCheckedAgeMillis(),
         proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null,
         proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null);
+  }
+
+  public static ReportRenewalProto encodeRenewal(ReportRenewal renewal) {
+    ReportRenewalProto.Builder proto =
+        ReportRenewalProto.newBuilder()
+            .setView(renewal.view())
+            .setSourceAgent(renewal.sourceAgent())
+            .setResultAgeMillis(renewal.resultAgeMillis())
+            .setStorageCheckedAgeMillis(renewal.storageCheckedAgeMillis())
+            .setHeadTimeMillis(renewal.headTimeMillis());
+    renewal.results().forEach(result -> proto.addShards(result.shard()).addResultIds(result.id()));
+    return proto.build();
+  }
+
+  public static ReportRenewal decodeRenewal(ReportRenewalProto proto) {
+    Preconditions.checkArgument(
+        proto.getShardsCount() == proto.getResultIdsCount(),
+        "a renewal has %s shards, but %s result IDs",
+        proto.getShardsCount(),
+        proto.getResultIdsCount());
+    return new ReportRenewal(
+        proto.getView(),
+        proto.getSourceAgent(),
+        proto.getResultAgeMillis(),
+        proto.getStorageCheckedAgeMillis(),
+        proto.getHeadTimeMillis(),
+        IntStream.range(0, proto.getShardsCount())
+            .mapToObj(
+                index ->
+                    new ReportRenewal.Result(proto.getShards(index), proto.getResultIds(index)))
+            .toList());
   }
 
   public static AuditResultProto encodeAuditResult(AuditResult result) {

@@ -35,7 +35,8 @@ class AuditCodecTest {
               frontier,
               overrides,
               new Digest(1, 2, 3),
-              TableRequest.createEmpty(256));
+              TableRequest.createEmpty(256),
+              size == 0);
 
       assertThat(AuditCodec.decodeCopyMessage(AuditCodec.encodeCopyMessage(0, snapshot)))
           .isEqualTo(snapshot);

@@ -16,6 +16,7 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.core.round.SourceMessage.Renewal;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
@@ -265,6 +266,16 @@ public final class AuditedShard {
     }
     consecutiveFailureCount = 0;
     lastRefusal = null;
+    isInRound = false;
+  }
+
+  /** Ends the round by dating the last result anew. */
+  public synchronized void renewRound(Renewal renewal, ReadTime readTime, String sourceAgent) {
+    synchronized (outcome.getKeeper()) {
+      if (!isClosed && session.acceptRenewal(outcome.getKeeper().getTable())) {
+        outcome.recordRenewal(renewal.headTimeMillis(), readTime, sourceAgent);
+      }
+    }
     isInRound = false;
   }
 

@@ -7,12 +7,10 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.gap.GapLimits;
-import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Keeps one auditor per store of an agent, in line with the configuration. */
 public final class CopyRole {
@@ -78,10 +76,8 @@ public final class CopyRole {
     return findingSignal;
   }
 
-  List<ViewShardReport> createReports(OptionalLong sinceNanos) {
-    return auditors.stream()
-        .flatMap(auditor -> auditor.createReports(sinceNanos).stream())
-        .toList();
+  void addReports(ReportCollection collection) {
+    auditors.forEach(auditor -> auditor.addReports(collection));
   }
 
   Optional<ShardOutcome> findOutcome(String view, int shard) {

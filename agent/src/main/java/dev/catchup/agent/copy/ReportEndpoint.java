@@ -2,7 +2,6 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.report.TableBackup;
-import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectRequest;
@@ -60,20 +59,10 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
           .ifPresent(
               auditor -> auditor.offerOrphan(orphan.getShard(), ReportCodec.decodeOrphan(orphan)));
     }
-    CollectResponse.Builder response =
-        CollectResponse.newBuilder()
-            .setProtocolVersion(ProtocolVersion.CURRENT)
-            .setCursor(System.nanoTime());
     OptionalLong sinceNanos =
         request.hasSinceCursor() ? OptionalLong.of(request.getSinceCursor()) : OptionalLong.empty();
-    long backupByteCount = 0;
-    for (ViewShardReport report : role.createReports(sinceNanos)) {
-      TableBackup backup = report.backup();
-      boolean hasBackup = backup != null && backup.fitsAfter(backupByteCount);
-      backupByteCount += backup != null && hasBackup ? backup.getBytes().length : 0;
-      response.addReports(
-          ReportCodec.encodeViewShardReport(hasBackup ? report : report.withoutBackup()));
-    }
-    return response.build();
+    ReportCollection collection = new ReportCollection(sinceNanos, System.nanoTime());
+    role.addReports(collection);
+    return collection.createResponse();
   }
 }

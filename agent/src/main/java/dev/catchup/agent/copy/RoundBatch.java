@@ -10,6 +10,7 @@ import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Refusal;
+import dev.catchup.core.round.SourceMessage.Renewal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.ProtocolVersion;
@@ -169,6 +170,7 @@ final class RoundBatch {
         case Query query -> queries.put(shard, query);
         case Evaluation evaluation ->
             shard.finishRound(evaluation.subtractDelay(delayMillis), readTime, sourceAgent.name());
+        case Renewal renewal -> shard.renewRound(renewal, readTime, sourceAgent.name());
         case Restart _ -> shard.abandonRound();
         case Refusal(Problem problem) ->
             shard.failRound(describeProblem(problem.reason(), problem.detail()));

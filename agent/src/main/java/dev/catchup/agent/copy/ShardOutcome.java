@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.agent.copy.ReportCollection.RenewalKey;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
@@ -7,10 +8,12 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,13 +29,28 @@ import org.slf4j.LoggerFactory;
  * table has a lock of its own, so that a round with many gaps delays no report.
  */
 public final class ShardOutcome {
-  private record Latest(
-      AuditResult result,
-      ReadTime readTime,
-      String sourceAgent,
-      long resultNanos,
-      @Nullable TableBackup backup,
-      long backupNanos) {}
+  /** Mutable, so that a renewal leaves the garbage collector no object to copy. */
+  private static final class Latest {
+    AuditResult result;
+    long resultId;
+    long resultNanos;
+    ReadTime readTime;
+    String sourceAgent;
+    long headTimeMillis;
+    long renewalNanos;
+    @Nullable TableBackup backup;
+    long backupNanos;
+
+    Latest(AuditResult result, ReadTime readTime, String sourceAgent, long nowNanos) {
+      this.result = result;
+      this.readTime = readTime;
+      this.sourceAgent = sourceAgent;
+      resultId = result.round().computeId();
+      resultNanos = nowNanos;
+      headTimeMillis = result.progress().headTimeMillis();
+      renewalNanos = nowNanos;
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardOutcome.class);
 
@@ -74,13 +92,24 @@ public final class ShardOutcome {
     long nowNanos = environment.readNanos();
     keeper.recordResult(nowNanos);
     boolean hasChanged =
-        !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result()));
-    latest =
-        new Latest(
-            result, readTime, sourceAgent, nowNanos, keeper.getBackup(), keeper.getBackupNanos());
+        !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result));
+    latest = new Latest(result, readTime, sourceAgent, nowNanos);
+    latest.backup = keeper.getBackup();
+    latest.backupNanos = keeper.getBackupNanos();
     failure = null;
     if (hasChanged) {
       onFindingChange.run();
+    }
+  }
+
+  /** Records a round that has confirmed the last result. */
+  synchronized void recordRenewal(long headTimeMillis, ReadTime readTime, String sourceAgent) {
+    if (latest != null) {
+      latest.headTimeMillis = headTimeMillis;
+      latest.readTime = readTime;
+      latest.sourceAgent = sourceAgent;
+      latest.renewalNanos = environment.readNanos();
+      failure = null;
     }
   }
 
@@ -117,62 +146,74 @@ public final class ShardOutcome {
   }
 
   synchronized boolean isComplete() {
-    return latest != null && latest.result().gaps().isComplete();
-  }
-
-  synchronized boolean hasUpdateSince(long nanos) {
-    return latest == null || failure != null || latest.resultNanos() - nanos >= 0;
+    return latest != null && latest.result.gaps().isComplete();
   }
 
   /**
-   * Creates a report; {@code storeFailure} takes precedence over a failure of this shard alone.
+   * Adds a report or a renewal, unless the monitor has the present state.
    *
-   * @param sinceNanos the monitor has any backup that was created before
+   * @param storeFailure takes precedence over a failure of this shard alone
    */
-  public synchronized ViewShardReport createReport(
-      @Nullable Failure storeFailure, ScrubSchedule schedule, OptionalLong sinceNanos) {
+  public synchronized void addReport(
+      ReportCollection collection, @Nullable Failure storeFailure, ScrubSchedule schedule) {
     Failure shown = storeFailure != null ? storeFailure : failure;
+    Latest present = latest;
+    if (present == null || shown != null || collection.isNew(present.resultNanos)) {
+      collection.addReport(createReport(collection, shown, schedule));
+    } else if (collection.isNew(present.renewalNanos)) {
+      if (schedule.findProblem(present.readTime) != null) {
+        collection.addReport(createReport(collection, null, schedule));
+      } else {
+        collection.addRenewal(
+            new RenewalKey(view, present.sourceAgent, present.readTime, present.headTimeMillis),
+            () -> createRenewal(present),
+            new ReportRenewal.Result(shard, present.resultId));
+      }
+    }
+  }
+
+  private ViewShardReport createReport(
+      ReportCollection collection, @Nullable Failure shown, ScrubSchedule schedule) {
     Problem problem = shown == null ? null : shown.problem();
     long failureAgeMillis = shown == null ? 0 : computeAgeMillis(shown.sinceNanos());
     if (latest == null) {
       return new ViewShardReport(
           view, shard, null, 0, "", problem, failureAgeMillis, -1, null, null);
     }
-    ReadTime readTime = latest.readTime();
-    boolean hasNewBackup =
-        sinceNanos.isEmpty() || latest.backupNanos() - sinceNanos.getAsLong() >= 0;
     return new ViewShardReport(
         view,
         shard,
-        latest.result(),
-        computeAgeMillis(readTime.startNanos()),
-        latest.sourceAgent(),
+        latest.result.withHeadTime(latest.headTimeMillis),
+        computeAgeMillis(latest.readTime.startNanos()),
+        latest.sourceAgent,
         problem,
         failureAgeMillis,
-        readTime.storageCheckedNanos().isPresent()
-            ? computeAgeMillis(readTime.storageCheckedNanos().getAsLong())
-            : -1,
-        schedule.findProblem(readTime),
-        hasNewBackup ? latest.backup() : null);
+        computeCheckedAgeMillis(latest.readTime),
+        schedule.findProblem(latest.readTime),
+        collection.isNew(latest.backupNanos) ? latest.backup : null);
+  }
+
+  private ReportRenewal createRenewal(Latest present) {
+    return new ReportRenewal(
+        view,
+        present.sourceAgent,
+        computeAgeMillis(present.readTime.startNanos()),
+        computeCheckedAgeMillis(present.readTime),
+        present.headTimeMillis,
+        new ArrayList<>());
   }
 
   /** The replaced table knew less, and may have taken a lost record for a late one. */
   private synchronized void discardResultOfOtherTable(GapTable table) {
-    if (latest != null && latest.result().round().tableId() != table.getId()) {
+    if (latest != null && latest.result.round().tableId() != table.getId()) {
       latest = null;
     }
   }
 
   private synchronized void nameKeysOfResult(GapTable table) {
-    if (latest != null && latest.result().round().tableId() == table.getId()) {
-      latest =
-          new Latest(
-              table.addNamesTo(latest.result()),
-              latest.readTime(),
-              latest.sourceAgent(),
-              environment.readNanos(),
-              latest.backup(),
-              latest.backupNanos());
+    if (latest != null && latest.result.round().tableId() == table.getId()) {
+      latest.result = table.addNamesTo(latest.result);
+      latest.resultNanos = environment.readNanos();
     }
   }
 
@@ -183,6 +224,11 @@ public final class ShardOutcome {
         : groups.stream()
             .filter(GapGroup::isConfirmed)
             .collect(Collectors.toMap(GapGroup::id, GapGroup::recordCount));
+  }
+
+  private long computeCheckedAgeMillis(ReadTime readTime) {
+    OptionalLong checkedNanos = readTime.storageCheckedNanos();
+    return checkedNanos.isPresent() ? computeAgeMillis(checkedNanos.getAsLong()) : -1;
   }
 
   private long computeAgeMillis(long nanos) {

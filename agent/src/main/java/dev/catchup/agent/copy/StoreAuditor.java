@@ -24,7 +24,6 @@ import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.projection.Hashers;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.AuditRequest;
@@ -39,7 +38,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -216,18 +214,13 @@ final class StoreAuditor implements AutoCloseable {
     }
   }
 
-  /** Omits the view-shards that have neither a failure nor a result since {@code sinceNanos}. */
-  List<ViewShardReport> createReports(OptionalLong sinceNanos) {
-    List<ViewShardReport> reports = new ArrayList<>();
+  void addReports(ReportCollection collection) {
+    StoreAuditor active = predecessor;
+    Failure storeFailure = findFailure();
     for (AuditedShard shard : shards.values()) {
-      Failure failure = findFailure(shard.getNumber());
-      if (failure != null
-          || sinceNanos.isEmpty()
-          || shard.getOutcome().hasUpdateSince(sinceNanos.getAsLong())) {
-        reports.add(shard.getOutcome().createReport(failure, scrubSchedule, sinceNanos));
-      }
+      Failure failure = active == null ? storeFailure : findFailure(shard.getNumber());
+      shard.getOutcome().addReport(collection, failure, scrubSchedule);
     }
-    return reports;
   }
 
   /** Closes the auditor after its present read, and writes a final checkpoint. */
@@ -242,13 +235,16 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private @Nullable Failure findFailure(int shard) {
+    StoreAuditor active = predecessor;
+    return active != null && active.shards.containsKey(shard)
+        ? active.findFailure(shard)
+        : findFailure();
+  }
+
+  private @Nullable Failure findFailure() {
     Failure pause = control.findPause();
     if (pause != null) {
       return pause;
-    }
-    StoreAuditor active = predecessor;
-    if (active != null && active.shards.containsKey(shard)) {
-      return active.findFailure(shard);
     }
     Failure failure = probe == null ? null : probe.getFailure();
     failure = failure != null ? failure : readFailure;

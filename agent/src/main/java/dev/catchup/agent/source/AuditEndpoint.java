@@ -160,9 +160,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
               ? view.alternatives()
                   .findProblem(message.getShard(), shard, evaluation.keys().states())
               : Optional.empty();
-      // The reader may meet a hole while the round waits for the head.
+      // The reader may meet a hole while the round waits for the head. A renewal needs no history.
       Optional<Problem> lateProblem =
-          message.hasSnapshot() && formProblem.isEmpty() && !(reply instanceof Refusal)
+          message.hasSnapshot() && formProblem.isEmpty() && !(reply instanceof Refusal || reply instanceof SourceMessage.Renewal)
               ? view.replica().getExchange().findRedirect(key.view(), message.getShard())
               : formProblem;
       if (lateProblem.isPresent()) {

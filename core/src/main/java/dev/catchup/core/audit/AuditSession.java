@@ -17,6 +17,7 @@ import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
+import dev.catchup.core.round.SourceMessage.Renewal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.SourceShard;
@@ -75,6 +76,9 @@ public final class AuditSession {
   private long lastVerifiedPosition = Positions.NONE;
   private long differingCount;
   private boolean hasMatched;
+
+  /** Whether the passing of time alone cannot change the last evaluation. */
+  private boolean isSettled;
 
   /** The head of the last round while the model is the copy's state as of it; otherwise NONE. */
   private long exactModelHead = Positions.NONE;
@@ -163,6 +167,10 @@ public final class AuditSession {
 
   /** Opens a round. The history floor must not exceed {@code context.head()}. */
   public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context) {
+    if (canRenew(snapshot, context)) {
+      sequence++;
+      return new Renewal(context.headTimeMillis());
+    }
     exactModelHead = Positions.NONE;
     SessionStart newStart = snapshot.start();
     boolean isStarting = newStart != null && isNewer(newStart, snapshot.sequence());
@@ -216,6 +224,16 @@ public final class AuditSession {
     return recordBudget > 0
         ? narrowing.createQuery(recordBudget)
         : evaluateRound(current, capacity <= 0);
+  }
+
+  private boolean canRenew(Snapshot snapshot, RoundContext context) {
+    return snapshot.isRepeated()
+        && isSettled
+        && snapshot.sequence() == sequence + 1
+        && context.head() == exactModelHead
+        && context.transaction() == null
+        && model != null
+        && model.isUsable();
   }
 
   /** Rejects a start that was delayed past a later message, since its snapshot is outdated. */
@@ -327,12 +345,14 @@ public final class AuditSession {
             recordCount,
             hasMatched);
     Progress progress = measureProgress(current, watermark);
+    Problem problem = findProblem(progress, context, reporter.getUndecidableState());
+    isSettled =
+        progress.verifiedPosition() == context.head()
+            && problem == null
+            && context.transaction() == null
+            && !expiry.hasTtl();
     return new Evaluation(
-        progress,
-        keys,
-        findProblem(progress, context, reporter.getUndecidableState()),
-        reporter.getAdoptions(),
-        source.getHistoryFloor());
+        progress, keys, problem, reporter.getAdoptions(), source.getHistoryFloor());
   }
 
   private Progress measureProgress(Round current, long watermark) {

@@ -5,6 +5,7 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
@@ -20,6 +21,7 @@ import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.PositionList;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
@@ -34,12 +36,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The copy's side of the audit rounds of one view-shard. Not thread-safe.
  *
- * <p>A round that does not end in {@link #acceptEvaluation} makes the next one start a new session,
- * and so does another gap table.
+ * <p>A round that does not end in {@link #acceptEvaluation} or {@link #acceptRenewal} makes the
+ * next one start a new session, and so does another gap table.
  */
 public final class CopySession {
   /** The last snapshot, and the table that it was taken for. */
   private record Round(GapTable table, StoreRead read) {}
+
+  /** What a snapshot states besides its changes. */
+  private record Summary(long watermark, long verifiedPosition, Digest root) {}
 
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
 
@@ -47,6 +52,7 @@ public final class CopySession {
   private final long instanceId;
   private long sequence;
   private @Nullable Round round;
+  private @Nullable Summary summary;
   private boolean isEvaluated;
   private boolean isPositionless;
   private boolean hasUnreadableRows;
@@ -170,14 +176,35 @@ public final class CopySession {
       }
     }
     changes.frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
+    TableRequest request =
+        table.createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()));
+    Summary previous = summary;
+    summary =
+        new Summary(
+            hasStoredWatermark ? watermark : table.getWatermark(),
+            request.verifiedPosition(),
+            index.getDigests().computeRoot());
+    boolean isRepeated =
+        !isStarting
+            && summary.equals(previous)
+            && changes.frontier.isEmpty()
+            && changes.overrides.isEmpty()
+            && table.isEmpty();
     return new Snapshot(
         ++sequence,
         start,
-        hasStoredWatermark ? watermark : table.getWatermark(),
+        summary.watermark(),
         changes.frontier,
         changes.overrides,
-        index.getDigests().computeRoot(),
-        table.createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values())));
+        summary.root(),
+        request,
+        isRepeated);
+  }
+
+  /** Ends the round of a repeated snapshot; returns false if it was opened for another table. */
+  public boolean acceptRenewal(GapTable table) {
+    isEvaluated = round != null && round.table().equals(table);
+    return isEvaluated;
   }
 
   /** Returns empty if the snapshot of this round is no longer pinned. */

@@ -84,6 +84,11 @@ public final class GapTable {
     return rows.getSize();
   }
 
+  /** Returns whether a round has no key to advance or to adopt. */
+  public boolean isEmpty() {
+    return rows.getSize() == 0 && overflow == null && pendingOrphans.isEmpty();
+  }
+
   /** Returns the history of {@link #getWatermark}; empty before the first round. */
   public String getHistoryId() {
     return coverage.historyId();

@@ -83,7 +83,7 @@ final class TrackedKeyStore {
   }
 
   void forEachRow(Consumer<TrackedKey> consumer) {
-    for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
+    for (long slot = findFirstSlot(); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
       consumer.accept(readRow(slot));
     }
   }
@@ -91,7 +91,7 @@ final class TrackedKeyStore {
   @SuppressWarnings("ReferenceEquality") // An unchanged row need not be written.
   void updateRows(Update update) {
     List<KeyId> removedKeys = new ArrayList<>();
-    for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
+    for (long slot = findFirstSlot(); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
       TrackedKey row = readRow(slot);
       TrackedKey updated = update.updateRow(row);
       if (updated == null) {
@@ -146,6 +146,11 @@ final class TrackedKeyStore {
     table.clear();
     peakSize = 0;
     rows.forEach(this::putRow);
+  }
+
+  /** Most tables are empty, and a scan of their slots would miss the cache in every round. */
+  private long findFirstSlot() {
+    return table.getSize() == 0 ? NO_SLOT : table.findNextSlot(0);
   }
 
   private TrackedKey readRow(long slot) {

@@ -8,4 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param problem what prevents a healthy status even without a gap; a finding takes precedence
  */
 public record AuditResult(
-    Round round, Progress progress, GapSummary gaps, @Nullable Problem problem) {}
+    Round round, Progress progress, GapSummary gaps, @Nullable Problem problem) {
+  public AuditResult withHeadTime(long timeMillis) {
+    return timeMillis == progress.headTimeMillis()
+        ? this
+        : new AuditResult(round, progress.withHeadTime(timeMillis), gaps, problem);
+  }
+}

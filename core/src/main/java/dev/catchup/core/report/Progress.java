@@ -53,6 +53,11 @@ public record Progress(
     return Math.min(watermark, head);
   }
 
+  public Progress withHeadTime(long newTimeMillis) {
+    return new Progress(
+        historyId, firstPosition, head, newTimeMillis, watermark, verifiedPosition, lag);
+  }
+
   public Progress withVerifiedPosition(long newVerifiedPosition, Lag newLag) {
     return new Progress(
         historyId, firstPosition, head, headTimeMillis, watermark, newVerifiedPosition, newLag);

@@ -6,4 +6,9 @@ package dev.catchup.core.report;
  * @param tableId identifies the gap table from its creation or restoration on
  * @param number increases with each result; numbers of different tables do not compare
  */
-public record Round(long tableId, long number) {}
+public record Round(long tableId, long number) {
+  /** Returns one number that identifies the result; {@code tableId} is random. */
+  public long computeId() {
+    return tableId + number;
+  }
+}

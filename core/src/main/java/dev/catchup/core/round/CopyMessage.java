@@ -21,6 +21,8 @@ public sealed interface CopyMessage {
    * @param frontier the positions of newly held records, ascending
    * @param overrides what is held for keys whose change no position describes
    * @param root the digest of the whole snapshot
+   * @param isRepeated it equals the previous snapshot, and the gap table is empty, so a {@link
+   *     SourceMessage.Renewal} may answer it
    */
   record Snapshot(
       long sequence,
@@ -29,7 +31,8 @@ public sealed interface CopyMessage {
       List<Long> frontier,
       List<StoredRecord> overrides,
       Digest root,
-      TableRequest request)
+      TableRequest request,
+      boolean isRepeated)
       implements CopyMessage {
     /** Bounds a message. Narrowing finds the records whose positions do not fit. */
     public static final int MAX_FRONTIER_SIZE = 1 << 22;

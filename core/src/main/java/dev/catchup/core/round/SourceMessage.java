@@ -34,6 +34,14 @@ public sealed interface SourceMessage {
   }
 
   /**
+   * Ends the round of a repeated snapshot: a head that was read after it arrived is unchanged, so
+   * the last evaluation still holds.
+   *
+   * @param headTimeMillis replaces {@link Progress#headTimeMillis}
+   */
+  record Renewal(long headTimeMillis) implements SourceMessage {}
+
+  /**
    * Asks for the next level of narrowing.
    *
    * @param isRoot asks for the bucket digests of the whole shard; there are then no ranges

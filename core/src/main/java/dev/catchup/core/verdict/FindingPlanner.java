@@ -49,8 +49,16 @@ final class FindingPlanner {
   }
 
   void recordResult(ViewShard viewShard, AuditResult result) {
-    if (result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed)
-        || !replicated.get().getFindings().getOpenFindings(viewShard).isEmpty()
+    if (result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed)) {
+      unreconciled.add(viewShard);
+    } else {
+      recordRenewal(viewShard);
+    }
+  }
+
+  /** Records newer evidence without a confirmed gap. */
+  void recordRenewal(ViewShard viewShard) {
+    if (!replicated.get().getFindings().getOpenFindings(viewShard).isEmpty()
         || replicated.get().getRebuilds().isPending(viewShard)) {
       unreconciled.add(viewShard);
     }

@@ -32,7 +32,7 @@ final class FindingTable {
    */
   record Change(Round round, long appliedNanos) {}
 
-  private final SortedMap<ViewShard, SortedMap<Long, Finding>> openFindings = new TreeMap<>();
+  private final Map<ViewShard, SortedMap<Long, Finding>> openFindings = new HashMap<>();
   private final Map<ViewShard, Change> lastChanges = new HashMap<>();
   private final Deque<ClosedFinding> history = new ArrayDeque<>();
   private final Map<Long, Annotation> annotations = new HashMap<>();
@@ -113,11 +113,15 @@ final class FindingTable {
 
   /** Returns a live view, in the order of the IDs. */
   Collection<Finding> getOpenFindings(ViewShard viewShard) {
-    return openFindings.getOrDefault(viewShard, Collections.emptySortedMap()).values();
+    SortedMap<Long, Finding> findings = openFindings.get(viewShard);
+    return findings == null ? List.of() : findings.values();
   }
 
   List<Finding> listOpenFindings() {
-    return openFindings.values().stream().flatMap(findings -> findings.values().stream()).toList();
+    return openFindings.keySet().stream()
+        .sorted()
+        .flatMap(viewShard -> getOpenFindings(viewShard).stream())
+        .toList();
   }
 
   List<ClosedFinding> listClosedFindings() {

@@ -1,21 +1,158 @@
 package dev.catchup.core.verdict;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ReportRenewal;
+import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.Positions;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest report on one view-shard.
- *
- * @param epoch of the assignment under which the report was received
- * @param requestNanos when the monitor sent the request
- * @param evidence from this report if {@code hasResult}; otherwise the last that any report had
- * @param scrubFailure dated from the first consecutive report that had it
- * @param resultFailure the problem that the result states or implies, dated in the same way
+ * The latest report on one view-shard. It changes in place, because the garbage collector would
+ * otherwise copy the evidence of every view-shard in each pause.
  */
-record LatestReport(
-    long epoch,
-    long requestNanos,
-    boolean hasResult,
-    @Nullable Evidence evidence,
-    @Nullable Failure failure,
-    @Nullable Failure scrubFailure,
-    @Nullable Failure resultFailure) {}
+final class LatestReport {
+  /** One call to a copy agent, dated on this monitor's monotonic clock. */
+  record Call(String agent, long requestNanos, long responseNanos) {}
+
+  /** Of the assignment under which the report was received. */
+  private long epoch = -1;
+
+  private long requestNanos;
+  private boolean hasResult;
+  private @Nullable Failure failure;
+  private @Nullable Failure scrubFailure;
+  private @Nullable Failure resultFailure;
+
+  /** The agent that may renew the result; null if only a whole report can replace this one. */
+  private @Nullable String renewingAgent;
+
+  // The evidence: from this report if hasResult, and otherwise the last that any report had.
+  private @Nullable AuditResult result;
+  private long resultId;
+  private long resultEpoch;
+  private String sourceAgent = "";
+  private long headTimeMillis;
+  private long earliestNanos;
+  private long latestNanos;
+  private boolean isStorageChecked;
+  private long storageCheckedNanos;
+
+  /** Returns false, and ignores {@code report}, if it was requested before this one. */
+  boolean recordReport(ViewShardReport report, long newEpoch, Call call) {
+    if (epoch == newEpoch && call.requestNanos() - requestNanos < 0) {
+      return false;
+    }
+    epoch = newEpoch;
+    requestNanos = call.requestNanos();
+    AuditResult newResult = report.result();
+    hasResult = newResult != null;
+    if (newResult != null) {
+      result = newResult;
+      resultId = newResult.round().computeId();
+      resultEpoch = newEpoch;
+      sourceAgent = report.sourceAgent();
+      headTimeMillis = newResult.progress().headTimeMillis();
+      dateEvidence(call, report.resultAgeMillis(), report.storageCheckedAgeMillis());
+    }
+    Problem problem = report.failure();
+    failure =
+        problem == null
+            ? null
+            : new Failure(problem, subtractAge(requestNanos, report.failureAgeMillis()));
+    scrubFailure = Failure.extendFailure(scrubFailure, report.scrubProblem(), requestNanos);
+    resultFailure =
+        Failure.extendFailure(
+            resultFailure, newResult == null ? null : findProblem(newResult), requestNanos);
+    renewingAgent = hasResult && failure == null && scrubFailure == null ? call.agent() : null;
+    return true;
+  }
+
+  /** Returns false, and changes nothing, unless this report has the result {@code renewedId}. */
+  boolean recordRenewal(ReportRenewal renewal, long renewedId, Call call) {
+    if (!call.agent().equals(renewingAgent)
+        || renewedId != resultId
+        || call.requestNanos() - requestNanos < 0) {
+      return false;
+    }
+    requestNanos = call.requestNanos();
+    if (!sourceAgent.equals(renewal.sourceAgent())) {
+      sourceAgent = renewal.sourceAgent();
+    }
+    headTimeMillis = renewal.headTimeMillis();
+    dateEvidence(call, renewal.resultAgeMillis(), renewal.storageCheckedAgeMillis());
+    return true;
+  }
+
+  void refuseRenewals() {
+    renewingAgent = null;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  long getRequestNanos() {
+    return requestNanos;
+  }
+
+  boolean hasResult() {
+    return hasResult;
+  }
+
+  @Nullable Evidence createEvidence() {
+    return result == null
+        ? null
+        : new Evidence(
+            result.withHeadTime(headTimeMillis),
+            sourceAgent,
+            resultEpoch,
+            earliestNanos,
+            latestNanos,
+            isStorageChecked ? OptionalLong.of(storageCheckedNanos) : OptionalLong.empty());
+  }
+
+  @Nullable Failure getFailure() {
+    return failure;
+  }
+
+  /** Returns the scrub's problem, dated from the first consecutive report that had it. */
+  @Nullable Failure getScrubFailure() {
+    return scrubFailure;
+  }
+
+  /** Returns the problem that the result states or implies, dated in the same way. */
+  @Nullable Failure getResultFailure() {
+    return resultFailure;
+  }
+
+  private void dateEvidence(Call call, long resultAgeMillis, long storageCheckedAgeMillis) {
+    earliestNanos = subtractAge(call.requestNanos(), resultAgeMillis);
+    latestNanos = subtractAge(call.responseNanos(), resultAgeMillis);
+    isStorageChecked = storageCheckedAgeMillis >= 0;
+    storageCheckedNanos = subtractAge(call.requestNanos(), storageCheckedAgeMillis);
+  }
+
+  private static @Nullable Problem findProblem(AuditResult result) {
+    if (result.problem() != null) {
+      return result.problem();
+    }
+    Progress progress = result.progress();
+    if (progress.verifiedPosition() == Positions.NONE) {
+      return new Problem(Reason.UNVERIFIED, "no position of the copy can be proven correct");
+    }
+    if (progress.lag().millis() < 0) {
+      return new Problem(Reason.UNVERIFIED, "the lag of the copy cannot be determined");
+    }
+    return null;
+  }
+
+  private static long subtractAge(long nanos, long ageMillis) {
+    return nanos - MILLISECONDS.toNanos(ageMillis);
+  }
+}

@@ -15,6 +15,7 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -67,19 +69,44 @@ public final class MonitorState {
   public void recordReports(
       String agent, List<ViewShardReport> reports, long requestNanos, long responseNanos) {
     evidenceTable.recordCallSuccess(agent);
+    LatestReport.Call call = new LatestReport.Call(agent, requestNanos, responseNanos);
     for (ViewShardReport report : reports) {
       ViewShard viewShard = new ViewShard(report.view(), report.shard());
       Assignment assignment = replicated.getInventory().getAssignment(viewShard);
       if (assignment == null || !assignment.owner().equals(agent)) {
         continue;
       }
-      evidenceTable.recordReport(
-          viewShard, assignment.epoch(), report, requestNanos, responseNanos);
+      evidenceTable.recordReport(viewShard, assignment.epoch(), report, call);
       AuditResult result = report.result();
       if (result != null) {
         findingPlanner.recordResult(viewShard, result);
       }
     }
+  }
+
+  /**
+   * Records the renewals of a successful call.
+   *
+   * @return false if a result of {@code agent} is unknown, so the next call must ask for all
+   *     reports
+   */
+  public boolean recordRenewals(
+      String agent, List<ReportRenewal> renewals, long requestNanos, long responseNanos) {
+    LatestReport.Call call = new LatestReport.Call(agent, requestNanos, responseNanos);
+    boolean hasAllResults = true;
+    for (ReportRenewal renewal : renewals) {
+      for (ReportRenewal.Result result : renewal.results()) {
+        ViewShard viewShard = new ViewShard(renewal.view(), result.shard());
+        LatestReport latest = evidenceTable.getLatestReport(viewShard);
+        if (latest != null && latest.recordRenewal(renewal, result.id(), call)) {
+          findingPlanner.recordRenewal(viewShard);
+        } else {
+          Assignment assignment = replicated.getInventory().getAssignment(viewShard);
+          hasAllResults &= assignment == null || !assignment.owner().equals(agent);
+        }
+      }
+    }
+    return hasAllResults;
   }
 
   public void recordCallFailure(String agent, String detail, long requestNanos) {
@@ -200,8 +227,7 @@ public final class MonitorState {
   public Map<ViewShard, SourceRead> listSourceReads() {
     Map<ViewShard, SourceRead> reads = new HashMap<>();
     for (ViewShard viewShard : listExpectedViewShards().keySet()) {
-      LatestReport latestReport = evidenceTable.getLatestReport(viewShard);
-      Evidence evidence = latestReport == null ? null : latestReport.evidence();
+      Evidence evidence = evidenceTable.getEvidence(viewShard);
       SourceRead read =
           evidence == null ? recovery.findSourceRead(viewShard) : SourceRead.of(evidence);
       if (read != null) {
@@ -291,7 +317,7 @@ public final class MonitorState {
   /** Returns the configuration error that keeps the owner from auditing {@code viewShard}. */
   public Optional<Problem> findMismatch(ViewShard viewShard) {
     return Optional.ofNullable(evidenceTable.getLatestReport(viewShard))
-        .map(LatestReport::failure)
+        .map(LatestReport::getFailure)
         .map(Failure::problem)
         .filter(problem -> problem.reason() == Reason.CONFIGURATION_MISMATCH);
   }
@@ -345,6 +371,11 @@ public final class MonitorState {
     inventoryChangedNanos = nowNanos;
     inventoryReconciler.recordInventoryChange(changedViewShards, inventory, nowNanos);
     removedViewShards.forEach(evidenceTable::removeViewShard);
+    // Only a whole report carries the result over to a new epoch.
+    changedViewShards.stream()
+        .map(evidenceTable::getLatestReport)
+        .filter(Objects::nonNull)
+        .forEach(LatestReport::refuseRenewals);
     findingPlanner.recordInventoryChange(removedViewShards);
   }
 

@@ -58,14 +58,15 @@ final class VerdictEvaluator {
   Verdict evaluate(ViewShard viewShard, Assignment assignment, long expectedSinceNanos) {
     List<Finding> findings = List.copyOf(findingTable.getOpenFindings(viewShard));
     LatestReport latestReport = evidenceTable.getLatestReport(viewShard);
-    Evidence evidence = latestReport == null ? null : latestReport.evidence();
+    Evidence evidence = latestReport == null ? null : latestReport.createEvidence();
     boolean isFromOwner = evidence != null && evidence.epoch() == assignment.epoch();
     List<GapGroup> gaps =
         evidence != null && isFromOwner ? listOtherGroups(evidence.result(), findings) : List.of();
 
     Failure failure = recovery.findFailure(time);
     if (failure == null) {
-      failure = findEvidenceFailure(viewShard, assignment, latestReport, expectedSinceNanos);
+      failure =
+          findEvidenceFailure(viewShard, assignment, latestReport, evidence, expectedSinceNanos);
     }
     Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
@@ -115,6 +116,7 @@ final class VerdictEvaluator {
       ViewShard viewShard,
       Assignment assignment,
       @Nullable LatestReport latestReport,
+      @Nullable Evidence evidence,
       long expectedSinceNanos) {
     Failure pause = throttleTable.findPause(viewShard.view());
     if (pause != null) {
@@ -131,16 +133,15 @@ final class VerdictEvaluator {
     if (callFailure != null) {
       return callFailure;
     }
-    if (latestReport == null || latestReport.epoch() != assignment.epoch()) {
+    if (latestReport == null || latestReport.getEpoch() != assignment.epoch()) {
       return createFailure(
           Reason.NEVER_REPORTED,
           "copy agent " + owner + " has not reported this view-shard",
           expectedSinceNanos);
     }
-    if (latestReport.failure() != null) {
-      return latestReport.failure();
+    if (latestReport.getFailure() != null) {
+      return latestReport.getFailure();
     }
-    Evidence evidence = latestReport.evidence();
     if (evidence == null || !latestReport.hasResult()) {
       return createFailure(
           Reason.REBUILDING,
@@ -181,8 +182,8 @@ final class VerdictEvaluator {
   /** Returns why current evidence may not account for the keys outside its gaps. */
   private @Nullable Failure findAuditFailure(
       ViewShard viewShard, LatestReport latestReport, AuditResult result, List<Finding> findings) {
-    if (latestReport.scrubFailure() != null) {
-      return latestReport.scrubFailure();
+    if (latestReport.getScrubFailure() != null) {
+      return latestReport.getScrubFailure();
     }
     if (!settings.maxLagByView().containsKey(viewShard.view())) {
       return createFailure(
@@ -190,14 +191,14 @@ final class VerdictEvaluator {
           "view "
               + viewShard.view()
               + " is in the inventory, but not in this monitor's configuration",
-          latestReport.requestNanos());
+          latestReport.getRequestNanos());
     }
-    Failure failure = latestReport.resultFailure();
+    Failure failure = latestReport.getResultFailure();
     if (!isMismatch(failure) && findings.stream().anyMatch(open -> open.group().isUnmatched())) {
       return createFailure(
           Reason.CONFIGURATION_MISMATCH,
           "records that differed before any had matched are not checked again yet",
-          latestReport.requestNanos());
+          latestReport.getRequestNanos());
     }
     // A corrupt record leaves no verified position, yet a complete result accounts for every key.
     boolean isExplained =

@@ -55,12 +55,14 @@ final class AuditFixture {
   long nowNanos = Long.MAX_VALUE - Duration.ofSeconds(20).toNanos(); // The clock overflows.
   long wallMillis;
   int queryCount;
+  int renewalCount;
   int recordBudget = 100_000;
   int maxQueryCountPerRound = Integer.MAX_VALUE;
   Duration compactionAge;
   Runnable beforeAnswer = () -> {};
   BooleanSupplier lockYielder = () -> false;
   private long lastTableId;
+  private AuditResult lastResult;
 
   AuditFixture(boolean isWatermarkContiguous) {
     this(isWatermarkContiguous, 1L << 30);
@@ -165,9 +167,14 @@ final class AuditFixture {
       int budget = count < maxQueryCountPerRound ? recordBudget : 0;
       reply = session.acceptAnswer(copy.answerQuery(query, budget).orElseThrow());
     }
+    if (reply instanceof SourceMessage.Renewal && copy.acceptRenewal(keeper.getTable())) {
+      renewalCount++;
+      return lastResult;
+    }
     Evaluation evaluation = (Evaluation) reply;
     AuditResult result =
         copy.acceptEvaluation(keeper.getTable(), evaluation, gapPolicy, false).orElseThrow();
+    lastResult = result;
     keeper.recordResult(nowNanos);
     LogChecks checks = session.getLogChecks();
     long[] positions = checks.listPendingPositions(256);

@@ -16,6 +16,8 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ReportRenewal;
+import dev.catchup.core.report.Round;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.Positions;
 import java.util.List;
@@ -57,6 +59,36 @@ class VerdictTest {
     monitor.advanceMillis(1);
     assertUnknown(Reason.EVIDENCE_EXPIRED);
     assertThat(monitor.getVerdict().measurement().ageMillis()).isEqualTo(10_001);
+  }
+
+  @Test
+  void renewsOnlyTheOwnersLatestResult() {
+    monitor.recordResult(buildResult(1, 1));
+    monitor.advanceMillis(11_000);
+
+    assertThat(recordRenewal(OWNER, new Round(1, 2))).isFalse();
+    recordRenewal("copy-1", new Round(1, 1));
+    assertUnknown(Reason.EVIDENCE_EXPIRED);
+
+    assertThat(recordRenewal(OWNER, new Round(1, 1))).isTrue();
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    assertThat(monitor.getVerdict().measurement())
+        .extracting(
+            Measurement::ageMillis,
+            Measurement::storageCheckedAgeMillis,
+            Measurement::headTimeMillis)
+        .containsExactly(300L, 900L, 77L);
+  }
+
+  @Test
+  void endsAFailureOnlyByAWholeReport() {
+    Problem failure = new Problem(Reason.COPY_UNREACHABLE, "");
+    AuditResult result = buildResult(1, 1).build();
+    monitor.recordReport(
+        OWNER, new ViewShardReport("search", 0, result, 0, "", failure, 0, 0, null, null));
+
+    assertThat(recordRenewal(OWNER, result.round())).isFalse();
+    assertUnknown(Reason.COPY_UNREACHABLE);
   }
 
   @Test
@@ -179,6 +211,13 @@ class VerdictTest {
     monitor.advanceMillis(InventoryReconciler.REVERT_DELAY.toMillis());
     assertThat(monitor.commitBatches()).isOne();
     assertThat(monitor.getVerdict().owner()).isEqualTo(OWNER);
+  }
+
+  private boolean recordRenewal(String agent, Round round) {
+    List<ReportRenewal.Result> results = List.of(new ReportRenewal.Result(0, round.computeId()));
+    ReportRenewal renewal = new ReportRenewal("search", "source-0", 300, 900, 77, results);
+    return monitor.state.recordRenewals(
+        agent, List.of(renewal), monitor.nowNanos, monitor.nowNanos);
   }
 
   private void assertUnknown(Reason expectedReason) {

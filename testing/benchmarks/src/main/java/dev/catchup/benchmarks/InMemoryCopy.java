@@ -7,6 +7,7 @@ import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.round.CopyMessage;
+import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.projection.DocumentProjector;
@@ -20,9 +21,11 @@ import dev.catchup.spi.KeyId;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -41,6 +44,7 @@ final class InMemoryCopy {
   private final DocumentProjector projector;
   private final List<CopyShard> copyShards;
   private final IdentityHashMap<byte[], List<Long>> rowHashesByDocument = new IdentityHashMap<>();
+  private final Map<CopyShard, AuditResult> lastResults = new HashMap<>();
   private long endPosition;
   private long byteCount;
 
@@ -106,7 +110,12 @@ final class InMemoryCopy {
               messages.put(
                   shards.get(index),
                   shard.session().answerQuery(query, RECORD_BUDGET).orElseThrow());
-          case Evaluation evaluation -> results.add(shard.acceptEvaluation(evaluation));
+          case Evaluation evaluation -> {
+            results.add(shard.acceptEvaluation(evaluation));
+            lastResults.put(shard, results.getLast());
+          }
+          case SourceMessage.Renewal _ when shard.session().acceptRenewal(shard.table()) ->
+              results.add(Objects.requireNonNull(lastResults.get(shard)));
           default -> {}
         }
       }

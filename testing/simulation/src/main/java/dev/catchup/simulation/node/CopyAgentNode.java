@@ -2,6 +2,7 @@ package dev.catchup.simulation.node;
 
 import dev.catchup.agent.copy.AuditedShard;
 import dev.catchup.agent.copy.ReadTime;
+import dev.catchup.agent.copy.ReportCollection;
 import dev.catchup.agent.copy.ScrubSchedule;
 import dev.catchup.agent.copy.ShardOutcome;
 import dev.catchup.core.copy.CopyIndex;
@@ -13,7 +14,7 @@ import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.ReportCodec;
-import dev.catchup.protocol.v1.ViewShardReportProto;
+import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
@@ -100,17 +101,20 @@ public final class CopyAgentNode extends Node {
   }
 
   /** Serves a monitor whose latest result is the one with {@code evidenceLabel}. */
-  List<ViewShardReportProto> collectReports(
-      @Nullable TableBackup backup, List<Orphan> orphans, String evidenceLabel) {
+  CollectResponse collectReports(
+      OptionalLong cursor,
+      @Nullable TableBackup backup,
+      List<Orphan> orphans,
+      String evidenceLabel) {
     if (audit == null) {
-      return List.of();
+      return new ReportCollection(cursor, readNanos()).createResponse();
     }
     hasLostTable &= !recentLabels.contains(evidenceLabel);
     if (backup != null) {
       audit.shard.getOutcome().restoreBackup(backup);
     }
     orphans.forEach(audit.shard.getOutcome()::offerOrphan);
-    return List.of(ReportCodec.encodeViewShardReport(createReport(audit.shard)));
+    return createResponse(audit.shard, cursor);
   }
 
   /** Ends a round, and returns whether all that held the table before it was lost or cut off. */
@@ -121,10 +125,18 @@ public final class CopyAgentNode extends Node {
     return wasLost;
   }
 
-  /** The store has no files, so each read counts as a scrub. */
   ViewShardReport createReport(AuditedShard shard) {
-    ScrubSchedule schedule = new ScrubSchedule(Duration.ofSeconds(40), 1, readNanos());
-    return shard.getOutcome().createReport(null, schedule, OptionalLong.empty());
+    return ReportCodec.decodeViewShardReport(
+        createResponse(shard, OptionalLong.empty()).getReports(0));
+  }
+
+  /** The store has no files, so each read counts as a scrub. */
+  private CollectResponse createResponse(AuditedShard shard, OptionalLong cursor) {
+    ReportCollection collection = new ReportCollection(cursor, readNanos());
+    shard
+        .getOutcome()
+        .addReport(collection, null, new ScrubSchedule(Duration.ofSeconds(40), 1, readNanos()));
+    return collection.createResponse();
   }
 
   @Override

@@ -5,16 +5,18 @@ import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.ReadQuorum;
 import dev.catchup.core.report.Orphan;
+import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.ReportCodec;
-import dev.catchup.protocol.v1.ViewShardReportProto;
+import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class MonitorNode extends Node {
   private final RaftModel raft;
   private final List<Request> requests = new ArrayList<>();
   private final Set<String> pendingAgentNames = new HashSet<>();
+  private final Map<String, OptionalLong> cursorsByAgent = new HashMap<>();
   private RaftDisk diskBackup = RaftDisk.EMPTY;
   private MonitorState state = new MonitorState(createSettings(Assignment.NO_OWNER), 0);
 
@@ -101,6 +104,7 @@ public final class MonitorNode extends Node {
         .ifPresent(snapshot -> state.restoreSnapshot(snapshot, readNanos()));
     requests.clear();
     pendingAgentNames.clear();
+    cursorsByAgent.clear();
     raft.start();
     scheduleRepeatedly(
         Parameters.ROUND_INTERVAL_MILLIS / 2,
@@ -147,22 +151,32 @@ public final class MonitorNode extends Node {
     String evidenceLabel = measurement == null ? "" : measurement.sourceAgent();
     TableBackup backup = state.listBackups(name).get(Cluster.VIEW_SHARD);
     List<Orphan> orphans = state.listOrphans(name).getOrDefault(Cluster.VIEW_SHARD, List.of());
-    cluster.network.<List<ViewShardReportProto>>call(
+    OptionalLong cursor = cursorsByAgent.getOrDefault(name, OptionalLong.empty());
+    cursorsByAgent.remove(name);
+    cluster.network.<CollectResponse>call(
         this,
         agent,
         CALL_TIMEOUT_MILLIS,
-        respond -> respond.accept(agent.collectReports(backup, orphans, evidenceLabel)),
+        respond -> respond.accept(agent.collectReports(cursor, backup, orphans, evidenceLabel)),
         response -> {
           pendingAgentNames.remove(name);
           response.ifPresentOrElse(
-              reports ->
-                  state.recordReports(
-                      name,
-                      reports.stream().map(ReportCodec::decodeViewShardReport).toList(),
-                      requestNanos,
-                      readNanos()),
+              present -> recordResponse(name, present, requestNanos),
               () -> state.recordCallFailure(name, "no response", requestNanos));
         });
+  }
+
+  private void recordResponse(String name, CollectResponse response, long requestNanos) {
+    state.recordReports(
+        name,
+        ReportCodec.decodeViewShardReports(response.getReportsList()),
+        requestNanos,
+        readNanos());
+    List<ReportRenewal> renewals =
+        response.getRenewalsList().stream().map(ReportCodec::decodeRenewal).toList();
+    if (state.recordRenewals(name, renewals, requestNanos, readNanos())) {
+      cursorsByAgent.put(name, OptionalLong.of(response.getCursor()));
+    }
   }
 
   private Verdict getVerdict(OptionalLong noQuorumSinceNanos) {

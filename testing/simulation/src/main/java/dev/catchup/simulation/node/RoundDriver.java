@@ -8,6 +8,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.round.CopyMessage;
+import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
@@ -17,6 +18,7 @@ import dev.catchup.simulation.node.SourceAgentNode.Reply;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.StoreRead;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Exchanges the messages of a copy agent's rounds, as its round threads do. */
 final class RoundDriver {
@@ -96,16 +98,30 @@ final class RoundDriver {
               .shard
               .answerQuery(query, hasBudget ? RECORD_BUDGET : 0)
               .ifPresent(answer -> sendMessage(round, answer));
-      case Evaluation evaluation -> finishRound(round, evaluation, reply.bounds());
+      case Evaluation evaluation -> {
+        String label = createLabel();
+        round.shard.finishRound(evaluation.subtractDelay(round.delayMillis), round.readTime, label);
+        observeRound(round, label, evaluation.keys(), reply.bounds());
+      }
+      case SourceMessage.Renewal renewal -> {
+        String label = createLabel();
+        round.shard.renewRound(renewal, round.readTime, label);
+        observeRound(round, label, null, reply.bounds());
+      }
       case SourceMessage.Restart _ -> round.shard.abandonRound();
       case SourceMessage.Refusal refusal -> round.shard.failRound(refusal.problem());
     }
   }
 
-  private void finishRound(OpenRound round, Evaluation evaluation, HistoryBounds bounds) {
-    String label = node.getName() + "#" + ++resultCount;
+  private String createLabel() {
+    return node.getName() + "#" + ++resultCount;
+  }
+
+  /** Passes the round to the checkers; a renewal has no {@code keys}. */
+  private void observeRound(
+      OpenRound round, String label, @Nullable KeyReport keys, HistoryBounds bounds) {
     GapTable table = round.shard.getOutcome().getKeeper().getTable();
-    round.shard.finishRound(evaluation.subtractDelay(round.delayMillis), round.readTime, label);
+    List<KeyState> states = keys == null ? List.of() : keys.states();
     ViewShardReport report = node.createReport(round.shard);
     AuditResult result = report.result();
     if (result == null || !report.sourceAgent().equals(label)) {
@@ -116,15 +132,15 @@ final class RoundDriver {
             label,
             round.read,
             bounds,
-            evaluation.progress().head(),
-            evaluation.progress().watermark(),
-            evaluation.keys().isProven() ? evaluation.keys().states() : List.of(),
+            result.progress().head(),
+            result.progress().watermark(),
+            keys != null && keys.isProven() ? states : List.of(),
             TableContent.readTable(table),
-            evaluation.keys().overflow() != null,
+            keys != null && keys.overflow() != null,
             node.recordRound(label));
     cluster.scheduler.trace(
         () -> "result %s readMillis=%d %s".formatted(label, round.read.millis(), result));
-    for (KeyState state : evaluation.keys().states()) {
+    for (KeyState state : states) {
       cluster.scheduler.trace(() -> "state key=" + Keys.findKey(state.getKey()) + " " + state);
     }
     table.forEachGap(
