@@ -1,4 +1,5 @@
 package dev.catchup.monitor.raft;
+import dev.catchup.monitor.raft.peer.StatusStreams;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
  *
  * @param replicas supplies the running replica
  */
-record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> replicas) {
+record QuorumRead(ReplicaContext context, StatusStreams streams, Supplier<Optional<RatisReplica>> replicas) {
   /** While an entry is not applied, the monitors are asked again: a leader may respond by then. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -66,6 +67,14 @@ record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> repli
     if (local == null || !local.getIsReadQuorumMember()) {
       return Optional.empty();
     }
+    recordStatuses(quorum, List.of(local));
+    Optional<LogPosition> streamed = recordStatuses(quorum, streams.collectStatuses(POLL_INTERVAL));
+    if (streamed.isPresent() && replica.isApplied(streamed.get())) {
+      return streamed;
+    }
+    if (streamed.isEmpty()) {
+      streams.closeStreams(); // Their peers are no majority.
+    }
     long graceEndNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
     // A further response may lower the position, but a paused monitor must not delay the fetch.
     List<PeerStatus> statuses =
@@ -78,6 +87,8 @@ record QuorumRead(ReplicaContext context, Supplier<Optional<RatisReplica>> repli
                         position ->
                             replica.isApplied(position) || graceEndNanos - System.nanoTime() <= 0)
                     .isPresent());
+    streams.openStreams(
+        statuses.stream().filter(PeerStatus::getIsReadQuorumMember).map(status -> status.getReplica().getName()).toList());
     return recordStatuses(quorum, statuses);
   }
 

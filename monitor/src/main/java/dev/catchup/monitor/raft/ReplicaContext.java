@@ -1,4 +1,5 @@
 package dev.catchup.monitor.raft;
+import dev.catchup.monitor.raft.peer.StatusStreams;
 
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
@@ -121,6 +122,10 @@ public final class ReplicaContext implements AutoCloseable {
             this::createRequest,
             timeout,
             responses -> isSufficient.test(prependStatus(localStatus, responses))));
+  }
+
+  StatusStreams createStatusStreams() {
+    return new StatusStreams(peers, this::createRequest);
   }
 
   /** Returns the peers' responses, once one has entries or every call has ended. */

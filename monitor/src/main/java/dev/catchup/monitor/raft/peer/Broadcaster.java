@@ -58,6 +58,10 @@ public final class Broadcaster<Q, R> implements AutoCloseable {
     obsolete.values().forEach(target -> target.channel().shutdownNow());
   }
 
+  Optional<ManagedChannel> findChannel(String name) {
+    return Optional.ofNullable(targetsByName.get(name)).map(Target::channel);
+  }
+
   int getTargetCount() {
     return targetsByName.size();
   }

@@ -1,4 +1,5 @@
 package dev.catchup.monitor.raft.peer;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.protocol.NodeEndpoint;
@@ -46,6 +47,9 @@ public final class PeerService {
             ServerCalls.asyncUnaryCall(
                 (request, response) -> sendResponse(request, localStatus, response)))
         .addMethod(
+            relocateMethod(PeerServiceGrpc.getStreamStatusesMethod()),
+            ServerCalls.asyncBidiStreamingCall(StatusStream::new))
+        .addMethod(
             relocateMethod(PeerServiceGrpc.getReadEntriesMethod()),
             ServerCalls.asyncUnaryCall(this::sendEntries))
         .build();
@@ -82,19 +86,27 @@ public final class PeerService {
       PeerStatusRequest expectedIdentity,
       Supplier<Optional<R>> handler,
       StreamObserver<R> response) {
+    if (sendMessage(expectedIdentity, handler, response)) {
+      response.onCompleted();
+    }
+  }
+
+  /** Returns false if it has ended the call with an error. */
+  private <R> boolean sendMessage(
+      PeerStatusRequest expectedIdentity, Supplier<Optional<R>> handler, StreamObserver<R> response) {
     if (!expectedIdentity.equals(identity)) {
       String description =
           "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();
       response.onError(Status.FAILED_PRECONDITION.withDescription(description).asException());
-      return;
+      return false;
     }
     Optional<R> message = handler.get();
     if (message.isEmpty()) {
       response.onError(Status.UNAVAILABLE.withDescription("the log is not open").asException());
-      return;
+      return false;
     }
     response.onNext(message.get());
-    response.onCompleted();
+    return true;
   }
 
   private static <Q, R> MethodDescriptor<Q, R> relocateMethod(
@@ -102,9 +114,37 @@ public final class PeerService {
     return MethodDescriptor.newBuilder(
             new RelocatedMarshaller<>(method.getRequestMarshaller()),
             new RelocatedMarshaller<>(method.getResponseMarshaller()))
-        .setType(MethodDescriptor.MethodType.UNARY)
+        .setType(MethodDescriptor.MethodType.valueOf(method.getType().name()))
         .setFullMethodName(method.getFullMethodName())
         .build();
+  }
+
+  private final class StatusStream implements StreamObserver<PeerStatusRequest> {
+    private final StreamObserver<PeerStatus> responses;
+    private boolean isOpen = true;
+
+    StatusStream(StreamObserver<PeerStatus> responses) {
+      this.responses = responses;
+      // Without a handler, a response to a cancelled call would throw.
+      ((ServerCallStreamObserver<PeerStatus>) responses).setOnCancelHandler(() -> isOpen = false);
+    }
+
+    @Override
+    public void onNext(PeerStatusRequest request) {
+      isOpen = isOpen && sendMessage(request, localStatus, responses);
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      isOpen = false;
+    }
+
+    @Override
+    public void onCompleted() {
+      if (isOpen) {
+        responses.onCompleted();
+      }
+    }
   }
 
   private record RelocatedMarshaller<T>(io.grpc.MethodDescriptor.Marshaller<T> delegate)
