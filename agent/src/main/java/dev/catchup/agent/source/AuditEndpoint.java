@@ -162,7 +162,9 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
               : Optional.empty();
       // The reader may meet a hole while the round waits for the head. A renewal needs no history.
       Optional<Problem> lateProblem =
-          message.hasSnapshot() && formProblem.isEmpty() && !(reply instanceof Refusal || reply instanceof SourceMessage.Renewal)
+          message.hasSnapshot()
+                  && formProblem.isEmpty()
+                  && !(reply instanceof Refusal || reply instanceof SourceMessage.Renewal)
               ? view.replica().getExchange().findRedirect(key.view(), message.getShard())
               : formProblem;
       if (lateProblem.isPresent()) {

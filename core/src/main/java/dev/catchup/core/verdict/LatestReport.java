@@ -3,12 +3,14 @@ package dev.catchup.core.verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.Positions;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,7 @@ final class LatestReport {
     AuditResult newResult = report.result();
     hasResult = newResult != null;
     if (newResult != null) {
-      result = newResult;
+      result = shareGaps(newResult);
       resultId = newResult.round().computeId();
       resultEpoch = newEpoch;
       sourceAgent = report.sourceAgent();
@@ -129,6 +131,18 @@ final class LatestReport {
   /** Returns the problem that the result states or implies, dated in the same way. */
   @Nullable Failure getResultFailure() {
     return resultFailure;
+  }
+
+  /** Keeps the old objects of unchanged gaps, so that the new ones never survive a collection. */
+  private AuditResult shareGaps(AuditResult newResult) {
+    List<GapGroup> groups = newResult.gaps().groups();
+    return result == null || groups.isEmpty() || !groups.equals(result.gaps().groups())
+        ? newResult
+        : new AuditResult(
+            newResult.round(),
+            newResult.progress(),
+            newResult.gaps().withGroups(result.gaps().groups()),
+            newResult.problem());
   }
 
   private void dateEvidence(Call call, long resultAgeMillis, long storageCheckedAgeMillis) {

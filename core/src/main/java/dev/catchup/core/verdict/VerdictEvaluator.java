@@ -15,11 +15,11 @@ import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives verdicts at one instant. Expiry is evaluated here, so no timer can be late. */
@@ -163,6 +163,9 @@ final class VerdictEvaluator {
   }
 
   private static @Nullable Failure findGapFailure(Evidence evidence, List<GapGroup> groups) {
+    if (groups.isEmpty()) {
+      return null;
+    }
     GapGroup oldest =
         groups.stream()
             .filter(group -> group.isConfirmed() || group.status() == GapStatus.UNCONFIRMED)
@@ -233,12 +236,16 @@ final class VerdictEvaluator {
     if (result.gaps().groups().isEmpty()) {
       return List.of();
     }
-    Set<Long> committedGroupIds =
-        findings.stream().map(finding -> finding.group().id()).collect(Collectors.toSet());
-    return result.gaps().groups().stream()
-        .filter(gap -> !mayBeInFlight(gap, result))
-        .filter(gap -> !committedGroupIds.contains(gap.id()))
-        .toList();
+    long[] committedGroupIds = new long[findings.size()];
+    Arrays.setAll(committedGroupIds, index -> findings.get(index).group().id());
+    Arrays.sort(committedGroupIds);
+    List<GapGroup> groups = new ArrayList<>(0);
+    for (GapGroup gap : result.gaps().groups()) {
+      if (!mayBeInFlight(gap, result) && Arrays.binarySearch(committedGroupIds, gap.id()) < 0) {
+        groups.add(gap);
+      }
+    }
+    return groups.isEmpty() ? List.of() : groups;
   }
 
   /** A gap that a new table finds at first may be of any age. */

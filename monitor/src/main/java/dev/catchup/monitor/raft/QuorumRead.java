@@ -1,9 +1,9 @@
 package dev.catchup.monitor.raft;
-import dev.catchup.monitor.raft.peer.StatusStreams;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReadQuorum;
+import dev.catchup.monitor.raft.peer.StatusStreams;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.time.Duration;
@@ -20,7 +20,8 @@ import java.util.function.Supplier;
  *
  * @param replicas supplies the running replica
  */
-record QuorumRead(ReplicaContext context, StatusStreams streams, Supplier<Optional<RatisReplica>> replicas) {
+record QuorumRead(
+    ReplicaContext context, StatusStreams streams, Supplier<Optional<RatisReplica>> replicas) {
   /** While an entry is not applied, the monitors are asked again: a leader may respond by then. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -88,7 +89,10 @@ record QuorumRead(ReplicaContext context, StatusStreams streams, Supplier<Option
                             replica.isApplied(position) || graceEndNanos - System.nanoTime() <= 0)
                     .isPresent());
     streams.openStreams(
-        statuses.stream().filter(PeerStatus::getIsReadQuorumMember).map(status -> status.getReplica().getName()).toList());
+        statuses.stream()
+            .filter(PeerStatus::getIsReadQuorumMember)
+            .map(status -> status.getReplica().getName())
+            .toList());
     return recordStatuses(quorum, statuses);
   }
 

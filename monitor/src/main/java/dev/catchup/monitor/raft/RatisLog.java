@@ -32,7 +32,9 @@ public final class RatisLog implements ReplicatedLog {
   private RatisLog(ReplicaContext context, SpaceProbe spaceProbe) {
     this.context = context;
     supervisor = new ReplicaSupervisor(context, spaceProbe);
-    readBarrier = new ReadBarrier(new QuorumRead(context, context.createStatusStreams(), supervisor::findReplica));
+    readBarrier =
+        new ReadBarrier(
+            new QuorumRead(context, context.createStatusStreams(), supervisor::findReplica));
   }
 
   /** Opens the log in the node's data directory, and begins to recover. Owns {@code context}. */

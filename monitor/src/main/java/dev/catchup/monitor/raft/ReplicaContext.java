@@ -1,5 +1,4 @@
 package dev.catchup.monitor.raft;
-import dev.catchup.monitor.raft.peer.StatusStreams;
 
 import dev.catchup.config.Address;
 import dev.catchup.config.ClusterConfig;
@@ -7,6 +6,7 @@ import dev.catchup.config.MonitorConfig;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.monitor.raft.peer.Broadcaster;
 import dev.catchup.monitor.raft.peer.ReachedAgents;
+import dev.catchup.monitor.raft.peer.StatusStreams;
 import dev.catchup.monitor.raft.peer.Witnesses;
 import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.RecoveryCodec;

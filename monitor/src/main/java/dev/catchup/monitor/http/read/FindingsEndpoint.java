@@ -17,10 +17,12 @@ import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.Page;
 import dev.catchup.monitor.http.support.Query;
 import dev.catchup.monitor.operator.FindingEntry;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** {@code GET /api/v1/findings}. */
@@ -64,8 +66,10 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
           List<FindingEntry> rows =
               api.state().read(state -> listRows(state, stateFilter)).stream()
                   .filter(row -> filter.test(row.finding().viewShard()))
-                  .sorted(order == Order.SIZE ? LARGEST_FIRST : (_, _) -> 0)
-                  .toList();
+                  .collect(Collectors.toCollection(ArrayList::new));
+          if (order == Order.SIZE) {
+            rows.sort(LARGEST_FIRST);
+          }
           if (rows.isEmpty() && !api.state().read(state -> state.hasViewShard(filter))) {
             throw query.createNoMatchError();
           }

@@ -1,5 +1,7 @@
 package dev.catchup.monitor.http.read;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -15,15 +17,14 @@ import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.Page;
 import dev.catchup.monitor.http.support.Query;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
 /** {@code GET /api/v1/status}. */
@@ -107,18 +108,21 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
 
   private HttpResponse createResponse(
       List<Verdict> matching, List<Verdict> listed, long timeMillis) {
-    Map<String, List<Verdict>> verdictsByView =
-        matching.stream()
-            .collect(
-                Collectors.groupingBy(
-                    verdict -> verdict.viewShard().view(), TreeMap::new, Collectors.toList()));
+    Multiset<Status> totalCounts = EnumMultiset.create(Status.class);
+    Map<String, Multiset<Status>> countsByView = new LinkedHashMap<>();
+    for (Verdict verdict : matching) {
+      totalCounts.add(verdict.status());
+      countsByView
+          .computeIfAbsent(verdict.viewShard().view(), _ -> EnumMultiset.create(Status.class))
+          .add(verdict.status());
+    }
     return Json.createResponse(
         HttpStatus.OK,
         json -> {
           json.writeStringProperty("monitor", api.monitorName());
-          writeCounts(json, "summary", matching);
+          writeCounts(json, "summary", totalCounts);
           json.writeObjectPropertyStart("views");
-          verdictsByView.forEach((view, verdicts) -> writeCounts(json, view, verdicts));
+          countsByView.forEach((view, counts) -> writeCounts(json, view, counts));
           json.writeEndObject();
           Json.writeObjects(
               json,
@@ -136,11 +140,10 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
         });
   }
 
-  private static void writeCounts(JsonGenerator json, String name, List<Verdict> verdicts) {
+  private static void writeCounts(JsonGenerator json, String name, Multiset<Status> counts) {
     json.writeObjectPropertyStart(name);
     for (Status status : Status.values()) {
-      json.writeNumberProperty(
-          status.name(), verdicts.stream().filter(verdict -> verdict.status() == status).count());
+      json.writeNumberProperty(status.name(), counts.count(status));
     }
     json.writeEndObject();
   }

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -25,12 +26,19 @@ import tools.jackson.core.json.JsonFactory;
 public final class Json {
   private static final JsonFactory FACTORY = new JsonFactory();
 
+  private record FormattedTime(long epochMillis, String text) {}
+
+  /** A listing repeats few times. Threads may race for a slot, since its record is immutable. */
+  private static final @Nullable FormattedTime[] RECENT_TIMES = new FormattedTime[4_096];
+
   private Json() {}
 
   /** Returns a response whose body is one object with the given properties. */
   public static HttpResponse createResponse(
       HttpStatus status, Consumer<JsonGenerator> writeProperties) {
-    return HttpResponse.of(status, MediaType.JSON_UTF_8, createBody(writeProperties));
+    ChunkedBody body = new ChunkedBody();
+    writeLine(body, writeProperties);
+    return body.createResponse(status, MediaType.JSON_UTF_8);
   }
 
   static AggregatedHttpResponse createAggregatedResponse(
@@ -104,12 +112,21 @@ public final class Json {
 
   /** Writes null for a negative time. */
   public static void writeTime(JsonGenerator json, String name, long epochMillis) {
-    json.writeStringProperty(
-        name, epochMillis < 0 ? null : Instant.ofEpochMilli(epochMillis).toString());
+    json.writeStringProperty(name, epochMillis < 0 ? null : formatTime(epochMillis));
   }
 
   public static String formatEnum(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String formatTime(long epochMillis) {
+    int slot = Math.floorMod(epochMillis, RECENT_TIMES.length);
+    FormattedTime time = RECENT_TIMES[slot];
+    if (time == null || time.epochMillis() != epochMillis) {
+      time = new FormattedTime(epochMillis, Instant.ofEpochMilli(epochMillis).toString());
+      RECENT_TIMES[slot] = time;
+    }
+    return time.text();
   }
 
   private static HttpData createBody(Consumer<JsonGenerator> writeProperties) {

@@ -1,5 +1,4 @@
 package dev.catchup.monitor.raft.peer;
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.protocol.NodeEndpoint;
@@ -17,6 +16,7 @@ import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
@@ -93,7 +93,9 @@ public final class PeerService {
 
   /** Returns false if it has ended the call with an error. */
   private <R> boolean sendMessage(
-      PeerStatusRequest expectedIdentity, Supplier<Optional<R>> handler, StreamObserver<R> response) {
+      PeerStatusRequest expectedIdentity,
+      Supplier<Optional<R>> handler,
+      StreamObserver<R> response) {
     if (!expectedIdentity.equals(identity)) {
       String description =
           "this is monitor " + identity.getMonitorName() + " of group " + identity.getGroupId();

@@ -24,14 +24,16 @@ public final class StatusStreams {
   /** A peer authorizes a stream only when it opens, and another peer may have become faster. */
   private static final Duration STREAM_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Stream(BlockingClientCall<PeerStatusRequest, PeerStatus> call, PeerStatusRequest request) {}
+  private record Stream(
+      BlockingClientCall<PeerStatusRequest, PeerStatus> call, PeerStatusRequest request) {}
 
   private final Broadcaster<?, ?> peers;
   private final Function<String, PeerStatusRequest> requestsByName;
   private final List<Stream> streams = new ArrayList<>();
 
   /** Creates an instance without streams, which shares the connections of {@code peers}. */
-  public StatusStreams(Broadcaster<?, ?> peers, Function<String, PeerStatusRequest> requestsByName) {
+  public StatusStreams(
+      Broadcaster<?, ?> peers, Function<String, PeerStatusRequest> requestsByName) {
     this.peers = peers;
     this.requestsByName = requestsByName;
   }
@@ -39,7 +41,8 @@ public final class StatusStreams {
   /** Opens a stream to each peer among {@code names}, unless the present ones still work. */
   public void openStreams(Collection<String> names) {
     if (streams.isEmpty()) {
-      names.forEach(name -> peers.findChannel(name).ifPresent(channel -> openStream(name, channel)));
+      names.forEach(
+          name -> peers.findChannel(name).ifPresent(channel -> openStream(name, channel)));
     }
   }
 
@@ -49,10 +52,13 @@ public final class StatusStreams {
     List<PeerStatus> statuses = new ArrayList<>();
     try {
       for (Stream stream : streams) {
-        stream.call().write(stream.request(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        stream
+            .call()
+            .write(stream.request(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       }
       for (Stream stream : streams) {
-        PeerStatus status = stream.call().read(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        PeerStatus status =
+            stream.call().read(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         if (status == null) {
           throw new TimeoutException("the peer has ended the stream");
         }
@@ -75,7 +81,8 @@ public final class StatusStreams {
     CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(STREAM_TIMEOUT);
     streams.add(
         new Stream(
-            ClientCalls.blockingBidiStreamingCall(channel, PeerServiceGrpc.getStreamStatusesMethod(), options),
+            ClientCalls.blockingBidiStreamingCall(
+                channel, PeerServiceGrpc.getStreamStatusesMethod(), options),
             requestsByName.apply(name)));
   }
 }
