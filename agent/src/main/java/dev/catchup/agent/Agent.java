@@ -6,6 +6,7 @@ import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
 import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
+import dev.catchup.agent.source.FeedEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRecordEndpoint;
 import dev.catchup.agent.source.SourceRole;
@@ -95,6 +96,7 @@ public final class Agent implements AutoCloseable {
             new AuditEndpoint(sourceRole, accessPolicy),
             new InspectionEndpoint(sourceRole),
             new TransferEndpoint(sourceRole::findExchange),
+            new FeedEndpoint(sourceRole),
             new StoreEndpoint(copyRole),
             sourceRecords,
             new CopyRecordEndpoint(copyRole),

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class InMemorySource implements Source {
   final AtomicInteger deliveredCount = new AtomicInteger();
   public final AtomicLong readCount = new AtomicLong();
   public volatile boolean isUnreachable;
+  volatile boolean canSuspendShards;
+  final AtomicInteger suspendedCount = new AtomicInteger();
 
   /** Returns the position of the new entry; a null {@code document} is a delete. */
   public long appendEntry(int shard, String key, String document) {
@@ -45,6 +48,7 @@ public final class InMemorySource implements Source {
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     Map<Integer, Integer> nextPositions = new HashMap<>();
     resumePoints.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
+    Set<Integer> activeShards = new HashSet<>(shards);
     return new SourceReader() {
       @Override
       public void readEntries(SourceSink sink, Duration timeout) throws IOException {
@@ -52,12 +56,27 @@ public final class InMemorySource implements Source {
         if (isUnreachable) {
           throw new IOException("connection refused");
         }
-        for (int shard : shards) {
+        for (int shard : activeShards) {
           if (nextPositions.putIfAbsent(shard, 0) == null) {
             sink.beginHistory(shard, "history", 0);
           }
           nextPositions.put(shard, deliverEntries(sink, shard, nextPositions.get(shard)));
         }
+      }
+
+      @Override
+      public Set<Integer> suspendShards(Set<Integer> candidates) {
+        Set<Integer> suspended = canSuspendShards ? candidates : Set.of();
+        activeShards.removeAll(suspended);
+        suspendedCount.addAndGet(suspended.size());
+        return suspended;
+      }
+
+      @Override
+      public void resumeShards(Map<Integer, ResumePoint> points) {
+        points.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
+        activeShards.addAll(points.keySet());
+        suspendedCount.addAndGet(-points.size());
       }
 
       @Override

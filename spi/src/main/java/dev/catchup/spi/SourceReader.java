@@ -4,6 +4,8 @@ import dev.catchup.spi.Source.ResumePoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 
 /** Follows the committed log of some shards. Instances are confined to one thread. */
 public interface SourceReader extends Closeable {
@@ -33,6 +35,21 @@ public interface SourceReader extends Closeable {
   default long[] findRemovedPositions(int shard, long[] ascendingPositions) throws IOException {
     return new long[0];
   }
+
+  /**
+   * Stops reading some of {@code shards} at their last head, while the agent takes their entries
+   * from a peer, and returns those. Only a store that retains its log without a reader's help may
+   * support this. Called between two reads.
+   */
+  default Set<Integer> suspendShards(Set<Integer> shards) {
+    return Set.of();
+  }
+
+  /**
+   * Continues suspended shards after points that any agent's reader may have reported. The shards
+   * of one {@link #suspendShards} resume together. One that has begun a new history is ignored.
+   */
+  default void resumeShards(Map<Integer, ResumePoint> points) {}
 
   /**
    * States that a checkpoint at {@code point} has been synced to disk, so that the store may drop

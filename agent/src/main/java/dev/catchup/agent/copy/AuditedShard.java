@@ -20,12 +20,14 @@ import dev.catchup.core.round.SourceMessage.Renewal;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,11 @@ public final class AuditedShard {
   /** A round costs time for every gap, so a flood is audited less often. */
   private static final long FLOOD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Exceeds the interval at which a source agent that lacks history repeats its refusal. */
+  private static final int RETURN_DELAY_ROUND_COUNT = 35;
+
+  private static final int MAX_RETURN_DELAY_DOUBLING_COUNT = 4;
+
   private final int number;
   private final ShardOutcome outcome;
   private final CopySession session;
@@ -56,6 +63,8 @@ public final class AuditedShard {
   private List<AgentConfig> sourceAgents = List.of();
   private int sourceAgentIndex;
   private int consecutiveFailureCount;
+  private long lastFailoverNanos;
+  private int failedReturnCount;
   private @Nullable Problem lastRefusal;
   private @Nullable Problem readProblem;
   private boolean isRestored;
@@ -200,6 +209,27 @@ public final class AuditedShard {
     readProblem = readProblem == null ? problem : readProblem;
   }
 
+  /**
+   * Goes back to the preferred source agent some time after a failover, so that the others can
+   * follow it instead of reading the source. A flood stays, since a new session would list it
+   * again.
+   */
+  synchronized void returnToPreferredAgent(
+      Duration roundInterval, Predicate<AgentConfig> isResponsive) {
+    long delayNanos =
+        (roundInterval.toNanos() * RETURN_DELAY_ROUND_COUNT)
+            << Math.min(failedReturnCount, MAX_RETURN_DELAY_DOUBLING_COUNT);
+    if (sourceAgentIndex != 0
+        && !sourceAgents.isEmpty()
+        && !isInRound
+        && !isFlooded
+        && environment.readNanos() - lastFailoverNanos >= delayNanos
+        && isResponsive.test(sourceAgents.getFirst())) {
+      sourceAgentIndex = 0;
+      failedReturnCount++;
+    }
+  }
+
   /** Returns whether an early round would confirm a gap. A flood waits for its regular one. */
   synchronized boolean needsSecondRead() {
     return needsSecondRead && !isFlooded;
@@ -265,6 +295,7 @@ public final class AuditedShard {
           environment.readNanos() + (isFlooded && hasFinding ? FLOOD_INTERVAL_NANOS : 0);
     }
     consecutiveFailureCount = 0;
+    failedReturnCount = sourceAgentIndex == 0 ? 0 : failedReturnCount;
     lastRefusal = null;
     isInRound = false;
   }
@@ -292,6 +323,7 @@ public final class AuditedShard {
   /** Moves on to the next source agent. The failure is reported once all of them have failed. */
   public synchronized void failRound(Problem problem) {
     isInRound = false;
+    lastFailoverNanos = environment.readNanos();
     sourceAgentIndex = (sourceAgentIndex + 1) % Math.max(1, sourceAgents.size());
     // An agent that answers knows more about the cause than one that does not.
     boolean isRefusal = problem.reason() != Reason.SOURCE_AGENT_UNREACHABLE;

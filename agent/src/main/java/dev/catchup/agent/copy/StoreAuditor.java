@@ -295,6 +295,10 @@ final class StoreAuditor implements AutoCloseable {
       shards.values().forEach(AuditedShard::skipRoundIfRestored);
     }
     refreshSchemaIfMisconfigured();
+    Duration interval = roundSchedule.getInterval();
+    for (AuditedShard shard : shards.values()) {
+      shard.returnToPreferredAgent(interval, agent -> client.isResponsive(agent, interval));
+    }
     long readNanos = System.nanoTime() - readTime.startNanos();
     List<Round> rounds =
         shards.values().stream()

@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.config.CopyConfig;
+import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -71,7 +72,7 @@ final class CopyAssumptions {
   /** Looks for the last round's gaps in the other shards, before a second round can confirm one. */
   private Optional<Problem> findMovedKey(
       int shardNumber, FollowedShard shard, FollowedShard.SessionKey session) {
-    List<KeyId> keys = shard.listGapKeys(session, MAX_CHECKED_GAP_COUNT);
+    List<KeyId> keys = listGapKeys(shard, session);
     return keys.isEmpty()
         ? Optional.empty()
         : shards.entrySet().stream()
@@ -82,6 +83,19 @@ final class CopyAssumptions {
                         .map(name -> describeMovedKey(name, shardNumber, other.getKey()))
                         .stream())
             .findFirst();
+  }
+
+  /** Returns live keys that a session's last round did not find correct; none during a call. */
+  private static List<KeyId> listGapKeys(FollowedShard shard, FollowedShard.SessionKey session) {
+    synchronized (shard) {
+      return shard.getSessions().findIdleSession(session).stream()
+          .flatMap(AuditSession::streamGapKeys)
+          .limit(MAX_CHECKED_GAP_COUNT)
+          .filter(
+              gap ->
+                  shard.getState().findKeyBytes(gap) != null && !shard.getState().isKeyDeleted(gap))
+          .toList();
+    }
   }
 
   private Optional<String> findWrittenKey(FollowedShard shard, List<KeyId> keys) {

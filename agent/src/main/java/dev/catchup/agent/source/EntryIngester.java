@@ -116,7 +116,7 @@ final class EntryIngester implements SourceSink, AutoCloseable {
 
   @Override
   public void setSchema(int shard, SourceSchema schema) {
-    addCall(shard, target -> target.getSchema().setSourceSchema(schema));
+    addSchemaChange(shard, target -> target.getSchema().setSourceSchema(schema));
   }
 
   @Override
@@ -250,12 +250,16 @@ final class EntryIngester implements SourceSink, AutoCloseable {
             .filter(index -> isStale.test(new SourcePaths(layout.projections().get(index))))
             .boxed()
             .toList();
-    addCall(
+    addSchemaChange(
         shard,
         target -> {
           target.getSchema().setMemberNames(memberNames);
           ShardProjections.invalidateProjections(target, staleProjections::contains);
         });
+  }
+
+  private void addSchemaChange(int shard, Consumer<FollowedShard> change) {
+    addCall(shard, change.andThen(target -> target.getFeedSender().markDiscontinuity()));
   }
 
   private void submitRun() {

@@ -1,5 +1,7 @@
 package dev.catchup.agent.source;
 
+import static dev.catchup.agent.source.Synchronization.estimateCommitNanos;
+
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.RoundContext;
@@ -43,26 +45,18 @@ public final class FollowedShard {
   /** Identifies a session. After a move, the old and the new owner have one each. */
   public record SessionKey(String view, String agentName) {}
 
-  /** The last head through which the shard was read. */
-  private record Synchronization(
-      long head,
-      long requestedNanos,
-      long timeMillis,
-      String token,
-      @Nullable OpenTransaction transaction) {}
-
   /** A request waits this long for a head that was read after it arrived. */
   private static final long SYNCHRONIZATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A shard this far behind is refused at once, so that it does not delay the rest of a batch. */
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  private static final long MAX_ENTRY_AGE_MILLIS = Duration.ofDays(3650).toMillis();
-
   private final Environment environment;
   private final ShardSessions sessions;
   private final ShardSchema schema = new ShardSchema();
   private final PathUsage pathUsage = new PathUsage();
+  private final FeedSender feedSender = new FeedSender(this);
+  private final FeedReceiver feedReceiver;
   private boolean isCheckpointRequested;
   private volatile boolean hasForeignDeletion;
   private PendingEntries pendingEntries = new PendingEntries();
@@ -82,6 +76,7 @@ public final class FollowedShard {
   public FollowedShard(SharedLimit keyLimit, Environment environment) {
     this.environment = environment;
     sessions = new ShardSessions(this, keyLimit, environment);
+    feedReceiver = new FeedReceiver(this, environment.readNanos());
   }
 
   public synchronized void beginHistory(SourceShard newState) {
@@ -110,6 +105,7 @@ public final class FollowedShard {
       state.releaseMemory();
     }
     state = newState;
+    feedSender.markDiscontinuity();
     isCheckpointRequested = true;
   }
 
@@ -142,6 +138,18 @@ public final class FollowedShard {
     return sessions;
   }
 
+  FeedSender getFeedSender() {
+    return feedSender;
+  }
+
+  FeedReceiver getFeedReceiver() {
+    return feedReceiver;
+  }
+
+  synchronized Synchronization getSynchronization() {
+    return Objects.requireNonNull(synchronization, "the shard has reached no head");
+  }
+
   PathUsage getPathUsage() {
     return pathUsage;
   }
@@ -160,11 +168,10 @@ public final class FollowedShard {
   /** Adds a few consecutive entries, whose cache misses then overlap. */
   synchronized void appendEntries(List<ProjectedEntry> entries) {
     SourceShard target = getState();
-    if (hasForeignDeletion
-        && synchronization != null
-        && entries.getFirst().position() == synchronization.head()) {
-      // The deletion took this entry's position, which the sessions take for complete.
-      sessions.discardSessions(_ -> true);
+    if (synchronization != null && entries.getFirst().position() == synchronization.head()) {
+      // A deletion may have taken this entry's position, which others take for complete.
+      feedSender.markDiscontinuity();
+      sessions.discardSessions(_ -> hasForeignDeletion);
     }
     long[] keyHighs = new long[entries.size()];
     Arrays.setAll(keyHighs, index -> entries.get(index).key().high());
@@ -176,7 +183,7 @@ public final class FollowedShard {
           entry.key(),
           entry.keyBytes(),
           entry.fingerprints(),
-          estimateCommitNanos(entry.commitTimeMillis(), now));
+          estimateCommitNanos(synchronization, entry.commitTimeMillis(), now));
       entry
           .reasonsByProjection()
           .forEach(
@@ -185,7 +192,10 @@ public final class FollowedShard {
   }
 
   synchronized void deleteAllRecords(long position, long commitTimeMillis) {
-    getState().deleteAllRecords(position, estimateCommitNanos(commitTimeMillis, readClocks()));
+    feedSender.markDiscontinuity();
+    getState()
+        .deleteAllRecords(
+            position, estimateCommitNanos(synchronization, commitTimeMillis, readClocks()));
   }
 
   synchronized void appendPendingEntry(ProjectedEntry entry, List<Long> projectionIds) {
@@ -199,13 +209,7 @@ public final class FollowedShard {
   /** Returns a problem if an open transaction may hide the latest write of {@code key}. */
   synchronized Optional<Problem> findPendingWrite(KeyId key) {
     return Optional.ofNullable(synchronization)
-        .map(Synchronization::transaction)
-        .filter(_ -> pendingEntries.mayContainKey(key))
-        .map(
-            transaction ->
-                new Problem(
-                    Reason.OPEN_TRANSACTION,
-                    "the key has a write that waits for " + transaction.description()));
+        .flatMap(last -> last.findPendingWrite(key, pendingEntries));
   }
 
   void markForeignDeletion() {
@@ -225,11 +229,22 @@ public final class FollowedShard {
     target.markCompacted(position);
   }
 
-  public synchronized void markSynchronized(long head, long requestedNanos, String token) {
+  public void markSynchronized(long head, long requestedNanos, String token) {
+    markSynchronized(head, requestedNanos, token, false);
+  }
+
+  synchronized void markSynchronized(
+      long head, long requestedNanos, String token, boolean isFromPeer) {
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - requestedNanos);
     synchronization =
         new Synchronization(
-            head, requestedNanos, environment.readWallMillis() - ageMillis, token, nextTransaction);
+            head,
+            requestedNanos,
+            environment.readWallMillis() - ageMillis,
+            token,
+            nextTransaction,
+            isFromPeer);
+    feedSender.recordHead(head);
     nextTransaction = null;
     pendingEntries.advanceHead(head);
     failure = null;
@@ -350,6 +365,7 @@ public final class FollowedShard {
    */
   public synchronized @Nullable SourceMessage tryAcceptSnapshot(
       SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos) {
+    feedReceiver.stopFollowing();
     Synchronization last = synchronization;
     if (failure != null) {
       return new Refusal(failure);
@@ -362,6 +378,7 @@ public final class FollowedShard {
       return new Refusal(ProjectionBuilder.BUILDING);
     }
     if (last.requestedNanos() - arrivalNanos >= 0
+        && !last.isFromPeer()
         && getState().getHistoryFloor() <= last.head()
         && !sessions.isBusy(key)) {
       RoundContext context =
@@ -436,17 +453,6 @@ public final class FollowedShard {
     return sessions.streamSessions();
   }
 
-  /**
-   * Returns live keys that a session's last round did not find correct; none while it is in a call.
-   */
-  synchronized List<KeyId> listGapKeys(SessionKey key, int maxCount) {
-    return sessions.findIdleSession(key).stream()
-        .flatMap(AuditSession::streamGapKeys)
-        .limit(maxCount)
-        .filter(gap -> getState().findKeyBytes(gap) != null && !getState().isKeyDeleted(gap))
-        .toList();
-  }
-
   public synchronized void discardSession(SessionKey key) {
     sessions.discardSession(key);
   }
@@ -472,19 +478,6 @@ public final class FollowedShard {
 
   SourceShardCodec.ClockReading readClocks() {
     return new SourceShardCodec.ClockReading(environment.readNanos(), environment.readWallMillis());
-  }
-
-  /**
-   * Places a commit on this process's monotonic clock. The entry lies above the last head, so it
-   * was committed between that read and now; the source's wall clock only chooses within that.
-   */
-  private long estimateCommitNanos(long commitTimeMillis, SourceShardCodec.ClockReading now) {
-    long nowNanos = now.nanos();
-    long ageMillis = Math.clamp(now.wallMillis() - commitTimeMillis, 0, MAX_ENTRY_AGE_MILLIS);
-    long ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
-    return synchronization == null
-        ? nowNanos - ageNanos
-        : nowNanos - Math.min(ageNanos, nowNanos - synchronization.requestedNanos());
   }
 
   /** The caller must hold this object's lock while it uses the state. */

@@ -18,6 +18,10 @@ final class PathUsage {
         (path, isResolved) -> resolutionsByPath.merge(path, isResolved, Boolean::logicalOr));
   }
 
+  Map<String, Boolean> getUsage() {
+    return Map.copyOf(resolutionsByPath);
+  }
+
   void addUsage(PathUsage other) {
     addUsage(other.resolutionsByPath);
   }
@@ -32,7 +36,7 @@ final class PathUsage {
   }
 
   void writeCheckpoint(CheckpointOutput output) throws IOException {
-    Map<String, Boolean> entries = Map.copyOf(resolutionsByPath);
+    Map<String, Boolean> entries = getUsage();
     output.writeLong(entries.size());
     for (Map.Entry<String, Boolean> entry : entries.entrySet()) {
       output.writeUTF(entry.getKey());

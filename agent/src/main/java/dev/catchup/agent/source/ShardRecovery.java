@@ -1,6 +1,7 @@
 package dev.catchup.agent.source;
 
 import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.TransferResult;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,12 @@ interface ShardRecovery {
 
   /** See {@link dev.catchup.spi.SourceSink#requestCheckpoint}. */
   default void requestCheckpoint(int shard) {}
+
+  /** See {@link Standby#updateReader}. */
+  default void updateReader(SourceReader reader, Set<Integer> shards) {}
+
+  /** States that a new reader is about to be opened, which reads all of {@code shards}. */
+  default void releaseShards(Set<Integer> shards) {}
 
   /** Returns, by shard, the checkpoints that have been synced since the last call. */
   default Map<Integer, ResumePoint> drainSyncedPoints(Set<Integer> shards) {

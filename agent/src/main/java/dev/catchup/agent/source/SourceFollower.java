@@ -105,8 +105,10 @@ final class SourceFollower implements AutoCloseable {
     }
     try {
       if (reader == null) {
+        recovery.releaseShards(shards.keySet());
         reader = opener.openReader(name, shards.keySet(), collectResumePoints());
       }
+      recovery.updateReader(reader, shards.keySet());
       try {
         reader.readEntries(sink, READ_TIMEOUT);
       } finally {

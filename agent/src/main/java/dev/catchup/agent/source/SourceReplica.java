@@ -29,6 +29,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.TransferResult;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +69,16 @@ final class SourceReplica implements AutoCloseable {
     }
 
     @Override
+    public void updateReader(SourceReader reader, Set<Integer> readerShards) {
+      standby.updateReader(reader, readerShards);
+    }
+
+    @Override
+    public void releaseShards(Set<Integer> readerShards) {
+      standby.releaseShards(readerShards);
+    }
+
+    @Override
     public Map<Integer, ResumePoint> drainSyncedPoints(Set<Integer> readerShards) {
       return checkpoints.drainSyncedPoints(readerShards);
     }
@@ -84,6 +95,7 @@ final class SourceReplica implements AutoCloseable {
   private final Map<Integer, FollowedShard> shards = new HashMap<>();
   private final SourceFollowers followers;
   private final PeerExchange exchange;
+  private final Standby standby;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
   private volatile ProjectionLayout layout;
@@ -116,6 +128,8 @@ final class SourceReplica implements AutoCloseable {
             checkpointDirectory,
             definition.binding(),
             audit.roundInterval());
+    standby =
+        new Standby(shards, exchange::readFingerprints, this::requestRead, audit.roundInterval());
     SourceConfig source = cluster.source();
     int agentCount =
         source.servers().isEmpty() ? cluster.listSourceAgents().size() : source.agentsPerShard();
@@ -169,12 +183,15 @@ final class SourceReplica implements AutoCloseable {
       layout = createLayout(projections);
     }
     trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
-    exchange.setPeers(new SourceAssignment(cluster).listSharedShards(agent));
+    SourceAssignment assignment = new SourceAssignment(cluster);
+    exchange.setPeers(assignment.listSharedShards(agent));
+    standby.setPeers(assignment.listStandbyShards(agent));
   }
 
   /** Requires {@link #applyConfig}. */
   void start() {
     exchange.start();
+    standby.start();
     followers.start();
     checkpoints.start();
     builder.start();
@@ -242,6 +259,7 @@ final class SourceReplica implements AutoCloseable {
     trimmer.close();
     builder.close();
     followers.close();
+    standby.close();
     exchange.close();
     checkpoints.close();
   }

@@ -6,6 +6,7 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.tls.NodeIdentity;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
+import dev.catchup.protocol.v1.FingerprintFeedGrpc;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,7 +28,8 @@ public final class AccessPolicy implements Transport.Authorizer {
   /** Agents may open audit rounds, and source agents transfer shards. The rest is for monitors. */
   @Override
   public boolean permitsCall(NodeIdentity caller, String serviceName) {
-    if (serviceName.equals(CheckpointTransferGrpc.SERVICE_NAME)) {
+    if (serviceName.equals(CheckpointTransferGrpc.SERVICE_NAME)
+        || serviceName.equals(FingerprintFeedGrpc.SERVICE_NAME)) {
       return caller.role() == NodeIdentity.Role.AGENT
           && cluster.findAgent(caller.name()).filter(AgentConfig::isSource).isPresent();
     }

@@ -74,6 +74,19 @@ public final class SourceAssignment {
     return shardsByPeer;
   }
 
+  /** Returns the shards that {@code agent} follows, by their preferred agent if that is another. */
+  public Map<NodeAddress, Set<Integer>> listStandbyShards(AgentConfig agent) {
+    Map<NodeAddress, Set<Integer>> shardsByPeer =
+        listShards(agent).stream()
+            .collect(
+                Collectors.groupingBy(
+                    shard -> listAgents(shard).getFirst().getNodeAddress(),
+                    HashMap::new,
+                    Collectors.toSet()));
+    shardsByPeer.remove(agent.getNodeAddress());
+    return shardsByPeer;
+  }
+
   private int computeGroupId(int shard) {
     return servers.stream()
         .filter(server -> server.shards().containsShard(shard))

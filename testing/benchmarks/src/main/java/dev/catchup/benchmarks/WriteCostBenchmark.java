@@ -114,18 +114,22 @@ final class WriteCostBenchmark {
     double millionWrites =
         report.get("achieved_writes_per_second").asDouble() * (end.nanos() - start.nanos()) / 1e15;
     double totalMicros = 0;
+    double compilerSeconds = 0;
     for (Map.Entry<String, Double> role : end.secondsByRole().entrySet()) {
       double seconds = role.getValue() - start.secondsByRole().getOrDefault(role.getKey(), 0.0);
       totalMicros += seconds / millionWrites;
       Measurements.printFigure(role.getKey(), seconds / millionWrites, "us");
-      end.sumThreadSeconds(role.getKey(), start)
-          .forEach(
-              (name, threadSeconds) -> {
-                if (threadSeconds / millionWrites >= MIN_PRINTED_MICROS) {
-                  Measurements.printFigure("  " + name, threadSeconds / millionWrites, "us");
-                }
-              });
+      Map<String, Double> secondsByName = end.sumThreadSeconds(role.getKey(), start);
+      compilerSeconds += secondsByName.getOrDefault("compiler", 0.0);
+      secondsByName.forEach(
+          (name, threadSeconds) -> {
+            if (threadSeconds / millionWrites >= MIN_PRINTED_MICROS) {
+              Measurements.printFigure("  " + name, threadSeconds / millionWrites, "us");
+            }
+          });
     }
+    Measurements.printFigure(
+        "compilers, which are included", compilerSeconds / millionWrites, "us");
     Measurements.printFigure("total, " + distribution + " keys", totalMicros, "us per write");
   }
 }

@@ -10,7 +10,10 @@ import dev.catchup.protocol.v1.CheckpointChunk;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
 import dev.catchup.protocol.v1.DescribeShardsRequest;
 import dev.catchup.protocol.v1.DescribeShardsResponse;
+import dev.catchup.protocol.v1.FeedRequest;
+import dev.catchup.protocol.v1.FeedResponse;
 import dev.catchup.protocol.v1.FetchCheckpointRequest;
+import dev.catchup.protocol.v1.FingerprintFeedGrpc;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
@@ -50,6 +53,12 @@ final class PeerClient implements AutoCloseable {
                 .setCompatibilityHash(binding.computeCompatibilityHash())
                 .addAllShards(shards)
                 .build());
+  }
+
+  FeedResponse readFingerprints(NodeAddress peer, FeedRequest.Builder request) {
+    return FingerprintFeedGrpc.newBlockingStub(getChannel(peer))
+        .withDeadlineAfter(DESCRIBE_TIMEOUT)
+        .readFingerprints(request.setCompatibilityHash(binding.computeCompatibilityHash()).build());
   }
 
   /** Downloads a new checkpoint of a shard, verifies its checksum, and decodes it. */

@@ -7,6 +7,8 @@ import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.FeedRequest;
+import dev.catchup.protocol.v1.FeedResponse;
 import dev.catchup.spi.TransferResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,6 +77,11 @@ public final class PeerExchange implements AutoCloseable {
       thread.wakeUp();
     }
     return result;
+  }
+
+  /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
+  public FeedResponse readFingerprints(NodeAddress peer, FeedRequest.Builder request) {
+    return client.readFingerprints(peer, request);
   }
 
   /** States that the shard's reader has reached a head, and so awaits no transfer. */

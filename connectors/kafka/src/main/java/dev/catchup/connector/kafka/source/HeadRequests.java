@@ -43,6 +43,10 @@ final class HeadRequests implements AutoCloseable {
     return !awaitedLogs.isEmpty();
   }
 
+  boolean isPending(PartitionLog log) {
+    return pendingRequests.containsKey(log);
+  }
+
   boolean hasFailures() {
     return !failedLogs.isEmpty();
   }

@@ -88,6 +88,18 @@ final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public Set<Integer> suspendShards(Set<Integer> candidates) {
+    return topicReader == null ? Set.of() : topicReader.suspendShards(candidates);
+  }
+
+  @Override
+  public void resumeShards(Map<Integer, ResumePoint> points) {
+    if (topicReader != null) {
+      topicReader.resumeShards(points);
+    }
+  }
+
+  @Override
   public void close() {
     closeTopicReader();
     watcher.close();

@@ -112,6 +112,11 @@ final class PartitionLog {
     return target != null && !needsRecords() && !needsPendingEntries();
   }
 
+  /** Returns whether no read is in progress, and none has found a fault that is not handled yet. */
+  boolean isIdle() {
+    return target == null && hasHistory && isPositioned && !hasSeenCorruption;
+  }
+
   /** Continues from {@code point}, unless it belongs to another topic or token format. */
   void resumeFrom(ResumePoint point) {
     ResumeToken token =

@@ -11,9 +11,11 @@ import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -36,6 +38,7 @@ final class TopicReader implements AutoCloseable {
   private final PartitionFetcher fetcher;
   private final HeadRequests headRequests;
   private final Collection<PartitionLog> logs;
+  private final Set<PartitionLog> suspendedLogs = new HashSet<>();
 
   TopicReader(
       KafkaSource source,
@@ -89,10 +92,38 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
+  Set<Integer> suspendShards(Set<Integer> shards) {
+    List<PartitionLog> idleLogs =
+        logs.stream()
+            .filter(log -> shards.contains(log.getPartition().partition()))
+            .filter(log -> log.isIdle() && !headRequests.isPending(log))
+            .toList();
+    // No head is reported unless all partitions are read, and a token does not state whether a
+    // truncation was in another partition.
+    if (hasTruncations && (idleLogs.size() < logs.size() || !truncations.isEmpty())) {
+      return Set.of();
+    }
+    suspendedLogs.addAll(idleLogs);
+    return idleLogs.stream().map(log -> log.getPartition().partition()).collect(Collectors.toSet());
+  }
+
+  void resumeShards(Map<Integer, ResumePoint> points) {
+    for (PartitionLog log : logs) {
+      ResumePoint point = points.get(log.getPartition().partition());
+      if (point != null && suspendedLogs.remove(log)) {
+        log.resumeFrom(point);
+        log.resetPosition();
+      }
+    }
+  }
+
   /** Returns once each responsive shard is synchronized, at the deadline, or if the ID changes. */
   void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceSink sink)
       throws IOException, InterruptedException {
-    headRequests.sendRequests(logs, initialSnapshot.description(), sink);
+    headRequests.sendRequests(
+        logs.stream().filter(log -> !suspendedLogs.contains(log)).toList(),
+        initialSnapshot.description(),
+        sink);
     fetcher.beginRead();
     long nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     Snapshot snapshot = initialSnapshot;

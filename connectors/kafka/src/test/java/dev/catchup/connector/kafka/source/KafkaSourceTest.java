@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.contract.SourceConnectorContract;
@@ -79,6 +80,28 @@ class KafkaSourceTest extends SourceConnectorContract {
   void createDefaultTopic() throws Exception {
     await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 3);
     useNewTopic(List.of(0), COMPACTED);
+  }
+
+  @Test
+  void continuesSuspendedShardAfterPointOfAnotherReader() throws Exception {
+    commitEntry(0, "a", DOCUMENT);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      sink.readUntil(reader, () -> !reader.suspendShards(Set.of(0)).isEmpty());
+      commitEntry(0, "b", DOCUMENT);
+      sink.readToHead(reader, 1);
+      assertThat(sink.getShard(0).entries).containsExactly(formatEntry("a"));
+      ResumePoint point;
+      try (SourceReader peer = openReader(Map.of())) {
+        point = new RecordingSourceSink().readToHead(peer, 0).getResumePoint();
+      }
+      commitEntry(0, "c", DOCUMENT);
+
+      reader.resumeShards(Map.of(0, point));
+
+      assertThat(sink.readToHead(reader, 0).entries)
+          .containsExactly(formatEntry("a"), formatEntry("c"));
+    }
   }
 
   @Override

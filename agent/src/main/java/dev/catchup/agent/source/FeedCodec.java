@@ -1,0 +1,102 @@
+package dev.catchup.agent.source;
+
+import com.google.protobuf.ByteString;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.protocol.v1.FeedEntries;
+import dev.catchup.spi.KeyId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Converts between the entries of a history and their columns in {@link FeedEntries}. */
+final class FeedCodec {
+  /** As many as {@link FollowedShard#appendEntries} can prefetch. */
+  private static final int RUN_LENGTH = 64;
+
+  private static final byte[] KNOWN_KEY = {};
+
+  private FeedCodec() {}
+
+  /** Encodes the entries above {@code position} and through {@code head}. */
+  static FeedEntries.Builder encodeEntries(
+      SourceShard state, long position, long head, int[] projections, long nowNanos) {
+    FeedEntries.Builder message = FeedEntries.newBuilder().setHead(head);
+    ChangeHistory history = state.getHistory();
+    long previousPosition = position;
+    long endIndex = history.findIndexAbove(head);
+    for (long entry = history.findIndexAbove(position); entry < endIndex; entry++) {
+      KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+      message
+          .addPositionDeltas(history.getPosition(entry) - previousPosition)
+          .addAgeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - history.getCommitNanos(entry)))
+          .addIsDelete(history.isDelete(entry))
+          .addHasKeyName(history.wasDeleted(entry))
+          .addWords(key.high())
+          .addWords(key.low());
+      previousPosition = history.getPosition(entry);
+      if (history.wasDeleted(entry)) {
+        message.addKeyNames(ByteString.copyFrom(Objects.requireNonNull(state.findKeyBytes(key))));
+      }
+      for (int index = 0; index < projections.length && !history.isDelete(entry); index++) {
+        long fingerprint = history.getFingerprint(entry, projections[index]);
+        message.addWords(fingerprint);
+        if (fingerprint == Fingerprints.UNDECODABLE) {
+          message.addUndecodableReasons(state.describeUndecodable(key, projections[index]));
+        }
+      }
+    }
+    return message;
+  }
+
+  /**
+   * Passes the entries to {@code consumer} in runs.
+   *
+   * @param startPosition the position from which they were encoded
+   * @param receivedMillis the wall-clock time from which their ages count
+   */
+  static void decodeEntries(
+      FeedEntries message,
+      long startPosition,
+      int projectionCount,
+      long receivedMillis,
+      Consumer<List<ProjectedEntry>> consumer) {
+    Iterator<ByteString> names = message.getKeyNamesList().iterator();
+    Iterator<String> reasons = message.getUndecodableReasonsList().iterator();
+    List<ProjectedEntry> run = new ArrayList<>();
+    long position = startPosition;
+    int wordIndex = 0;
+    for (int entry = 0; entry < message.getPositionDeltasCount(); entry++) {
+      position += message.getPositionDeltas(entry);
+      KeyId key = new KeyId(message.getWords(wordIndex), message.getWords(wordIndex + 1));
+      wordIndex += 2;
+      long[] fingerprints = message.getIsDelete(entry) ? null : new long[projectionCount];
+      Map<Integer, String> reasonsByProjection = Map.of();
+      for (int index = 0; fingerprints != null && index < projectionCount; index++) {
+        fingerprints[index] = message.getWords(wordIndex++);
+        if (fingerprints[index] == Fingerprints.UNDECODABLE) {
+          reasonsByProjection = new HashMap<>(reasonsByProjection);
+          reasonsByProjection.put(index, reasons.next());
+        }
+      }
+      run.add(
+          new ProjectedEntry(
+              position,
+              key,
+              message.getHasKeyName(entry) ? names.next().toByteArray() : KNOWN_KEY,
+              fingerprints,
+              receivedMillis - message.getAgeMillis(entry),
+              reasonsByProjection));
+      if (run.size() == RUN_LENGTH || entry == message.getPositionDeltasCount() - 1) {
+        consumer.accept(run);
+        run = new ArrayList<>(RUN_LENGTH);
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.protocol.v1.FeedCursor;
+import dev.catchup.protocol.v1.FeedRequest;
+import dev.catchup.protocol.v1.FeedResponse;
+import dev.catchup.protocol.v1.FingerprintFeedGrpc;
+import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
+import java.util.Map;
+
+/** Serves this agent's fingerprints to the standbys of its shards. */
+public final class FeedEndpoint extends FingerprintFeedGrpc.FingerprintFeedImplBase {
+  /** About half of the transport's limit on a message. */
+  private static final long MAX_ENTRY_COUNT = 500_000;
+
+  private final SourceRole role;
+
+  public FeedEndpoint(SourceRole role) {
+    this.role = role;
+  }
+
+  @Override
+  public void readFingerprints(FeedRequest request, StreamObserver<FeedResponse> observer) {
+    UnaryCalls.completeCall(observer, () -> createResponse(request));
+  }
+
+  private FeedResponse createResponse(FeedRequest request) throws StatusException {
+    SourceReplica replica = role.findReplica();
+    if (replica == null
+        || replica.getDefinition().binding().computeCompatibilityHash()
+            != request.getCompatibilityHash()) {
+      throw UnaryCalls.createUnavailableError("it does not follow the same source");
+    }
+    FeedResponse.Builder response = FeedResponse.newBuilder();
+    long remainingCount = MAX_ENTRY_COUNT;
+    for (Map.Entry<Integer, FeedCursor> cursor : request.getCursorsMap().entrySet()) {
+      int number = cursor.getKey();
+      FollowedShard shard = replica.findShard(number);
+      if (shard == null) {
+        response.putRefusals(number, "it does not follow the shard");
+      } else {
+        remainingCount -=
+            shard.getFeedSender().addPage(number, cursor.getValue(), remainingCount, response);
+      }
+    }
+    return response.build();
+  }
+}

@@ -1,0 +1,344 @@
+package dev.catchup.agent.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.agent.source.FollowedShard.SessionKey;
+import dev.catchup.agent.support.Environment;
+import dev.catchup.config.Address;
+import dev.catchup.config.NodeAddress;
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.copy.CopySession;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.gap.GapTable;
+import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.protocol.v1.FeedPage;
+import dev.catchup.protocol.v1.FeedRequest;
+import dev.catchup.protocol.v1.FeedResponse;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.OpenTransaction;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import io.grpc.Status;
+import java.lang.foreign.Arena;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shard 0 of a standby that follows its peer. The two order their projections differently. */
+class StandbyTest implements Environment, SourceReader {
+  private static final NodeAddress PEER = new NodeAddress("peer", new Address("127.0.0.1", 1));
+  private static final Set<Integer> SHARDS = Set.of(0);
+  private static final int KEY_COUNT = 40;
+
+  private final FollowedShard peer = createShard(List.of(7L, 8L, 9L));
+  private final FollowedShard own = createShard(List.of(9L, 7L));
+  private final Standby standby =
+      new Standby(Map.of(0, own), this::callPeer, () -> {}, Duration.ofSeconds(1));
+  private final Set<Integer> suspendedShards = new HashSet<>();
+  private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
+  private UnaryOperator<FeedResponse> network = response -> response;
+  private long nanos;
+
+  @BeforeEach
+  void startFollowing() {
+    for (FollowedShard shard : List.of(peer, own)) {
+      appendEntries(shard, 0, 99);
+    }
+    standby.setPeers(Map.of(PEER, SHARDS));
+    standby.updateReader(this, SHARDS);
+    assertThat(suspendedShards).isEqualTo(SHARDS);
+  }
+
+  @Test
+  void buildsSameHistoryAsOwnReader() {
+    FollowedShard expected = createShard(List.of(9L, 7L));
+    appendEntries(expected, 0, 1099);
+    for (int position = 100; position < 1100; position += 200) {
+      appendEntries(peer, position, position + 199);
+      peer.getState().trimHistory(nanos + 1, position - 1);
+      runPoll();
+    }
+
+    assertThat(suspendedShards).isEqualTo(SHARDS);
+    assertThat(describeHistory(own)).isEqualTo(describeHistory(expected));
+    assertThat(own.findCheckpointPoint()).contains(new ResumePoint("history", 1099, "token-1099"));
+  }
+
+  @Test
+  void omitsEntriesAbovePeersHead() {
+    appendEntries(peer, 100, 109);
+    peer.appendEntries(List.of(createEntry(peer, 110)));
+    runPoll();
+
+    assertThat(own.getState().getHistory().getEndIndex()).isEqualTo(110);
+    assertThat(suspendedShards).isEqualTo(SHARDS);
+  }
+
+  @Test
+  void resumesAfterLastPageWhenPeerIsUnreachable() {
+    appendEntries(peer, 100, 149);
+    runPoll();
+    network =
+        _ -> {
+          throw Status.UNAVAILABLE.asRuntimeException();
+        };
+    appendEntries(peer, 150, 159);
+    runPoll();
+
+    assertResumedAt(149);
+  }
+
+  @Test
+  void resumesWhenPeerReadsNoNewHeadAndFollowsAgainLater() {
+    runPoll();
+    nanos += Duration.ofSeconds(3).toNanos();
+    runPoll();
+    assertResumedAt(99);
+
+    appendEntries(own, 100, 109);
+    runPoll();
+    assertThat(suspendedShards).isEmpty();
+
+    nanos += FeedReceiver.MIN_DELAY.toNanos();
+    appendEntries(own, 110, 119);
+    runPoll();
+    appendEntries(peer, 100, 114);
+    runPoll();
+    appendEntries(peer, 115, 129);
+    runPoll();
+    assertThat(own.findResumePoint().orElseThrow().position()).isEqualTo(129);
+  }
+
+  @Test
+  void rejectsCorruptPage() {
+    network =
+        response -> {
+          FeedPage page = response.getPagesOrThrow(0);
+          return response.toBuilder()
+              .putPages(0, page.toBuilder().setChecksum(page.getChecksum() ^ 1).build())
+              .build();
+        };
+    appendEntries(peer, 100, 109);
+    runPoll();
+
+    assertResumedAt(99);
+  }
+
+  @Test
+  void ignoresPageThatArrivesAfterResumption() {
+    network =
+        response -> {
+          resumeShards(standby.releaseShards(SHARDS));
+          return response;
+        };
+    appendEntries(peer, 100, 109);
+    runPoll();
+
+    assertResumedAt(99);
+  }
+
+  @Test
+  void evaluatesNoRoundAgainstPeersHead() {
+    long arrivalNanos = nanos;
+    nanos += Duration.ofMillis(100).toNanos();
+    appendEntries(peer, 100, 109);
+    runPoll();
+    GapTable table = new GapTable(1, GapLimits.createForMemory(1L << 30));
+
+    assertThat(
+            own.tryAcceptSnapshot(
+                new SessionKey("view", "agent"),
+                new ViewPolicy(0, Duration.ofSeconds(45)),
+                new CopySession(1).takeSnapshot(table, 0, 0),
+                arrivalNanos,
+                arrivalNanos))
+        .isNull();
+    runPoll();
+    assertResumedAt(109);
+  }
+
+  @Test
+  void suspectsEveryKeyDuringOpenTransaction() {
+    peer.markOpenTransaction(new OpenTransaction("transaction 5", 120, OptionalLong.empty()));
+    appendEntries(peer, 100, 109);
+    runPoll();
+
+    assertThat(own.findPendingWrite(new KeyId(1, 1)).orElseThrow().detail())
+        .contains("transaction 5");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDiscontinuities")
+  void readsSourceAcrossDiscontinuityOfPeer(Consumer<FollowedShard> discontinuity) {
+    runPoll();
+    appendEntries(peer, 100, 109);
+    discontinuity.accept(peer);
+    appendEntries(peer, 111, 119);
+    runPoll();
+
+    assertResumedAt(99);
+  }
+
+  static Stream<Named<Consumer<FollowedShard>>> listDiscontinuities() {
+    return Stream.of(
+        Named.of("truncation", shard -> shard.deleteAllRecords(110, 0)),
+        Named.of("compaction", shard -> shard.markCompacted(105)),
+        Named.of("schema change", shard -> shard.getFeedSender().markDiscontinuity()),
+        Named.of("stale projection", shard -> shard.getState().invalidateProjection(0)),
+        Named.of(
+            "new history", shard -> shard.beginHistory(createState("other", List.of(7L, 9L)))));
+  }
+
+  /** After an unclean election, two readers may have read different entries at one position. */
+  @Test
+  void readsSourceIfPeerHasOtherRecordAtEarlierPosition() {
+    peer.beginHistory(createState("history", List.of(7L, 8L, 9L)));
+    appendEntries(peer, 0, 97);
+    ProjectedEntry entry = createEntry(peer, 98);
+    peer.appendEntry(98, entry.key(), entry.keyBytes(), new long[] {1, 1, 1}, 0);
+    appendEntries(peer, 99, 99);
+    appendEntries(peer, 100, 109);
+    runPoll();
+
+    assertResumedAt(99);
+  }
+
+  @Override
+  public Set<Integer> suspendShards(Set<Integer> shards) {
+    suspendedShards.addAll(shards);
+    return shards;
+  }
+
+  @Override
+  public void resumeShards(Map<Integer, ResumePoint> points) {
+    suspendedShards.removeAll(points.keySet());
+    resumePoints.putAll(points);
+  }
+
+  @Override
+  public void readEntries(SourceSink sink, Duration timeout) {
+    throw new AssertionError("only a follower reads");
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public long readNanos() {
+    return nanos;
+  }
+
+  @Override
+  public long readWallMillis() {
+    return nanos / 1_000_000;
+  }
+
+  @Override
+  public long generateId() {
+    return 1;
+  }
+
+  private void runPoll() {
+    standby.pollPeer(PEER, SHARDS);
+    standby.updateReader(this, SHARDS);
+  }
+
+  private FeedResponse callPeer(NodeAddress address, FeedRequest.Builder request) {
+    assertThat(address).isEqualTo(PEER);
+    FeedResponse.Builder response = FeedResponse.newBuilder();
+    peer.getFeedSender().addPage(0, request.getCursorsOrThrow(0), 1000, response);
+    return network.apply(response.build());
+  }
+
+  private void assertResumedAt(long position) {
+    assertThat(suspendedShards).isEmpty();
+    assertThat(resumePoints.get(0))
+        .isEqualTo(new ResumePoint("history", position, "token-" + position));
+    assertThat(own.getState().getHistory().getEndIndex()).isEqualTo(position + 1);
+  }
+
+  private void appendEntries(FollowedShard shard, long firstPosition, long lastPosition) {
+    for (long position = firstPosition; position <= lastPosition; position++) {
+      shard.appendEntries(List.of(createEntry(shard, position)));
+    }
+    shard.markSynchronized(lastPosition, nanos, "token-" + lastPosition);
+  }
+
+  /** Returns a write, a delete, or a write that is excluded or undecodable in some projections. */
+  private static ProjectedEntry createEntry(FollowedShard shard, long position) {
+    Random random = new Random(position * 0x9E3779B97F4A7C15L);
+    long number = 1L + random.nextInt(KEY_COUNT);
+    List<Long> ids = shard.getState().getProjectionIds();
+    long[] fingerprints = new long[ids.size()];
+    Map<Integer, String> reasons = new HashMap<>();
+    for (int index = 0; index < ids.size(); index++) {
+      long seed = position + ids.get(index);
+      fingerprints[index] = seed % 5 == 0 ? Fingerprints.ABSENT : Fingerprints.computeRowTerm(seed);
+      if (seed % 31 == 0) {
+        fingerprints[index] = Fingerprints.UNDECODABLE;
+        reasons.put(index, "reason " + seed);
+      }
+    }
+    return new ProjectedEntry(
+        position,
+        new KeyId(number * 0x9E3779B97F4A7C15L, number),
+        ("key-" + number).getBytes(UTF_8),
+        random.nextInt(4) == 0 ? null : fingerprints,
+        0,
+        reasons);
+  }
+
+  private static List<Object> describeHistory(FollowedShard shard) {
+    SourceShard state = shard.getState();
+    ChangeHistory history = state.getHistory();
+    List<Object> facts = new ArrayList<>();
+    for (long entry = history.getFirstIndex(); entry < history.getEndIndex(); entry++) {
+      KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+      facts.add(List.of(new String(state.findKeyBytes(key), UTF_8), history.isDelete(entry)));
+      for (int projection = 0; projection < 2; projection++) {
+        facts.add(state.getEntryVersion(entry, projection));
+        facts.add(state.getReplacedVersion(entry, projection));
+        if (state.getLatestVersion(key, projection).isUndecodable()) {
+          facts.add(state.describeUndecodable(key, projection));
+        }
+      }
+    }
+    return facts;
+  }
+
+  private FollowedShard createShard(List<Long> projectionIds) {
+    FollowedShard shard = new FollowedShard(AuditSession.createKeyLimit(1L << 30), this);
+    shard.beginHistory(createState("history", projectionIds));
+    return shard;
+  }
+
+  private static SourceShard createState(String historyId, List<Long> projectionIds) {
+    long chunkByteCount = ChangeHistory.computeChunkByteCount(projectionIds.size(), 256);
+    ChunkPool pool =
+        new ChunkPool(
+            () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
+            chunkByteCount);
+    return new SourceShard(historyId, 0, projectionIds, pool);
+  }
+}
