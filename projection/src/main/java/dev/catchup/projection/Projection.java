@@ -45,7 +45,7 @@ public record Projection(
   private static final String ROW_VARIABLE_NAME = "row";
 
   /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
-  private static final int HASH_FORMAT_VERSION = 3;
+  private static final int HASH_FORMAT_VERSION = 4;
 
   public Projection {
     fields = List.copyOf(fields);

@@ -10,17 +10,6 @@ public final class Utf16Text {
   private static final VarHandle CHARACTERS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Each ASCII letter and digit in lower case, and 0 for the other characters. */
-  private static final byte[] LOWER_CASE_ASCII = new byte[128];
-
-  static {
-    for (char character = 0; character < LOWER_CASE_ASCII.length; character++) {
-      if (Character.isLetterOrDigit(character)) {
-        LOWER_CASE_ASCII[character] = (byte) Character.toLowerCase(character);
-      }
-    }
-  }
-
   private final byte[] bytes;
   private final int offset;
   private final int length;
@@ -49,22 +38,9 @@ public final class Utf16Text {
     return length;
   }
 
-  /**
-   * Copies the word at {@code start} in lower case, without its separator, and returns that length.
-   * Returns 0 unless it has only ASCII letters and digits and one separator, and fits {@code term}.
-   */
-  int copyAsciiWord(int start, byte[] term) {
-    int end = Math.min(length, start + term.length);
-    int index = start;
-    for (; index < end; index++) {
-      char character = getCharacter(index);
-      byte lowerCase = character < LOWER_CASE_ASCII.length ? LOWER_CASE_ASCII[character] : 0;
-      if (lowerCase == 0) {
-        break;
-      }
-      term[index - start] = lowerCase;
-    }
-    return index == length || isLastSeparator(index) ? index - start : 0;
+  /** Returns whether {@code index} is the end of the text, or the only separator before a word. */
+  boolean isWordEnd(int index) {
+    return index == length || isLastSeparator(index);
   }
 
   long hashRange(ValueHasher hasher, int start, int end) {
@@ -87,7 +63,7 @@ public final class Utf16Text {
         && (index + 1 == length || canStartWord(getCharacter(index + 1)));
   }
 
-  private char getCharacter(int index) {
+  char getCharacter(int index) {
     return (char) CHARACTERS.get(bytes, (offset + index) * Character.BYTES);
   }
 

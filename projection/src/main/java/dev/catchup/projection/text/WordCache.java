@@ -4,6 +4,7 @@ import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.TextAnalyzer;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The term hashes of recent words, for an analyzer that {@link
@@ -13,7 +14,6 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
   private static final int SLOT_COUNT = 1 << 17;
   private static final int MAX_CACHED_TERM_COUNT = 3;
   private static final int SLOT_SIZE = 1 + MAX_CACHED_TERM_COUNT;
-  private static final int MAX_ASCII_WORD_LENGTH = 32;
 
   /** All words of a batch are hashed before the first lookup, so that memory accesses overlap. */
   private static final int BATCH_SIZE = 64;
@@ -32,7 +32,7 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
   private final LongConsumer termHashConsumer;
   private final long nameHash;
   private final long keySalt;
-  private final byte[] asciiTerm = new byte[MAX_ASCII_WORD_LENGTH];
+  private final @Nullable AsciiWords asciiWords;
 
   /** For each word of the batch, the hash of its only term or else its key in the cache. */
   private final long[] wordHashes = new long[BATCH_SIZE];
@@ -52,11 +52,15 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
     this.analyzer = analyzer;
     this.termHashConsumer = termHashConsumer;
     this.nameHash = nameHash;
+    asciiWords = analyzer.lowerCasesAsciiWords() ? new AsciiWords() : null;
     keySalt = hasher.hashPair(nameHash, hasher.hashName(analyzerName));
   }
 
   /** Passes the hash of each term of {@code text} to the consumer, in order. */
   public void hashTerms(Utf16Text text) {
+    if (asciiWords != null) {
+      asciiWords.loadText(text);
+    }
     for (int start = 0; start < text.getLength(); ) {
       int wordCount = 0;
       wordStarts[0] = start;
@@ -80,10 +84,10 @@ public final class WordCache implements TextAnalyzer.TermConsumer {
 
   /** Fills the batch's entry {@code word}, and returns the start of the next word. */
   private int hashWord(Utf16Text text, int start, int word) {
-    int termLength = analyzer.lowerCasesAsciiWords() ? text.copyAsciiWord(start, asciiTerm) : 0;
+    int termLength = asciiWords == null ? 0 : asciiWords.findTermLength(text, start);
     isTermHash[word] = termLength > 0;
-    if (termLength > 0) {
-      wordHashes[word] = hasher.hashTerm(nameHash, asciiTerm, 0, termLength);
+    if (asciiWords != null && termLength > 0) {
+      wordHashes[word] = asciiWords.hashTerm(hasher, nameHash, start, termLength);
       return Math.min(start + termLength + 1, text.getLength());
     }
     int end = text.findNextWord(start);

@@ -12,6 +12,8 @@ import java.time.Instant;
 
 /** The seeded hash of each kind of canonical value. A tag keeps the kinds apart. */
 public final class ValueHasher {
+  public static final int MAX_SHORT_TERM_LENGTH = 2 * Long.BYTES;
+
   private static final long NULL_TAG = 1;
   private static final long BOOLEAN_TAG = 2;
   private static final long LONG_TAG = 3;
@@ -107,8 +109,23 @@ public final class ValueHasher {
   }
 
   public long hashTerm(long nameHash, byte[] term, int offset, int length) {
-    return hasher.hashLongLongLongToLong(
-        TERM_TAG, nameHash, hasher.hashBytesToLong(term, offset, length));
+    if (length > MAX_SHORT_TERM_LENGTH) {
+      return hasher.hashLongLongLongToLong(
+          TERM_TAG, nameHash, hasher.hashBytesToLong(term, offset, length));
+    }
+    return hashShortTerm(
+        nameHash,
+        packBytes(term, offset, Math.min(length, Long.BYTES)),
+        packBytes(term, offset + Long.BYTES, length - Long.BYTES),
+        length);
+  }
+
+  /**
+   * Equals {@link #hashTerm} of a term that is given as two little-endian numbers, padded with
+   * zeros. A hash of its bytes would branch on the length, which is unpredictable.
+   */
+  public long hashShortTerm(long nameHash, long firstBytes, long lastBytes, int length) {
+    return hasher.hashLongLongLongToLong(nameHash + length, firstBytes, lastBytes);
   }
 
   /**
@@ -125,5 +142,13 @@ public final class ValueHasher {
     return value.scale() <= 0
         && (long) value.precision() - value.scale() <= MAX_LONG_DIGIT_COUNT
         && value.toBigInteger().bitLength() < Long.SIZE;
+  }
+
+  private static long packBytes(byte[] bytes, int offset, int length) {
+    long bits = 0;
+    for (int index = 0; index < length; index++) {
+      bits |= Byte.toUnsignedLong(bytes[offset + index]) << (index * Byte.SIZE);
+    }
+    return bits;
   }
 }
