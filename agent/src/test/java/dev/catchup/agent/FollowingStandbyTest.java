@@ -1,5 +1,6 @@
 package dev.catchup.agent;
 
+import java.util.stream.IntStream;
 import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
 import static dev.catchup.agent.AgentGroup.SOURCE_AGENTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,38 +19,44 @@ class FollowingStandbyTest {
 
   private final InMemorySource source = new InMemorySource();
   private final InMemoryCopy copy = new InMemoryCopy();
+  private long head = -1;
 
   @Test
   void readsSourceOnceUntilPreferredAgentStops(@TempDir Path directory) throws IOException {
     source.canSuspendShards = true;
     try (AgentGroup agents = new AgentGroup(directory, source, copy, Projection.WHOLE_DOCUMENT)) {
-      replicateEntry("first");
       agents.startAgents();
-      await().atMost(Duration.ofMinutes(1)).until(() -> source.suspendedCount.get() == SHARD_COUNT);
-      source.deliveredCount.set(0);
-      replicateEntry("second");
-      agents.waitUntilVerified(1);
-      for (String agent : SOURCE_AGENTS) {
-        await().until(() -> agents.describeShard(agent, 0).getHead() == 1);
-      }
-      assertThat(source.deliveredCount).hasValue(SHARD_COUNT);
+      // A copy that met a starting agent uses the standby for a while.
+      await().atMost(Duration.ofMinutes(2)).until(() -> isNextEntryReadOnce(agents));
+      long followedPosition = head;
 
       agents.stopAgent(agents.waitForReport(0, _ -> true).sourceAgent());
-      replicateEntry("third");
-      agents.waitUntilVerified(2);
-      copy.deleteRecord(0, "second");
+      replicateEntry();
+      agents.waitUntilVerified(head);
+      copy.deleteRecord(0, "key-" + followedPosition);
 
       GapGroup gap = agents.waitForFinding(0).result().gaps().groups().getFirst();
-      assertThat(gap.firstKey().name()).isEqualTo("second");
-      assertThat(gap.fromPosition()).isEqualTo(1);
+      assertThat(gap.firstKey().name()).isEqualTo("key-" + followedPosition);
+      assertThat(gap.fromPosition()).isEqualTo(followedPosition);
     }
   }
 
-  private void replicateEntry(String key) {
+  private boolean isNextEntryReadOnce(AgentGroup agents) {
+    source.deliveredCount.set(0);
+    replicateEntry();
+    agents.waitUntilVerified(head);
+    for (String agent : SOURCE_AGENTS) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> agents.describeShard(agent, shard).getHead() == head));
+    }
+    return source.deliveredCount.get() == SHARD_COUNT;
+  }
+
+  private void replicateEntry() {
+    head++;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      long position = source.appendEntry(shard, key, DOCUMENT);
-      copy.putRecord(shard, key, DOCUMENT, position);
-      copy.setWatermark(shard, position);
+      source.appendEntry(shard, "key-" + head, DOCUMENT);
+      copy.putRecord(shard, "key-" + head, DOCUMENT, head);
+      copy.setWatermark(shard, head);
     }
   }
 }

@@ -31,7 +31,6 @@ public final class InMemorySource implements Source {
   public final AtomicLong readCount = new AtomicLong();
   public volatile boolean isUnreachable;
   volatile boolean canSuspendShards;
-  final AtomicInteger suspendedCount = new AtomicInteger();
 
   /** Returns the position of the new entry; a null {@code document} is a delete. */
   public long appendEntry(int shard, String key, String document) {
@@ -68,7 +67,6 @@ public final class InMemorySource implements Source {
       public Set<Integer> suspendShards(Set<Integer> candidates) {
         Set<Integer> suspended = canSuspendShards ? candidates : Set.of();
         activeShards.removeAll(suspended);
-        suspendedCount.addAndGet(suspended.size());
         return suspended;
       }
 
@@ -76,7 +74,6 @@ public final class InMemorySource implements Source {
       public void resumeShards(Map<Integer, ResumePoint> points) {
         points.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
         activeShards.addAll(points.keySet());
-        suspendedCount.addAndGet(-points.size());
       }
 
       @Override

@@ -365,8 +365,8 @@ public final class FollowedShard {
    */
   public synchronized @Nullable SourceMessage tryAcceptSnapshot(
       SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos) {
-    feedReceiver.stopFollowing();
-    Synchronization last = synchronization;
+    boolean hasNewHead = hasHeadSince(arrivalNanos);
+ Synchronization last = synchronization;
     if (failure != null) {
       return new Refusal(failure);
     }
@@ -377,8 +377,7 @@ public final class FollowedShard {
     if (!getState().isProjectionBuilt(policy.projection())) {
       return new Refusal(ProjectionBuilder.BUILDING);
     }
-    if (last.requestedNanos() - arrivalNanos >= 0
-        && !last.isFromPeer()
+    if (hasNewHead
         && getState().getHistoryFloor() <= last.head()
         && !sessions.isBusy(key)) {
       RoundContext context =
@@ -426,8 +425,10 @@ public final class FollowedShard {
         : Optional.empty();
   }
 
+  /** Asks for a head from the agent's own reader, and returns whether it has one that new. */
   synchronized boolean hasHeadSince(long nanos) {
-    return synchronization != null && synchronization.requestedNanos() - nanos >= 0;
+    feedReceiver.stopFollowing();
+    return synchronization != null && !synchronization.isFromPeer() && synchronization.requestedNanos() - nanos >= 0;
   }
 
   /** Returns 0 before the first head. */
