@@ -1,6 +1,5 @@
 package dev.catchup.agent;
 
-import java.util.stream.IntStream;
 import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
 import static dev.catchup.agent.AgentGroup.SOURCE_AGENTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.catchup.projection.Projection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,7 +46,12 @@ class FollowingStandbyTest {
     replicateEntry();
     agents.waitUntilVerified(head);
     for (String agent : SOURCE_AGENTS) {
-      await().atMost(Duration.ofMinutes(1)).until(() -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> agents.describeShard(agent, shard).getHead() == head));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  IntStream.range(0, SHARD_COUNT)
+                      .allMatch(shard -> agents.describeShard(agent, shard).getHead() == head));
     }
     return source.deliveredCount.get() == SHARD_COUNT;
   }

@@ -366,7 +366,7 @@ public final class FollowedShard {
   public synchronized @Nullable SourceMessage tryAcceptSnapshot(
       SessionKey key, ViewPolicy policy, Snapshot snapshot, long snapshotNanos, long arrivalNanos) {
     boolean hasNewHead = hasHeadSince(arrivalNanos);
- Synchronization last = synchronization;
+    Synchronization last = synchronization;
     if (failure != null) {
       return new Refusal(failure);
     }
@@ -377,9 +377,7 @@ public final class FollowedShard {
     if (!getState().isProjectionBuilt(policy.projection())) {
       return new Refusal(ProjectionBuilder.BUILDING);
     }
-    if (hasNewHead
-        && getState().getHistoryFloor() <= last.head()
-        && !sessions.isBusy(key)) {
+    if (hasNewHead && getState().getHistoryFloor() <= last.head() && !sessions.isBusy(key)) {
       RoundContext context =
           new RoundContext(
               last.head(),
@@ -428,7 +426,9 @@ public final class FollowedShard {
   /** Asks for a head from the agent's own reader, and returns whether it has one that new. */
   synchronized boolean hasHeadSince(long nanos) {
     feedReceiver.stopFollowing();
-    return synchronization != null && !synchronization.isFromPeer() && synchronization.requestedNanos() - nanos >= 0;
+    return synchronization != null
+        && !synchronization.isFromPeer()
+        && synchronization.requestedNanos() - nanos >= 0;
   }
 
   /** Returns 0 before the first head. */
