@@ -47,7 +47,7 @@ final class RocksDbReader implements CopyReader {
     KeySpace keySpace = copy.createKeySpace(shards);
     decoder = new RowDecoder(copy, keySpace, hasher);
     follower = new StoreFollower(copy.directory(), keySpace, damageLog, checkpoint);
-    scrubber = new Scrubber(copy.directory(), damageLog);
+    scrubber = new Scrubber(copy.directory(), keySpace, damageLog);
   }
 
   @Override

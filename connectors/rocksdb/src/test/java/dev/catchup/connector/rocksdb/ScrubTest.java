@@ -67,6 +67,28 @@ class ScrubTest extends StoreTestBase {
   }
 
   @Test
+  void scansAShardOnceForDamageInTwoFiles() throws Exception {
+    openUncachedStore(false);
+    for (String key : List.of("first", "second")) {
+      store.put("d/0/" + key, "value-of-" + key);
+      store.flush();
+    }
+    mirror.readEntries();
+    TestStore.flipBit(store.listTableFiles().getFirst(), "value-of-first");
+    TestStore.flipBit(store.listTableFiles().getLast(), "value-of-second");
+
+    int scanCount = 0;
+    for (int step = 0; step < 4; step++) {
+      mirror.scrubNextFile();
+      mirror.readEntries();
+      scanCount += mirror.resetShards.size();
+    }
+
+    assertThat(scanCount).isEqualTo(1);
+    assertThat(mirror.readEntries()).isEmpty();
+  }
+
+  @Test
   void failsOnManifestThatIsDamagedAfterItWasRead() throws Exception {
     openStore();
     putEntries(0, 10, "initial");

@@ -61,6 +61,10 @@ final class StoreMirror implements EntryListener, Closeable {
     return follower.hasOnlyUnselectedKeys();
   }
 
+  void scrubNextFile() throws IOException {
+    scrubber.scrubFiles(1);
+  }
+
   long completeScrubPass() throws IOException {
     CopyReader.ScrubStep step = scrubber.scrubFiles(Long.MAX_VALUE);
     assertThat(step.isPassComplete()).isTrue();
@@ -120,6 +124,6 @@ final class StoreMirror implements EntryListener, Closeable {
             new byte[0]);
     DamageLog damageLog = new DamageLog();
     follower = new StoreFollower(directory, keySpace, damageLog, checkpoint);
-    scrubber = new Scrubber(directory, damageLog);
+    scrubber = new Scrubber(directory, keySpace, damageLog);
   }
 }

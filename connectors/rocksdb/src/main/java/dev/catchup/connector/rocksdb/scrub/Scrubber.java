@@ -1,6 +1,7 @@
 package dev.catchup.connector.rocksdb.scrub;
 
 import dev.catchup.connector.rocksdb.key.KeyRange;
+import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.log.LogFile;
 import dev.catchup.connector.rocksdb.log.LogReader;
 import dev.catchup.connector.rocksdb.log.ManifestTailer;
@@ -17,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -38,6 +41,9 @@ public final class Scrubber {
   /** Covers the footer and the properties, which name the session that wrote the file. */
   private static final int TAIL_BYTE_COUNT = 4096;
 
+  /** Bounds the delay of a report, and the burst beyond the I/O budget. */
+  private static final long MAX_LOOKAHEAD_BYTE_COUNT = 1L << 30;
+
   /**
    * A file that failed verification.
    *
@@ -46,7 +52,9 @@ public final class Scrubber {
   private record Damage(TableFile file, long contentChecksum, List<KeyRange> unreadableRanges) {}
 
   private final Path directory;
+  private final KeySpace keySpace;
   private final DamageLog damageLog;
+  private final List<KeyRange> unpublishedRanges = new ArrayList<>();
   private final Deque<TableFile> pendingTables = new ArrayDeque<>();
   private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
   private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
@@ -56,7 +64,8 @@ public final class Scrubber {
 
   private long passByteCount;
 
-  public Scrubber(Path directory, DamageLog damageLog) {
+  public Scrubber(Path directory, KeySpace keySpace, DamageLog damageLog) {
+    this.keySpace = keySpace;
     this.directory = directory;
     this.damageLog = damageLog;
   }
@@ -72,6 +81,7 @@ public final class Scrubber {
       if (pendingWalExtents.isEmpty()) {
         readByteCount += scrubTable(pendingTables.getFirst());
         pendingTables.removeFirst();
+        readByteCount += publishChangedRanges();
       } else {
         readByteCount += scrubWal(pendingWalExtents.getFirst());
         pendingWalExtents.removeFirst();
@@ -82,6 +92,32 @@ public final class Scrubber {
           damageByFileNumber.values().stream().map(damage -> damage.file.keyRange()).toList());
     }
     return new ScrubStep(readByteCount, passByteCount, isPassComplete());
+  }
+
+  /**
+   * A changed range causes a scan of its shards, which takes seconds for a large one. Their other
+   * files are verified first, so that one scan covers all damage. They stay in the queue, or their
+   * next check would be late. Returns the number of bytes read.
+   */
+  private long publishChangedRanges() throws IOException {
+    if (unpublishedRanges.isEmpty()) {
+      return 0;
+    }
+    BitSet shards = new BitSet();
+    unpublishedRanges.forEach(range -> shards.or(keySpace.findOverlappingShards(range)));
+    long readByteCount = 0;
+    try {
+      for (TableFile file : pendingTables) {
+        if (readByteCount < MAX_LOOKAHEAD_BYTE_COUNT
+            && keySpace.findOverlappingShards(file.keyRange()).intersects(shards)) {
+          readByteCount += scrubTable(file);
+        }
+      }
+    } finally {
+      damageLog.addChangedRanges(unpublishedRanges);
+      unpublishedRanges.clear();
+    }
+    return readByteCount;
   }
 
   private boolean isPassComplete() {
@@ -169,7 +205,7 @@ public final class Scrubber {
         Stream.concat(oldRanges.stream(), newRanges.stream())
             .filter(range -> oldRanges.contains(range) != newRanges.contains(range))
             .toList();
-    damageLog.addChangedRanges(changedRanges.isEmpty() ? List.copyOf(newRanges) : changedRanges);
+    unpublishedRanges.addAll(changedRanges.isEmpty() ? newRanges : changedRanges);
   }
 
   /** The store serves cached pages from memory. Direct I/O keeps the rest out of the cache. */
