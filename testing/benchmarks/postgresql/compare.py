@@ -18,7 +18,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[3]
 PROGRAM_DIRECTORY = PROJECT_DIRECTORY / ".cache/servers/postgresql/bin"
 ROW_COUNT = 2_000_000
 UPDATES_PER_SECOND = 5000

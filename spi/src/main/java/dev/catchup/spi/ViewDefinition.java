@@ -1,6 +1,9 @@
 package dev.catchup.spi;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What a copy connector must know of a view to refuse options that cannot work with it.
@@ -8,25 +11,35 @@ import java.util.List;
  * @param fields the declared fields; empty if the view holds whole documents
  * @param hasSeveralRowsPerRecord whether the projection declares {@code rows}
  * @param sourceShardCount the value of {@code source.shards}
- * @param copyShardCount the number of shards that this copy holds
+ * @param copyShards the shards that this copy holds
  * @param ignoredFields the paths that a view of whole documents does not compare
  */
 public record ViewDefinition(
     List<Field> fields,
     boolean hasSeveralRowsPerRecord,
     int sourceShardCount,
-    int copyShardCount,
+    Set<Integer> copyShards,
     List<String> ignoredFields) {
+  /** Describes a copy that holds the first {@code copyShardCount} shards. */
   public ViewDefinition(
       List<Field> fields,
       boolean hasSeveralRowsPerRecord,
       int sourceShardCount,
       int copyShardCount) {
-    this(fields, hasSeveralRowsPerRecord, sourceShardCount, copyShardCount, List.of());
+    this(
+        fields,
+        hasSeveralRowsPerRecord,
+        sourceShardCount,
+        IntStream.range(0, copyShardCount).boxed().collect(Collectors.toSet()),
+        List.of());
   }
 
   /** Describes a copy that holds every shard. */
   public ViewDefinition(List<Field> fields, boolean hasSeveralRowsPerRecord, int sourceShardCount) {
     this(fields, hasSeveralRowsPerRecord, sourceShardCount, sourceShardCount);
+  }
+
+  public int copyShardCount() {
+    return copyShards.size();
   }
 }

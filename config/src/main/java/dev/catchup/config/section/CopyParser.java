@@ -54,7 +54,7 @@ public final class CopyParser {
             view.projection().getFields(),
             view.projection().rows() != null,
             source.getShardCount(),
-            shards.size(),
+            shards,
             view.projection().ignoredFields());
     ConfiguredStore<Copy> configured =
         storeParser.parseCopy(copy, definition, shards, source::isOneLog, requiresSecrets);

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.postgresql.feed.Change;
 import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
+import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.assertj.core.api.ThrowingConsumer;
 
 /** Holds the rows that a follower delivers from the table {@code t}, whose key is an integer. */
@@ -31,17 +35,21 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
   /** Receives the key of each scanned row, while the transaction of its range is open. */
   ThrowingConsumer<Integer> scanHook = _ -> {};
 
-  private TableSession session;
+  private ServerSession session;
   private TableFollower follower;
 
   /** The follower is open until this listener is closed. */
   TableFollower scanTable(TestServer server) throws Exception {
     MapOptions options = new MapOptions(Map.of("url", server.getUrl(), "table", "t"));
-    session =
-        TableSession.openSession(
-            TableLocation.parseOptions(options, "any"), TableSchema::selectPublishedColumns);
-    long slotPosition = session.getSlot().createSlot(null, session.getConnection());
-    follower = TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, this);
+    TableLocation table =
+        TableLocation.parseOptions(options, new Database(options, "any"), Set.of(0)).get(0);
+    session = ServerSession.openSession(List.of(table));
+    session.createSlot(null);
+    follower =
+        TableFollower.takeSnapshot(
+            new TableSession(session, table, TableSchema::selectPublishedColumns),
+            ScanPacer.UNLIMITED,
+            this);
     return follower;
   }
 

@@ -1,6 +1,7 @@
 package dev.catchup.connector.postgresql;
 
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -78,9 +79,6 @@ final class TestCluster implements AutoCloseable {
     }
     String text =
         """
-        cluster: test
-        audit: {round_interval: 200ms, history_max_size: 256MiB}
-        monitors: [{name: monitor, http_address: '127.0.0.1:%d', raft_address: '127.0.0.1:%d'}]
         source: {connector: postgresql, options: {url: '%s', table: t, %s}}
         views:
         %s
@@ -93,8 +91,6 @@ final class TestCluster implements AutoCloseable {
         %s
         """
             .formatted(
-                httpPort,
-                findFreePort(),
                 sourceUrl,
                 sourceOptions,
                 viewLines,
@@ -102,7 +98,14 @@ final class TestCluster implements AutoCloseable {
                 findFreePort(),
                 sourceAgents.isEmpty(),
                 copyLines);
-    configFile = Files.writeString(directory.resolve("catchup.yaml"), text);
+    configFile = writeConfig(directory, text);
+    config = ConfigLoader.load(configFile);
+    startNodes();
+  }
+
+  /** {@code sections} is the file without {@code cluster}, {@code audit} and {@code monitors}. */
+  TestCluster(Path directory, String sections) throws IOException {
+    configFile = writeConfig(directory, sections);
     config = ConfigLoader.load(configFile);
     startNodes();
   }
@@ -213,6 +216,17 @@ final class TestCluster implements AutoCloseable {
     agentsByName.values().forEach(Agent::close);
   }
 
+  private Path writeConfig(Path directory, String sections) throws IOException {
+    String header =
+        """
+        cluster: test
+        audit: {round_interval: 200ms, history_max_size: 256MiB}
+        monitors: [{name: monitor, http_address: '127.0.0.1:%d', raft_address: '127.0.0.1:%d'}]
+        """
+            .formatted(httpPort, findFreePort());
+    return Files.writeString(directory.resolve("catchup.yaml"), header + sections);
+  }
+
   private List<String> fetchFindingKeys(JsonNode verdict) throws IOException {
     List<String> keys = new ArrayList<>();
     for (JsonNode finding : verdict.path("findings")) {
@@ -233,9 +247,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   JsonNode fetchJson(String path) throws IOException {
+    return JsonMapper.shared().readTree(fetchText(path));
+  }
+
+  String fetchText(String path) throws IOException {
     try (InputStream input =
         URI.create("http://127.0.0.1:" + httpPort + "/api/v1/" + path).toURL().openStream()) {
-      return JsonMapper.shared().readTree(input);
+      return new String(input.readAllBytes(), UTF_8);
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.catchup.connector.postgresql.copy;
 
-import dev.catchup.connector.postgresql.feed.TableSession;
+import static java.util.Objects.requireNonNull;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.spi.Copy;
@@ -15,20 +17,30 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 
-/** A table that holds shards of a view; {@code positionColumn} is empty if it stores none. */
+/**
+ * One table that holds shards of a view, or one table for each shard in one database.
+ *
+ * @param positionColumn empty if the tables store no position
+ */
 public record PostgresCopy(
-    TableLocation table,
+    SortedMap<Integer, TableLocation> tables,
     WatermarkSource watermarkSource,
     String positionColumn,
     ViewDefinition view,
     RecordLayout layout)
     implements Copy {
   public static PostgresCopy parseOptions(Options options, ViewDefinition view) {
+    WatermarkSource watermarkSource = WatermarkSource.parseOption(options);
+    // With several hosts in the URL, a standby that is promoted is replaced by another one.
+    Database database =
+        new Database(
+            options, watermarkSource == WatermarkSource.REPLAY ? "preferSecondary" : "any");
     PostgresCopy copy =
         new PostgresCopy(
-            TableLocation.parseOptions(options, "any"),
-            WatermarkSource.parseOption(options),
+            TableLocation.parseOptions(options, database, view.copyShards()),
+            watermarkSource,
             options.findString("position_column").orElse(""),
             view,
             parseLayout(options));
@@ -37,7 +49,10 @@ public record PostgresCopy(
           "table",
           "the view has 'rows', so set key_columns to the columns that hold the source's key");
     }
-
+    if (copy.hasSeveralTables()) {
+      TableLocation.requireDistinctTables(copy.tables);
+      return copy;
+    }
     if (view.copyShardCount() > 1 && copy.watermarkSource != WatermarkSource.INFERRED) {
       throw new InvalidOptionException(
           "table",
@@ -50,6 +65,10 @@ public record PostgresCopy(
   /** A table whose own key is the source's holds one row for all shards that have a key. */
   public static ShardStorage getShardStorage(Options options, ViewDefinition view) {
     RecordLayout layout = parseLayout(options);
+    if (view.copyShardCount() > 1
+        && Set.copyOf(options.getStringsByShard("table", view.copyShards()).values()).size() > 1) {
+      return ShardStorage.SEPARATE;
+    }
     if (view.copyShardCount() > 1 && !layout.hasShards()) {
       return ShardStorage.UNLABELED;
     }
@@ -69,17 +88,39 @@ public record PostgresCopy(
     return false;
   }
 
+  /** Each table has its own subscription, but a standby replays one log. */
   @Override
-  public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-    return new PostgresCopyReader(this, shards, hasher);
+  public boolean hasSharedWatermark() {
+    return watermarkSource == WatermarkSource.REPLAY;
+  }
+
+  @Override
+  public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
+    List<CopyTable> copyTables =
+        hasSeveralTables()
+            ? shards.stream()
+                .sorted()
+                .map(
+                    shard ->
+                        new CopyTable(
+                            this, requireNonNull(tables.get(shard)), Set.of(shard), hasher))
+                .toList()
+            : List.of(new CopyTable(this, tables.firstEntry().getValue(), shards, hasher));
+    return new PostgresCopyReader(watermarkSource, copyTables);
   }
 
   @Override
   public List<String> checkStore() throws IOException {
-    try (var _ = TableSession.openSession(table, new CopySelector(this))) {
+    try (ServerSession session =
+        ServerSession.openSession(tables.values().stream().distinct().toList())) {
+      session.checkTables(new CopySelector(this));
       return List.of();
     } catch (SQLException e) {
       throw Database.convertException(e);
     }
+  }
+
+  private boolean hasSeveralTables() {
+    return tables.values().stream().distinct().count() > 1;
   }
 }

@@ -1,38 +1,23 @@
 package dev.catchup.connector.postgresql.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import dev.catchup.connector.postgresql.feed.Change;
-import dev.catchup.connector.postgresql.feed.RowListener;
-import dev.catchup.connector.postgresql.feed.TableSession;
-import dev.catchup.connector.postgresql.feed.TableSnapshot;
-import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.postgresql.scan.RowCursor;
-import dev.catchup.connector.postgresql.scan.ScanPacer;
+import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
-import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -40,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows one table that holds shards of a view. */
+/**
+ * Follows the tables of a copy through one slot. A table that fails affects only its own shards.
+ */
 final class PostgresCopyReader implements CopyReader {
-  /** A follower that has taken its snapshot, and its listener for the scrub. */
-  private record Feed(TableFollower follower, RowMapper mapper, RowListener scrubListener) {}
+  private interface TableStep {
+    void run(CopyTable table) throws SQLException, IOException;
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCopyReader.class);
 
@@ -55,239 +43,184 @@ final class PostgresCopyReader implements CopyReader {
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final PostgresCopy copy;
-  private final Set<Integer> shards;
-  private final RowHasher hasher;
+  private final WatermarkSource watermarkSource;
+  private final List<CopyTable> tables;
+  private final CopyScrub scrub;
+  private @Nullable ServerSession session;
 
-  private final CopySelector selector;
-  private final SubscriptionProgress subscription = new SubscriptionProgress();
-  private @Nullable TableSession session;
-  private volatile @Nullable Feed feed;
-
-  PostgresCopyReader(PostgresCopy copy, Set<Integer> shards, RowHasher hasher) {
-    this.copy = copy;
-    this.shards = Set.copyOf(shards);
-    this.hasher = hasher;
-    selector = new CopySelector(copy);
+  PostgresCopyReader(WatermarkSource watermarkSource, List<CopyTable> tables) {
+    this.watermarkSource = watermarkSource;
+    this.tables = tables;
+    scrub = new CopyScrub(tables);
   }
 
   @Override
   public void setSourceSchema(SourceSchema schema) {
-    setSourceSchemas(Maps.toMap(shards, _ -> schema));
+    tables.forEach(table -> table.setSourceSchemas(Maps.toMap(table.getShards(), _ -> schema)));
   }
 
   @Override
   public void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
-    selector.setSourceSchemas(schemasByShard);
+    tables.forEach(table -> table.setSourceSchemas(schemasByShard));
   }
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
     try {
-      try {
-        readTable(sink);
-      } catch (SnapshotRequiredException | SlotLostException e) {
-        LOGGER.info("Reading table {} again, because {}", copy.table().name(), e.getMessage());
-        close();
-        readTable(sink);
+      if (!tryReadTables(sink)) {
+        readTables(sink);
       }
     } catch (SQLException e) {
       throw Database.convertException(e);
+    }
+    IOException firstFailure = tables.getFirst().getFailure();
+    if (tables.size() == 1 && firstFailure != null) {
+      throw firstFailure;
+    }
+    for (CopyTable table : tables) {
+      table.reportFailure(sink);
     }
   }
 
   @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
-    Feed current = feed;
-    ScrubStep step =
-        current == null
-            ? new ScrubStep(0, 0, false)
-            : current
-                .follower()
-                .scrubTable(maxByteCount, RowCursor.BULK_FETCH_BYTE_COUNT, current.scrubListener());
-    if (step.readByteCount() == 0 && !step.isPassComplete()) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS); // The pass waits for the feed.
-    }
-    return step;
+    return scrub.scrubStorage(maxByteCount);
   }
 
   @Override
-  public void listKeys(int requestedShard, Consumer<byte[]> consumer) throws IOException {
-    try (Connection connection = copy.table().database().openScanConnection()) {
-      getFeed().mapper().listKeys(connection, getSchema(), requestedShard, consumer);
-    } catch (SQLException e) {
-      throw Database.convertException(e);
-    }
+  public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+    getTable(shard).listKeys(shard, consumer);
   }
 
   @Override
-  public List<RowFields> readRecord(int requestedShard, byte[] key) throws IOException {
-    TableSchema schema = getSchema();
-    Set<String> unreadNames =
-        Sets.difference(
-            Set.copyOf(selector.getColumnNames()), Set.copyOf(schema.listColumnNames()));
-    RowMapper mapper = getFeed().mapper();
-    return mapper
-        .readDocuments(copy.table().database(), schema, requestedShard, new String(key, UTF_8))
-        .stream()
-        .map(
-            document ->
-                mapper.getRowHasher(requestedShard).hashFields(document, 0, document.length))
-        .map(
-            row ->
-                new RowFields(row.hashesByName(), Sets.union(row.uncomparedNames(), unreadNames)))
-        .toList();
+  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    return getTable(shard).readRecord(shard, key);
   }
 
   @Override
   public void close() {
-    Feed current = feed;
-    feed = null;
-    if (current != null) {
-      current.follower().close();
-    }
+    tables.forEach(CopyTable::stopFollowing);
     if (session != null) {
       session.close();
       session = null;
     }
   }
 
-  private Feed getFeed() {
-    return requireNonNull(feed, "readChanges has not been called");
+  /** Returns false if some table needs a new snapshot. */
+  private boolean tryReadTables(CopySink sink) throws SQLException, IOException {
+    try {
+      readTables(sink);
+      return tables.stream()
+          .noneMatch(table -> table.getFailure() instanceof SnapshotRequiredException);
+    } catch (SnapshotRequiredException | SlotLostException e) {
+      LOGGER.info("Reading the copy again, because {}", e.getMessage());
+      close();
+      return false;
+    }
   }
 
-  private TableSchema getSchema() {
-    return getFeed().follower().getSchema();
+  private void readTables(CopySink sink) throws SQLException, IOException {
+    for (CopyTable table : tables) {
+      table.beginRead();
+    }
+    if (session == null && !hasEveryTableFailed()) {
+      openSession();
+    }
+    if (!hasEveryTableFailed()) {
+      readServer(requireNonNull(session), sink);
+    }
+    if (hasEveryTableFailed()) {
+      // No table needs the slot, and the next session may choose another publication.
+      close();
+    }
   }
 
-  private void readTable(CopySink sink) throws SQLException, IOException {
+  private void openSession() throws SQLException, IOException {
+    ServerSession server =
+        ServerSession.openSession(tables.stream().map(CopyTable::getLocation).toList());
+    session = server;
+    checkRole(server.readStatus());
+    for (CopyTable table : tables) {
+      table.joinSession(server);
+      table.runStep(table::checkTable);
+    }
+    if (!hasEveryTableFailed()) {
+      server.createSlot(null);
+    }
+  }
 
-    if (session == null) {
-      session = TableSession.openSession(copy.table(), selector);
+  private void readServer(ServerSession server, CopySink sink) throws SQLException, IOException {
+    for (CopyTable table : tables) {
+      if (!table.isFollowing() && table.getFailure() == null) {
+        table.runStep(() -> table.scanTable(sink));
+        server.sendHeartbeat();
+      }
     }
-    Feed current = feed;
-    if (current == null) {
-      checkServer(session, session.readSchema(""), session.readStatus());
-      long slotPosition = session.getSlot().createSlot(null, session.getConnection());
-      RowMapper mapper = new RowMapper(copy, shards, selector, hasher);
-      RowListener scanListener = new CopyListener(mapper, sink);
-      current =
-          new Feed(
-              TableFollower.takeSnapshot(session, slotPosition, ScanPacer.UNLIMITED, scanListener),
-              mapper,
-              scanListener);
-      feed = current;
+    runSteps(table -> table.finishSnapshot(READ_TIMEOUT, sink));
+    if (hasEveryTableFailed()) {
+      return;
     }
-    RowListener listener = new CopyListener(current.mapper(), sink);
-    TableFollower follower = current.follower();
-    if (!follower.finishSnapshot(READ_TIMEOUT, listener)) {
-      throw new IOException("the change feed did not pass the snapshot within " + READ_TIMEOUT);
-    }
-    ServerStatus status = readToHead(session, follower, listener);
-    while (!follower.finishVerification(VERIFICATION_SLICE, listener)) {
+    ServerStatus status = readToHead(server, sink);
+    while (!continueVerifications(sink)) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       Database.checkInterrupt();
-      status = readToHead(session, follower, listener);
+      status = readToHead(server, sink);
     }
-    if (!current.mapper().isCurrent(selector)) {
-      throw new SnapshotRequiredException("the source's key or columns changed");
-    }
-    reportWatermark(sink, follower, current.mapper(), status);
+    ServerStatus lastStatus = status;
+    runSteps(table -> table.reportWatermark(lastStatus, sink));
   }
 
-  private ServerStatus readToHead(
-      TableSession current, TableFollower follower, RowListener listener)
+  private ServerStatus readToHead(ServerSession server, CopySink sink)
       throws SQLException, IOException {
-    if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
-      subscription.readWorkerStatus(current.getConnection(), follower.getSchema());
-    }
-    ServerStatus status = follower.readStatus();
-    checkServer(current, follower.getSchema(), status);
-    if (!follower.readChanges(status, READ_TIMEOUT, listener)) {
+    runSteps(CopyTable::readProgress);
+    ServerStatus status = server.checkSlot();
+    checkRole(status);
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    if (!server.getRouter().readToHead(status, deadlineNanos, () -> applyMessages(sink))) {
       throw new IOException("the change feed did not reach the head within " + READ_TIMEOUT);
     }
+    runSteps(table -> table.finishChanges(status, READ_TIMEOUT, sink));
     return status;
   }
 
-  private void checkServer(TableSession current, TableSchema schema, ServerStatus status)
-      throws IOException {
-    if (copy.watermarkSource() == WatermarkSource.REPLAY && !status.isStandby()) {
+  private boolean applyMessages(CopySink sink) throws IOException {
+    boolean areAllEmpty = true;
+    for (CopyTable table : tables) {
+      areAllEmpty &= table.applyMessages(sink);
+    }
+    return areAllEmpty;
+  }
+
+  /** Returns false if one needs more time or more of the feed. */
+  private boolean continueVerifications(CopySink sink) throws IOException {
+    long deadlineNanos = System.nanoTime() + VERIFICATION_SLICE.toNanos();
+    runSteps(
+        table ->
+            table.continueVerification(Duration.ofNanos(deadlineNanos - System.nanoTime()), sink));
+    return tables.stream().noneMatch(CopyTable::needsVerification);
+  }
+
+  private void runSteps(TableStep step) throws IOException {
+    for (CopyTable table : tables) {
+      table.runStep(() -> step.run(table));
+    }
+  }
+
+  private void checkRole(ServerStatus status) throws ConfigurationMismatchException {
+    if (watermarkSource == WatermarkSource.REPLAY && !status.isStandby()) {
       throw new ConfigurationMismatchException(
           "watermark_source is replay, but the server is not a standby");
     }
-    if (selector.isSource(current.formatStoreId(schema))) {
-      throw new ConfigurationMismatchException(
-          "%s is the source's own table; set the copy's 'url' and 'table' to those of the copy"
-              .formatted(schema.name()));
-    }
   }
 
-  private void reportWatermark(
-      CopySink sink, TableFollower follower, RowMapper mapper, ServerStatus status)
-      throws SQLException, IOException {
-    OptionalLong watermark =
-        switch (copy.watermarkSource()) {
-          case SUBSCRIPTION ->
-              OptionalLong.of(subscription.updateWatermark(status, follower.getFeed()));
-          case REPLAY -> OptionalLong.of(follower.getFeed().getPosition());
-          case INFERRED -> OptionalLong.empty();
-        };
-    TableSchema schema = follower.getSchema();
-    var catalog = new ColumnCatalog(requireNonNull(session).getConnection(), schema.getOid());
-    Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
-    for (int shard : shards) {
-      SourceSchema source = selector.getSchema(shard);
-      if (!problemsBySchema.containsKey(source)) {
-        problemsBySchema.put(
-            source,
-            selector
-                .findColumnProblem(
-                    source,
-                    schema,
-                    catalog,
-                    watermark,
-                    status.isStandby(),
-                    mapper.getRowHasher(shard))
-                .or(mapper::findMismatch));
-      }
-      Optional<String> problem = requireNonNull(problemsBySchema.get(source));
-      watermark.ifPresent(position -> sink.setWatermark(shard, position));
-      if (problem.isPresent()) {
-        sink.markMisconfigured(shard, problem.get());
-      } else if (subscription.isProgressHidden()) {
-        sink.markUnavailable(
-            shard,
-            "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
-                + " pg_show_replication_origin_status() TO the agent's role");
-      }
-    }
+  private boolean hasEveryTableFailed() {
+    return tables.stream().allMatch(table -> table.getFailure() != null);
   }
 
-  private record CopyListener(RowMapper mapper, CopySink sink) implements RowListener {
-
-    @Override
-    public void beginSnapshot(TableSnapshot snapshot) {
-      mapper.resetShards(sink);
-    }
-
-    @Override
-    public void finishSnapshot(long position) {}
-
-    @Override
-    public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
-      mapper.putRow(key, document, sink);
-    }
-
-    /** A row of a copy may be newer than the watermark. */
-    @Override
-    public void putUnreadableRow(
-        Change.Commit commit, byte[] key, byte @Nullable [] laterDocument) {
-      putRow(commit, key, laterDocument);
-    }
-
-    @Override
-    public void deleteAllRows(Change.Commit commit) {
-      mapper.resetShards(sink);
-    }
+  private CopyTable getTable(int shard) {
+    return tables.stream()
+        .filter(table -> table.getShards().contains(shard))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -11,6 +11,7 @@ import dev.catchup.connector.postgresql.server.WalBudget;
 import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.toast.EarlierValues;
 import java.io.IOException;
 import java.sql.Connection;
@@ -106,6 +107,19 @@ public final class ServerSession implements AutoCloseable {
   /** Replaces a feed that has not streamed; the slot has every commit above {@code position}. */
   public void openFeed(long position) {
     router = new FeedRouter(slot, connection, position, maxRetainedWalMib, tables.size() > 1);
+  }
+
+  /** Refuses a table that cannot be followed, in a session that is to have no slot. */
+  public void checkTables(TableSchema.Selector selector) throws SQLException, IOException {
+    openFeed(0);
+    for (TableLocation table : tables) {
+      new TableSession(this, table, selector).readFeedSchema("");
+    }
+  }
+
+  /** Creates a slot and its feed; {@code durableName} is null for a temporary one. */
+  public void createSlot(@Nullable String durableName) throws SQLException, IOException {
+    openFeed(slot.createSlot(durableName, connection));
   }
 
   public FeedRouter getRouter() {

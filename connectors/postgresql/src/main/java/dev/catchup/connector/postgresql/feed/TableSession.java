@@ -1,6 +1,5 @@
 package dev.catchup.connector.postgresql.feed;
 
-import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
@@ -9,10 +8,9 @@ import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 
-/** One table of a {@link ServerSession}. Closing it closes that session. */
-public final class TableSession implements AutoCloseable {
+/** One table of a {@link ServerSession}. */
+public final class TableSession {
   private final ServerSession server;
   private final TableLocation table;
   private final TableSchema.Selector selector;
@@ -21,21 +19,6 @@ public final class TableSession implements AutoCloseable {
     this.server = server;
     this.table = table;
     this.selector = selector;
-  }
-
-  /** Connects, and refuses a server or a table that cannot be followed. It creates no slot. */
-  public static TableSession openSession(TableLocation table, TableSchema.Selector selector)
-      throws SQLException, IOException {
-    table.backoff().checkDelay();
-    TableSession session =
-        new TableSession(ServerSession.openSession(List.of(table)), table, selector);
-    try {
-      session.readSchema("");
-      return session;
-    } catch (SQLException | IOException | RuntimeException e) {
-      session.close();
-      throw e;
-    }
   }
 
   public ServerSession getServer() {
@@ -48,10 +31,6 @@ public final class TableSession implements AutoCloseable {
 
   public Connection getConnection() {
     return server.getConnection();
-  }
-
-  public ReplicationSlot getSlot() {
-    return server.getSlot();
   }
 
   public String formatHistoryId(long tableOid) {
@@ -77,10 +56,5 @@ public final class TableSession implements AutoCloseable {
     TableSchema schema = readSchema(server.choosePublication(preferredPublication));
     server.getRouter().requirePublication(schema);
     return schema;
-  }
-
-  @Override
-  public void close() {
-    server.close();
   }
 }

@@ -78,15 +78,10 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     scrubber = new TableScrubber(server.getDatabase(), schema, index);
   }
 
-  /**
-   * Scans the only table of a session. The rows are inconsistent until {@link #finishSnapshot}.
-   *
-   * @param slotPosition above which the session's slot has every commit
-   */
+  /** Scans a table of an open feed. The rows are inconsistent until {@link #finishSnapshot}. */
   public static TableFollower takeSnapshot(
-      TableSession session, long slotPosition, ScanPacer pacer, RowListener listener)
+      TableSession session, ScanPacer pacer, RowListener listener)
       throws SQLException, IOException {
-    session.getServer().openFeed(slotPosition);
     try (PendingSnapshot snapshot = new PendingSnapshot(session)) {
       TableFollower follower;
       while ((follower = snapshot.continueSnapshot(HEARTBEAT_INTERVAL, pacer, listener)) == null) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.catchup.connector.postgresql.feed.ServerSession;
-import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -72,6 +71,7 @@ public final class PostgresSource implements Source {
             .map(_ -> new Database(options, STANDBY_URL, "preferSecondary"));
     SortedMap<Integer, TableLocation> tables =
         TableLocation.parseOptions(options, standby.orElse(primary), shards);
+    TableLocation.requireDistinctTables(tables);
     Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
     ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
     return new PostgresSource(
@@ -166,10 +166,7 @@ public final class PostgresSource implements Source {
           head.checkHistory(session);
         }
       }
-      session.openFeed(0);
-      for (TableLocation table : tables.values()) {
-        new TableSession(session, table, TableSchema::selectPublishedColumns).readFeedSchema("");
-      }
+      session.checkTables(TableSchema::selectPublishedColumns);
       if (!session.getSettings().boundsSlots()) {
         notes.add(
             "max_slot_wal_keep_size is unlimited, so the source agents use temporary replication"

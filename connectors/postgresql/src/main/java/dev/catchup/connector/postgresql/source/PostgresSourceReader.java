@@ -6,7 +6,6 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
-import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.spi.ConfigurationMismatchException;
@@ -172,7 +171,9 @@ final class PostgresSourceReader implements SourceReader {
             ? Optional.empty()
             : primaryHead.awaitReplay(server, requestedNanos + timeout.toNanos() / 2);
     ServerStatus status = server.checkSlot();
-    receiveChanges(server.getRouter(), status, System.nanoTime() + timeout.toNanos());
+    server
+        .getRouter()
+        .readToHead(status, System.nanoTime() + timeout.toNanos(), this::applyMessages);
     for (SourceTable table : listTables(SourceTable::isFollowing)) {
       table.finishChanges(status);
     }
@@ -203,17 +204,12 @@ final class PostgresSourceReader implements SourceReader {
     current.retention().reportRetention(status, sink);
   }
 
-  /** Alternates between the slot and the channels, so that these stay in memory. */
-  private void receiveChanges(FeedRouter router, ServerStatus status, long deadlineNanos)
-      throws SQLException, IOException {
-    boolean isDone;
-    do {
-      router.receiveMessages(() -> router.isAtHead(status), status, deadlineNanos);
-      isDone = router.isAtHead(status);
-      for (SourceTable table : listTables(SourceTable::isFollowing)) {
-        isDone &= table.applyMessages();
-      }
-    } while (!isDone && System.nanoTime() - deadlineNanos < 0);
+  private boolean applyMessages() throws IOException {
+    boolean areAllEmpty = true;
+    for (SourceTable table : listTables(SourceTable::isFollowing)) {
+      areAllEmpty &= table.applyMessages();
+    }
+    return areAllEmpty;
   }
 
   private List<SourceTable> listTables(Predicate<SourceTable> condition) {

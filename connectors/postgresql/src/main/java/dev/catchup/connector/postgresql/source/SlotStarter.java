@@ -74,7 +74,7 @@ final class SlotStarter {
 
   void createSlot(ServerSession session) throws SQLException, IOException {
     needsNewSlot = false;
-    session.openFeed(session.getSlot().createSlot(durableName, session.getConnection()));
+    session.createSlot(durableName);
   }
 
   /** {@code cause} has ended a session. */

@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * commit waits for a synchronous standby. See journal/postgresql-shards.md.
  */
 public final class FeedRouter implements AutoCloseable {
+  /** Reads the channels of the tables that are followed. */
+  public interface ChannelConsumer {
+    /** Returns false if some channel has more messages. */
+    boolean applyMessages() throws IOException;
+  }
+
   /** Bounds the messages that one call of {@link #receiveMessages} adds to the channels. */
   private static final int MAX_RECEIVED_BYTE_COUNT = 4 << 20;
 
@@ -169,6 +175,17 @@ public final class FeedRouter implements AutoCloseable {
     if (position != startPosition || System.nanoTime() - lastPingNanos >= PING_INTERVAL_NANOS) {
       reportPosition(false);
     }
+  }
+
+  /** Alternates between the slot and the channels, which so stay in memory. False on timeout. */
+  public boolean readToHead(ServerStatus status, long deadlineNanos, ChannelConsumer consumer)
+      throws SQLException, IOException {
+    boolean isDone;
+    do {
+      receiveMessages(() -> isAtHead(status), status, deadlineNanos);
+      isDone = consumer.applyMessages() && isAtHead(status);
+    } while (!isDone && System.nanoTime() - deadlineNanos < 0);
+    return isDone;
   }
 
   public void reportPosition(boolean isReplyRequested) throws SQLException {

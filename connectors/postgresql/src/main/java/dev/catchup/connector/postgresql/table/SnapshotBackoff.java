@@ -19,14 +19,6 @@ public final class SnapshotBackoff {
     return Optional.ofNullable(failure).filter(_ -> System.nanoTime() - retryNanos < 0);
   }
 
-  /** Throws what {@link #findFailure} returns. */
-  public void checkDelay() throws IOException {
-    Optional<IOException> recentFailure = findFailure();
-    if (recentFailure.isPresent()) {
-      throw recentFailure.get();
-    }
-  }
-
   /** Returns {@code cause}, which ended a read that began at {@code startNanos}. */
   public synchronized IOException recordFailure(long startNanos, IOException cause) {
     long nowNanos = System.nanoTime();

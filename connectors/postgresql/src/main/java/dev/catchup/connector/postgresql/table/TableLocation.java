@@ -18,30 +18,35 @@ public record TableLocation(
     Database database, String name, long maxRetainedWalMib, SnapshotBackoff backoff) {
   private static final long DEFAULT_MAX_RETAINED_WAL_MIB = 4096;
 
-  /** {@code serverType} selects among the hosts of the URL. */
-  public static TableLocation parseOptions(Options options, String serverType) {
-    return parseOptions(options, new Database(options, serverType), options.getString("table"));
-  }
-
-  /** Returns the table of each of {@code shards}, all in one database. */
+  /** Returns the table of each of {@code shards}; those with one name are the same instance. */
   public static SortedMap<Integer, TableLocation> parseOptions(
       Options options, Database database, Set<Integer> shards) {
+    Map<String, TableLocation> tablesByName = new HashMap<>();
     SortedMap<Integer, TableLocation> tables = new TreeMap<>();
-    Map<String, Integer> shardsByName = new HashMap<>();
     options
         .getStringsByShard("table", shards)
         .forEach(
-            (shard, name) -> {
-              Integer otherShard = shardsByName.put(name, shard);
-              if (otherShard != null) {
-                throw new InvalidOptionException(
-                    "table",
-                    "a table is one shard, but option 'table' names %s for shards %d and %d; put {shard} in it, or correct source.shards"
-                        .formatted(name, otherShard, shard));
-              }
-              tables.put(shard, parseOptions(options, database, name));
-            });
+            (shard, name) ->
+                tables.put(
+                    shard,
+                    tablesByName.computeIfAbsent(
+                        name, _ -> parseOptions(options, database, name))));
     return tables;
+  }
+
+  /** Refuses a table that is named for two shards. */
+  public static void requireDistinctTables(SortedMap<Integer, TableLocation> tables) {
+    Map<String, Integer> shardsByName = new HashMap<>();
+    tables.forEach(
+        (shard, table) -> {
+          Integer otherShard = shardsByName.put(table.name(), shard);
+          if (otherShard != null) {
+            throw new InvalidOptionException(
+                "table",
+                "each shard needs its own table, but option 'table' names %s for shards %d and %d; put {shard} in it, or correct source.shards"
+                    .formatted(table.name(), otherShard, shard));
+          }
+        });
   }
 
   private static TableLocation parseOptions(Options options, Database database, String name) {

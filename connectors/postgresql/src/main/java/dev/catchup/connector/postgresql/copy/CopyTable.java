@@ -1,0 +1,377 @@
+package dev.catchup.connector.postgresql.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.catchup.connector.postgresql.feed.Change;
+import dev.catchup.connector.postgresql.feed.RowListener;
+import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.scan.RowCursor;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.SnapshotBackoff;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.CopySink;
+import dev.catchup.spi.RowFields;
+import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.SourceSchema;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one table of a copy, which holds one or more shards. After a failure it is scanned again.
+ * Confined to one thread, except for {@link #scrubTable}.
+ */
+final class CopyTable {
+  /** A part of a read that may fail for this table alone. */
+  interface Step {
+    void run() throws SQLException, IOException;
+  }
+
+  /** A follower that has scanned the table, and its listener for the scrub. */
+  private record Feed(
+      TableFollower follower,
+      RowMapper mapper,
+      RowListener scrubListener,
+      AtomicReference<@Nullable IOException> scrubFailure) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyTable.class);
+
+  private final PostgresCopy copy;
+  private final TableLocation location;
+  private final Set<Integer> shards;
+  private final RowHasher hasher;
+  private final CopySelector selector;
+  private final SnapshotBackoff retryBackoff = new SnapshotBackoff();
+  private SubscriptionProgress subscription = new SubscriptionProgress();
+  private @Nullable TableSession session;
+  private @Nullable IOException failure;
+  private volatile @Nullable Feed feed;
+
+  CopyTable(PostgresCopy copy, TableLocation location, Set<Integer> shards, RowHasher hasher) {
+    this.copy = copy;
+    this.location = location;
+    this.shards = Set.copyOf(shards);
+    this.hasher = hasher;
+    selector = new CopySelector(copy);
+  }
+
+  TableLocation getLocation() {
+    return location;
+  }
+
+  Set<Integer> getShards() {
+    return shards;
+  }
+
+  @Nullable IOException getFailure() {
+    return failure;
+  }
+
+  boolean isFollowing() {
+    return feed != null;
+  }
+
+  void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
+    Map<Integer, SourceSchema> ownSchemas =
+        new TreeMap<>(Maps.filterKeys(schemasByShard, shards::contains));
+    if (!ownSchemas.isEmpty()) {
+      selector.setSourceSchemas(ownSchemas);
+    }
+  }
+
+  /** Forgets a failure whose delay has passed. */
+  void beginRead() throws InterruptedIOException {
+    Feed current = feed;
+    failure =
+        current != null
+            ? null
+            : retryBackoff.findFailure().or(location.backoff()::findFailure).orElse(null);
+    IOException cause = current == null ? null : current.scrubFailure().get();
+    if (cause != null) {
+      recordFailure(System.nanoTime(), cause);
+    }
+  }
+
+  /** Runs {@code step} unless the table has failed, and records its failure. */
+  void runStep(Step step) throws InterruptedIOException {
+    long startNanos = System.nanoTime();
+    try {
+      if (failure == null) {
+        step.run();
+      }
+    } catch (SQLException e) {
+      recordFailure(startNanos, Database.convertException(e));
+    } catch (IOException e) {
+      recordFailure(startNanos, e);
+    }
+  }
+
+  void joinSession(ServerSession server) {
+    session = new TableSession(server, location, selector);
+  }
+
+  /** Refuses a table that cannot be followed, or that is the source's own. */
+  void checkTable() throws SQLException, IOException {
+    checkIdentity(getSession().readSchema(""));
+  }
+
+  /** The rows are inconsistent until {@link #finishSnapshot}. */
+  void scanTable(CopySink sink) throws SQLException, IOException {
+    checkTable();
+    RowMapper mapper = new RowMapper(copy, shards, selector, hasher);
+    RowListener listener = new CopyListener(mapper, sink);
+    feed =
+        new Feed(
+            TableFollower.takeSnapshot(getSession(), ScanPacer.UNLIMITED, listener),
+            mapper,
+            listener,
+            new AtomicReference<>());
+  }
+
+  void finishSnapshot(Duration timeout, CopySink sink) throws SQLException, IOException {
+    if (!getFollower().finishSnapshot(timeout, createListener(sink))) {
+      throw new IOException("the change feed did not pass the snapshot within " + timeout);
+    }
+  }
+
+  /** Precedes the read of the server's status. */
+  void readProgress() throws SQLException, IOException {
+    getFollower().checkDamage();
+    checkIdentity(getFollower().getSchema());
+    if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
+      subscription.readWorkerStatus(getSession().getConnection(), getFollower().getSchema());
+    }
+  }
+
+  /** Returns false if the channel has more messages. */
+  boolean applyMessages(CopySink sink) throws InterruptedIOException {
+    boolean[] isEmpty = {true};
+    runStep(() -> isEmpty[0] = getFollower().getFeed().applyMessages(createListener(sink)));
+    return isEmpty[0];
+  }
+
+  /** Follows the read of the slot to the head of {@code status}. */
+  void finishChanges(ServerStatus status, Duration timeout, CopySink sink)
+      throws SQLException, IOException {
+    // The selector may have another source schema, so no catalog version can spare this read.
+    if (!getFollower().readChanges(status, timeout, createListener(sink))) {
+      throw new IOException("the change feed did not reach the head within " + timeout);
+    }
+    if (!getFeed().mapper().isCurrent(selector)) {
+      throw new SnapshotRequiredException("the source's key or columns changed");
+    }
+  }
+
+  boolean needsVerification() {
+    return isFollowing() && getFollower().needsVerification();
+  }
+
+  void continueVerification(Duration timeout, CopySink sink) throws IOException {
+    getFollower().finishVerification(timeout, createListener(sink));
+  }
+
+  void reportWatermark(ServerStatus status, CopySink sink) throws SQLException, IOException {
+    TableFollower follower = getFollower();
+    RowMapper mapper = getFeed().mapper();
+    OptionalLong watermark =
+        switch (copy.watermarkSource()) {
+          case SUBSCRIPTION ->
+              OptionalLong.of(subscription.updateWatermark(status, follower.getFeed()));
+          case REPLAY -> OptionalLong.of(follower.getFeed().getPosition());
+          case INFERRED -> OptionalLong.empty();
+        };
+    TableSchema schema = follower.getSchema();
+    var catalog = new ColumnCatalog(getSession().getConnection(), schema.getOid());
+    Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
+    for (int shard : shards) {
+      SourceSchema source = selector.getSchema(shard);
+      if (!problemsBySchema.containsKey(source)) {
+        problemsBySchema.put(
+            source,
+            selector
+                .findColumnProblem(
+                    source,
+                    schema,
+                    catalog,
+                    watermark,
+                    status.isStandby(),
+                    mapper.getRowHasher(shard))
+                .or(mapper::findMismatch));
+      }
+      Optional<String> problem = requireNonNull(problemsBySchema.get(source));
+      watermark.ifPresent(position -> sink.setWatermark(shard, position));
+      if (problem.isPresent()) {
+        sink.markMisconfigured(shard, problem.get());
+      } else if (subscription.isProgressHidden()) {
+        sink.markUnavailable(
+            shard,
+            "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
+                + " pg_show_replication_origin_status() TO the agent's role");
+      }
+    }
+  }
+
+  void reportFailure(CopySink sink) throws IOException {
+    for (int shard : shards) {
+      if (failure instanceof ConfigurationMismatchException) {
+        sink.markMisconfigured(shard, String.valueOf(failure.getMessage()));
+      } else if (failure != null) {
+        sink.markUnavailable(shard, String.valueOf(failure.getMessage()));
+      }
+    }
+  }
+
+  /**
+   * Returns null if the table is not followed; the scan that follows replaces all its rows.
+   *
+   * @param failsTable whether a failure is kept for the next read, instead of being thrown
+   */
+  @Nullable ScrubStep scrubTable(long maxByteCount, boolean failsTable) throws IOException {
+    Feed current = feed;
+    if (current == null) {
+      return null;
+    }
+    try {
+      return current
+          .follower()
+          .scrubTable(maxByteCount, RowCursor.BULK_FETCH_BYTE_COUNT, current.scrubListener());
+    } catch (IOException e) {
+      if (!failsTable) {
+        throw e;
+      }
+      current.scrubFailure().set(new IOException("its scrub failed: " + e.getMessage(), e));
+      return null;
+    }
+  }
+
+  void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+    Feed current = getFeed();
+    try (Connection connection = getSession().getServer().getDatabase().openScanConnection()) {
+      current.mapper().listKeys(connection, current.follower().getSchema(), shard, consumer);
+    } catch (SQLException e) {
+      throw Database.convertException(e);
+    }
+  }
+
+  List<RowFields> readRecord(int requestedShard, byte[] key) throws IOException {
+    TableSchema schema = getFeed().follower().getSchema();
+    Set<String> unreadNames =
+        Sets.difference(
+            Set.copyOf(selector.getColumnNames()), Set.copyOf(schema.listColumnNames()));
+    RowMapper mapper = getFeed().mapper();
+    return mapper
+        .readDocuments(
+            getSession().getServer().getDatabase(), schema, requestedShard, new String(key, UTF_8))
+        .stream()
+        .map(
+            document ->
+                mapper.getRowHasher(requestedShard).hashFields(document, 0, document.length))
+        .map(
+            row ->
+                new RowFields(row.hashesByName(), Sets.union(row.uncomparedNames(), unreadNames)))
+        .toList();
+  }
+
+  void stopFollowing() {
+    Feed current = feed;
+    feed = null;
+    if (current != null) {
+      current.follower().close();
+    }
+  }
+
+  private void recordFailure(long startNanos, IOException cause) throws InterruptedIOException {
+    Database.checkInterrupt();
+    stopFollowing();
+    if (cause instanceof SnapshotRequiredException) {
+      LOGGER.info("Reading table {} again, because {}", location.name(), cause.getMessage());
+      failure = cause;
+    } else {
+      failure = retryBackoff.recordFailure(startNanos, cause);
+      // The table that comes back may be another one, with another subscription.
+      subscription = new SubscriptionProgress();
+    }
+  }
+
+  private void checkIdentity(TableSchema schema) throws ConfigurationMismatchException {
+    if (selector.isSource(getSession().formatStoreId(schema))) {
+      throw new ConfigurationMismatchException(
+          "%s is the source's own table; set the copy's 'url' and 'table' to those of the copy"
+              .formatted(schema.name()));
+    }
+  }
+
+  private RowListener createListener(CopySink sink) throws IOException {
+    return new CopyListener(getFeed().mapper(), sink);
+  }
+
+  private TableSession getSession() {
+    return requireNonNull(session, "joinSession has not been called");
+  }
+
+  private Feed getFeed() throws IOException {
+    Feed current = feed;
+    if (current == null) {
+      throw new IOException("table %s has not been read".formatted(location.name()));
+    }
+    return current;
+  }
+
+  private TableFollower getFollower() {
+    return requireNonNull(feed).follower();
+  }
+
+  private record CopyListener(RowMapper mapper, CopySink sink) implements RowListener {
+
+    @Override
+    public void beginSnapshot(TableSnapshot snapshot) {
+      mapper.resetShards(sink);
+    }
+
+    @Override
+    public void finishSnapshot(long position) {}
+
+    @Override
+    public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
+      mapper.putRow(key, document, sink);
+    }
+
+    /** A row of a copy may be newer than the watermark. */
+    @Override
+    public void putUnreadableRow(
+        Change.Commit commit, byte[] key, byte @Nullable [] laterDocument) {
+      putRow(commit, key, laterDocument);
+    }
+
+    @Override
+    public void deleteAllRows(Change.Commit commit) {
+      mapper.resetShards(sink);
+    }
+  }
+}
