@@ -17,7 +17,7 @@ copies:
     view: search
     shards: "{databases.shards}"
     connector: opensearch
-    options: {url: "${env:OPENSEARCH_URL}", index: documents, shard_field: shard}
+    options: {url: "${env:OPENSEARCH_URL}", index: documents, shard_field: shard, key_template: "doc-{id}"}
     watermark_source:
       connector: postgresql
       options: {url: "{databases.url}", slot: indexer}

@@ -18,7 +18,7 @@ index_documents() {
     SELECT CASE WHEN documents.id IS NULL THEN json_build_object('delete', target)::text
       ELSE json_build_object('index', target) || E'\n' || to_json(documents) END
     FROM ($1) changed(id) LEFT JOIN all_documents documents USING (id),
-      json_build_object('_id', changed.id) target")
+      json_build_object('_id', 'doc-' || changed.id) target")
   [[ -z $actions ]] || curl --silent --show-error --fail --noproxy '*' --output /dev/null \
     --header 'Content-Type: application/x-ndjson' --data-binary @- "$index_url/_bulk" <<<"$actions"
 }

@@ -11,7 +11,7 @@ keys=$(catchup findings export --view search)
 
 # The deletes come first, so that the updates below restore a row that was inserted meanwhile.
 jq --raw-output 'select(.kind == "unexpected") | .key | @uri' <<<"$keys" | while read -r id; do
-  curl --silent --show-error --fail --request DELETE "$1/_doc/$id" >/dev/null
+  curl --silent --show-error --fail --request DELETE "$1/_doc/doc-$id" >/dev/null
 done
 
 # Each server updates the rows of the shards that it has. An update that changes nothing is logged too.

@@ -78,9 +78,9 @@ delay_west_indexer() {
 damage_index() {
   echo "Inserting row 4, which the mapping rejects. In the index: deleting 9, altering 14, and adding 3."
   execute_sql "$west_port" "INSERT INTO shard_4.documents VALUES (4, 'New', 1e10)"
-  send_index_request DELETE /_doc/9
-  send_index_request POST /_update/14 '{"doc": {"title": "Altered"}}'
-  send_index_request PUT /_doc/3 '{"shard": 3, "id": 3, "title": "Stray", "revision": 0}'
+  send_index_request DELETE /_doc/doc-9
+  send_index_request POST /_update/doc-14 '{"doc": {"title": "Altered"}}'
+  send_index_request PUT /_doc/doc-3 '{"shard": 3, "id": 3, "title": "Stray", "revision": 0}'
   wait_until "all four rows are named" has_findings search absent:4 absent:9 corrupt:14 unexpected:3
   assert_finding_count search 4
   query_monitor status || true
