@@ -29,7 +29,7 @@ The price is documents in nameless files on the agent, as for large transactions
   which ends a temporary slot, and the server refuses two column lists for one table.
 - The slot is released through the oldest checkpoint of its shards. A failing table stops counting at half of the WAL limit.
 - Three catalog queries per table and read would be 1,500 per second for 250 tables. One query now hashes the `xmin` of each
-  table's catalog rows, and only a changed table is read again. A copy still reads each schema in every round.
+  table's catalog rows, and only a changed table is read again.
 
 ## Servers
 

@@ -227,7 +227,8 @@ class ServerSafetyTest {
 
   private static void runScrubPass(TableFollower follower, RowListener listener) throws Exception {
     do {
-      follower.readChanges(follower.readStatus(), RecordingRowListener.TIMEOUT, listener);
+      follower.getFeed().readToHead(follower.readStatus(), RecordingRowListener.TIMEOUT, listener);
+      follower.finishRead(null, listener);
     } while (!follower.scrubTable(8 << 20, 128 << 10, listener).isPassComplete());
   }
 

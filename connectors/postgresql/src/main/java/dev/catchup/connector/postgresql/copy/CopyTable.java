@@ -69,6 +69,8 @@ final class CopyTable {
   private final CopySelector selector;
   private final SnapshotBackoff retryBackoff = new SnapshotBackoff();
   private SubscriptionProgress subscription = new SubscriptionProgress();
+  private Map<Integer, SourceSchema> sourceSchemas = Map.of();
+  private boolean hasNewSourceSchemas;
   private @Nullable TableSession session;
   private @Nullable IOException failure;
   private volatile @Nullable Feed feed;
@@ -100,7 +102,9 @@ final class CopyTable {
   void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
     Map<Integer, SourceSchema> ownSchemas =
         new TreeMap<>(Maps.filterKeys(schemasByShard, shards::contains));
-    if (!ownSchemas.isEmpty()) {
+    if (!ownSchemas.isEmpty() && !ownSchemas.equals(sourceSchemas)) {
+      sourceSchemas = ownSchemas;
+      hasNewSourceSchemas = true;
       selector.setSourceSchemas(ownSchemas);
     }
   }
@@ -177,12 +181,19 @@ final class CopyTable {
   }
 
   /** Follows the read of the slot to the head of {@code status}. */
-  void finishChanges(ServerStatus status, Duration timeout, CopySink sink)
-      throws SQLException, IOException {
-    // The selector may have another source schema, so no catalog version can spare this read.
-    if (!getFollower().readChanges(status, timeout, createListener(sink))) {
-      throw new IOException("the change feed did not reach the head within " + timeout);
+  void finishChanges(ServerStatus status, CopySink sink) throws SQLException, IOException {
+    if (!getFollower().getFeed().readToHead(status, Duration.ZERO, createListener(sink))) {
+      throw new IllegalStateException(
+          "the channel of " + location.name() + " was not read to the head");
     }
+  }
+
+  /** See {@link TableFollower#finishRead}. */
+  void checkSchema(@Nullable String catalogVersion, CopySink sink)
+      throws SQLException, IOException {
+    // The selector chooses other columns for another source schema.
+    getFollower().finishRead(hasNewSourceSchemas ? null : catalogVersion, createListener(sink));
+    hasNewSourceSchemas = false;
     if (!getFeed().mapper().isCurrent(selector)) {
       throw new SnapshotRequiredException("the source's key or columns changed");
     }

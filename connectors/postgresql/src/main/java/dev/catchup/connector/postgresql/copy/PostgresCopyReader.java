@@ -7,6 +7,7 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
+import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader;
@@ -179,7 +180,15 @@ final class PostgresCopyReader implements CopyReader {
     if (!server.getRouter().readToHead(status, deadlineNanos, () -> applyMessages(sink))) {
       throw new IOException("the change feed did not reach the head within " + READ_TIMEOUT);
     }
-    runSteps(table -> table.finishChanges(status, READ_TIMEOUT, sink));
+    runSteps(table -> table.finishChanges(status, sink));
+    Map<String, String> versions =
+        CatalogVersions.readVersions(
+            server.getConnection(),
+            tables.stream()
+                .filter(CopyTable::isFollowing)
+                .map(table -> table.getLocation().name())
+                .toList());
+    runSteps(table -> table.checkSchema(versions.get(table.getLocation().name()), sink));
     return status;
   }
 

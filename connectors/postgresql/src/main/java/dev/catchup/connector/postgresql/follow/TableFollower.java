@@ -162,14 +162,6 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     return merger == null;
   }
 
-  /** Delivers the changes through the head of {@code status}; returns false on timeout. */
-  public boolean readChanges(ServerStatus status, Duration timeout, RowListener listener)
-      throws SQLException, IOException {
-    boolean isAtHead = getFeed().readToHead(status, timeout, listener);
-    finishRead(null, listener);
-    return isAtHead;
-  }
-
   /**
    * Follows a read of the feed. DDL sends no message, so the catalog is read after the position
    * that it must describe.
