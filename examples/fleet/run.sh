@@ -35,4 +35,4 @@ print_inventory >"$work_directory/inventory.yaml"
 
 summary=$(PGPASSWORD=unused "$example_directory/../../catchup" check-config --config "$work_directory/catchup.yaml")
 echo "$summary"
-[[ $summary == *"4000 shards, 5 views, 20000 view-shards, 5 monitors, 600 agents." ]]
+[[ $summary == *"4,000 shards, 5 views, 20,000 view-shards, 5 monitors, 600 agents." ]]

@@ -156,7 +156,7 @@ class FleetVerdictTest {
               assertThat(
                       verdicts
                           .valueStream()
-                          .sorted(Comparator.comparing(verdict -> verdict.path("shard").asInt()))
+                          .sorted(Comparator.comparingInt(verdict -> verdict.path("shard").asInt()))
                           .map(verdict -> verdict.path("status").asString())
                           .collect(Collectors.joining(" ")))
                   .as("%s", verdicts)
