@@ -3,7 +3,7 @@
 
 Two source agents follow the server, and a third agent its logical subscriber. The first read runs at
 FIRST_READ_MIB_PER_SECOND; a reload then restores the default. Needs Linux. The servers' files are in TMPDIR,
-about 700 bytes per row.
+about 40 GB with the defaults.
 """
 
 import argparse

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.source;
 
+import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.SourceSink;
 import java.io.InterruptedIOException;
@@ -71,6 +72,7 @@ final class BulkReader {
     for (Scrub scrub : scrubs) {
       long[] byteCount = {0};
       do {
+        Database.checkInterrupt();
         if (policy.budget().isExhausted()
             || totalByteCount >= MAX_SCRUB_BYTE_COUNT
             || System.nanoTime() - startNanos >= MAX_SCRUB_NANOS) {
