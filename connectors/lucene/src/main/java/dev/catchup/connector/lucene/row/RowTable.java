@@ -6,6 +6,7 @@ import dev.catchup.spi.Positions;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.packed.PackedInts;
@@ -18,6 +19,9 @@ public final class RowTable {
 
   /** Added to the row hash of a damaged document, so that it matches no source version. */
   private static final long DAMAGE_MARKER = 0x9E3779B97F4A7C15L;
+
+  /** A whole number of rows in a checkpoint. */
+  private static final int BLOCK_BYTE_COUNT = 256 * (Integer.BYTES + 4 * Long.BYTES);
 
   private final PackedLongValues shards;
   private final PackedLongValues positions;
@@ -103,12 +107,15 @@ public final class RowTable {
 
   public void writeTo(DataOutput output) throws IOException {
     output.writeInt(rowHashes.length);
+    // Each call of the output passes several streams and a lock.
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTE_COUNT);
     for (int document = 0; document < rowHashes.length; document++) {
-      output.writeInt(getShard(document));
-      output.writeLong(positions.get(document));
-      output.writeLong(keyHighs[document]);
-      output.writeLong(keyLows[document]);
-      output.writeLong(rowHashes[document]);
+      block.putInt(getShard(document)).putLong(positions.get(document));
+      block.putLong(keyHighs[document]).putLong(keyLows[document]).putLong(rowHashes[document]);
+      if (!block.hasRemaining() || document == rowHashes.length - 1) {
+        output.write(block.array(), 0, block.position());
+        block.clear();
+      }
     }
   }
 

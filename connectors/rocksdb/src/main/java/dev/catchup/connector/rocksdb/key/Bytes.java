@@ -21,9 +21,12 @@ public record Bytes(byte[] array, int offset, int length) {
   }
 
   boolean matchesAt(int index, byte[] literal) {
+    // Most calls end at the first byte, for which the setup of Arrays.equals is too slow.
     int start = offset + index;
     return index + literal.length <= length
-        && Arrays.equals(array, start, start + literal.length, literal, 0, literal.length);
+        && (literal.length == 0 || array[start] == literal[0])
+        && (literal.length <= 1
+            || Arrays.equals(array, start, start + literal.length, literal, 0, literal.length));
   }
 
   /** Compares as RocksDB's bytewise comparator does. */
