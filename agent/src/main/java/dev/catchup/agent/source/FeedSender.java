@@ -88,8 +88,10 @@ final class FeedSender {
                   findProjections(cursor.getProjectionIdsList()),
                   shard.readClocks().nanos())
               .setHeadAgeMillis(shard.getHeadAgeMillis() + 1)
-              .setResumeToken(last.token())
-              .putAllPathUsage(shard.getPathUsage().getUsage());
+              .setResumeToken(last.token());
+      if (entries.getPositionDeltasCount() > 0) {
+        entries.putAllPathUsage(shard.getPathUsage().getUsage());
+      }
       if (last.transaction() != null) {
         entries.setOpenTransaction(last.transaction().description());
       }
