@@ -1,0 +1,81 @@
+# The CPU cost of a write
+
+The goal was 12 µs at 256 bytes and 36 µs at 1 KB, over both source agents, five copies and the monitors. **Both are missed.**
+
+## Method
+
+`catchup testbed bench write-cost` runs a checked scenario, and reads the CPU time of the auditor's processes and threads from 45 s to
+90 s of the load. It fails if a copy lags in that time, since a lagging applier makes the auditor look cheap. Faults follow the measurement.
+`--testbed-option=--auditor=DIRECTORY` runs another build, which for `6105ff6` also needs `--testbed-option=--default-read-budget`.
+
+The runs below alternated on a 32-vCPU AMD EPYC machine that ran nothing else. The four columns ran side by side on 8 vCPUs each, and
+half of the vCPUs were idle on average. 1 KB means `--document-bytes 1024 --records-per-shard 1000000 --writes-per-second 15000`. "New" is
+`ebd61225` before its rebase: it has the following standby and the word hash, but not the renewal of idle rounds.
+
+| µs per write, in order | 256 B uniform | 256 B Zipf | 1 KB uniform | 1 KB Zipf |
+|---|---|---|---|---|
+| `6105ff6` | 35.8 | 31.4 | 90.5 | 82.7 |
+| New | 29.1 | 25.8 | 55.3 | 51.0 |
+| `6105ff6` | 31.8 | 28.8 | 80.3 | 76.9 |
+| New; **invalid**, see below | 40.9 | 38.1 | 71.3 | 73.1 |
+| `6105ff6` | 29.3 | 26.7 | 76.9 | 69.4 |
+| New | 27.6 | 26.0 | 52.9 | 45.9 |
+
+In the invalid run the vCPUs waited 2,237 s for the host, against 2 to 53 s in the others. Three columns failed for lagging copies, and one
+for too few fresh verdicts. All other runs passed the checker. The gain at 256 bytes is about 10%, and no larger than the spread of `6105ff6`.
+
+## Where the rest is
+
+Means of the two valid runs with uniform keys. The last column is the sum of the prototypes that the goal was derived from.
+
+| Threads | 256 B | 1 KB | Prototypes, 256 B / 1 KB |
+|---|---|---|---|
+| JIT compilers of four processes | 5.7 | 9.1 | Not counted |
+| Lucene copy | 5.2 | 13.7 | 3.4 / 15.8 |
+| Two replicas | 3.9 | 6.4 | 0.5 / 1.2 |
+| Listing and permissions | 2.5 | 4.0 | 0.8 / 1.2 |
+| Scrub | 0.7 | 2.7 | 0.15 / 0.6 |
+| Projection and index of the preferred agent | 2.8 | 6.1 | 1.4 / 2.8 |
+| Kafka fetch | 0.7 | 1.5 | 0.5 / 1.0 |
+| Rounds, and sending the feed | 1.6 | 1.9 | 0.3 / 0.3 |
+| The rest: the monitor, transport, checkpoints, collection, the standby, polling | 5.4 | 8.6 | 0.25 / 0.25 |
+
+The first row and much of the last do not grow with the rate: they double at 1 KB, where the rate is half. At a real host's rate they
+would be small, so these totals are upper bounds. Code that runs once per round is still being compiled after 90 s, and a longer warm-up
+does not fit the ten minutes that the benchmark may take. Without both rows, a write costs 17 and 36 µs, which is a lower bound.
+
+A wrong guess: that [the check of merges by one sum](lucene-cost.md) had cut the Lucene copy by a third. In whole processes it went from
+4.8 to 6.6 µs to 4.8 to 5.6 at 256 bytes, and from 14.3 to 17.3 to 13.5 to 13.9 at 1 KB.
+
+## Each change by itself
+
+[The following standby](following-standby.md) has its own entry.
+
+**Short ASCII words.** Nanoseconds per document in four projections, with parsing. The variants alternated in one JVM on a busy machine;
+each figure is the median of 41 passes over 8,192 documents. "English" is 1 KB of the manual.
+
+| | 256 B | 1 KB | English |
+|---|---|---|---|
+| Before, in three runs | 2,729, 2,785, 2,773 | 9,318, 8,718, 9,069 | 14,912, not run, 14,710 |
+| Lower-case the text once, and find a word's end in eight bytes at a time | 2,670, 2,801 | 7,984, 7,639 | 13,327 |
+| Also hash a word of up to 16 bytes as two numbers; second and third run | 2,643, 2,677 | 6,419, 6,558 | 13,306 |
+| **Chosen:** the same as a class of its own, with tables of masks; third run | 2,741 | 7,362 | 13,045 |
+
+Why the chosen form was slower at 1 KB than its prototype was not found. Neither gains anything at 256 bytes.
+
+Two smaller changes followed the comparison, and were measured in the same way, three times.
+
+| Change | Before | After | Per source write, calculated |
+|---|---|---|---|
+| `Bytes.matchesAt` compares the first byte itself; ns per split RocksDB key | 169, 124, 140 | 119, 75, 102 | 0.3 µs |
+| A Lucene checkpoint is written in blocks; ns per row | 81, 81, 91 | 13, 13, 21 | 0.1 µs |
+
+## Not built
+
+| Idea | Most that it could gain, 256 B / 1 KB | Why not |
+|---|---|---|
+| Hash the raw bytes of a replica's row | 2.8 / 4.8 µs for both replicas: a row takes 1,493 / 2,854 ns, and its raw hash 88 / 440, on a busy machine | Unequal bytes prove nothing. The source would need both hashes, and the round a step that reads a row again, or else a damaged row would wait for a scan of the store. It is the largest item left |
+| Prefix sums instead of a model update per entry | 0.8 µs, the share of `AuditSession` in a profile at 256 bytes | A second path through the model, for 3% |
+| One CRC per SST file in the scrub | About 0.3 / 1 µs, estimated | A file needs one full verification first, and compaction soon replaces a hot shard's files. Idle shards would gain |
+| Smaller slots and history entries | No CPU; memory is unchanged at 112, 112 and 47 bytes | 48 bytes per entry need a history without the new fingerprints, which rounds and the feed read in order |
+| Reading all positions of a term without moving to the next document | Not measured | It breaks the contract of Lucene's `PostingsEnum`, and skips pointers that a search follows |
