@@ -26,6 +26,9 @@ public final class OpenSearchConnector implements CopyConnector {
   /** Excludes what OpenSearch takes for a pattern, an exclusion, a list, date math or a path. */
   private static final String INDEX_NAME = "(?!\\.\\.?$)(?![-_+])[^\\s*,/:?#<>|\"\\\\]+";
 
+  private static final long DEFAULT_SEARCH_COUNT = 4;
+  private static final long MAX_SEARCH_COUNT = 64;
+
   @Override
   public String getName() {
     return "opensearch";
@@ -67,13 +70,26 @@ public final class OpenSearchConnector implements CopyConnector {
     if (replica != null && replica < 0) {
       throw new InvalidOptionException("replica", "replica must be 0 or more, but is " + replica);
     }
+    long maxSearchCount = options.findLong("max_concurrent_searches").orElse(DEFAULT_SEARCH_COUNT);
+    if (maxSearchCount < 1 || maxSearchCount > MAX_SEARCH_COUNT) {
+      throw new InvalidOptionException(
+          "max_concurrent_searches",
+          "max_concurrent_searches must be 1 to %d, but is %d"
+              .formatted(MAX_SEARCH_COUNT, maxSearchCount));
+    }
     KafkaPartitioner partitioner = KafkaPartitioner.parseOptions(options);
     DocumentFormat format =
         DocumentFormat.parseOptions(
             options, view, partitioner == null ? null : partitioner::computePartition);
     return new IndexCopy(
         new IndexOptions(
-            Endpoint.parseOptions(options), index, replica, format, view.sourceShardCount()));
+            Endpoint.parseOptions(options),
+            index,
+            replica,
+            format,
+            view.sourceShardCount(),
+            (int) maxSearchCount,
+            options.findPath("data_path").orElse(null)));
   }
 
   private record IndexCopy(IndexOptions options) implements Copy {

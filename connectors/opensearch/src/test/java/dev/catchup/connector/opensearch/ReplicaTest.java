@@ -9,11 +9,14 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Checks that every replica which serves searches is audited. */
@@ -46,6 +49,50 @@ class ReplicaTest extends IndexTestBase {
     assertThatIOException()
         .isThrownBy(() -> followIndex(index, Map.of("replica", 2)))
         .withMessageContaining("replica 2 of shard 0");
+  }
+
+  /** Only the stored text is in upper case, and only the term in lower case. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsDamageByChecksumsOfLocalFiles(boolean isSourceDamaged) throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"number_of_replicas\": 1}}");
+    String title =
+        new Random(1)
+            .ints(200, 'A', 'Z')
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining());
+    String json = "{\"title\": \"" + title + "\"}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+    String node =
+        cluster
+            .sendRequest("GET", "/_cat/shards/" + index + "?format=json&s=prirep", "")
+            .at("/1/node")
+            .asString();
+    CopyFollower follower =
+        followIndex(
+            index,
+            Map.of("replica", 1, "data_path", cluster.getDirectory().resolve(node + "/data")));
+    long fetchCount =
+        sendRequest("GET", "/_stats/search", "").at("/_all/total/search/fetch_total").asLong();
+    assertThat(follower.completeScrubPass()).isGreaterThan(json.length());
+    assertThat(
+            sendRequest("GET", "/_stats/search", "").at("/_all/total/search/fetch_total").asLong())
+        .isEqualTo(fetchCount);
+    assertThat(readRows(follower)).containsExactly(createRow("1", json));
+
+    String text = title.substring(100, 112);
+    corruptReplicaText(isSourceDamaged ? text : text.toLowerCase(Locale.ROOT));
+
+    for (int pass = 0; pass < 2; pass++) {
+      follower.completeScrubPass();
+      if (isSourceDamaged) {
+        assertThat(readRows(follower)).hasSize(1).doesNotContain(createRow("1", json));
+      } else {
+        assertThatIOException()
+            .isThrownBy(() -> follower.getReader().readChanges(follower.getSink()))
+            .withMessageContaining("fail their checksums");
+      }
+    }
   }
 
   @Test

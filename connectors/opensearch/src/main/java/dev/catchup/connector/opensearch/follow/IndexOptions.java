@@ -8,6 +8,7 @@ import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,9 @@ public record IndexOptions(
     String index,
     @Nullable Long replicaNumber,
     DocumentFormat format,
-    int sourceShardCount) {
+    int sourceShardCount,
+    int maxSearchCount,
+    @Nullable Path dataPath) {
   /**
    * Fetches the settings of each index, and refuses one that cannot be audited.
    *

@@ -7,6 +7,7 @@ import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.IndexState;
 import dev.catchup.connector.opensearch.metadata.ReorderingWindow;
+import dev.catchup.connector.opensearch.search.ConcurrentTasks;
 import dev.catchup.connector.opensearch.search.SearchScope;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
 import dev.catchup.spi.CopyReader;
@@ -42,6 +43,7 @@ public final class IndexReader implements CopyReader {
   private final SnapshotFactory snapshots;
   private final SnapshotFactory scrubSnapshots;
   private final ReorderingWindow windowSource;
+  private final LocalFiles localFiles;
   private final Set<Integer> sourceShards;
   private final Map<String, ShardFollower> shardsByHistoryId = new HashMap<>();
   private volatile List<ShardFollower> shards = List.of();
@@ -56,8 +58,9 @@ public final class IndexReader implements CopyReader {
     this.sourceShards = Set.copyOf(sourceShards);
     client = new RestClient(options.endpoint());
     emitter = new RowEmitter(sourceShards, hasher, options.format().positionField());
-    snapshots = new SnapshotFactory(client);
-    scrubSnapshots = new SnapshotFactory(client);
+    snapshots = new SnapshotFactory(client, options.maxSearchCount());
+    scrubSnapshots = new SnapshotFactory(client, options.maxSearchCount());
+    localFiles = new LocalFiles(options.dataPath());
     windowSource = new ReorderingWindow(client);
   }
 
@@ -97,10 +100,10 @@ public final class IndexReader implements CopyReader {
   @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     if (scrubPass == null || scrubPass.isComplete()) {
-      scrubPass = new ScrubPass(scrubSnapshots, shards);
+      scrubPass = new ScrubPass(scrubSnapshots, localFiles, shards);
     }
     ScrubPass pass = scrubPass;
-    return runChecked(() -> pass.scrubDocuments(maxByteCount));
+    return runChecked(() -> pass.scrubStorage(maxByteCount));
   }
 
   @Override
@@ -148,12 +151,18 @@ public final class IndexReader implements CopyReader {
       }
     }
     replaceFollowers(reads, sink);
-    for (ShardRead read : reads.values()) {
-      read.follower().readReplicas(read.state());
-    }
+    ConcurrentTasks.runTasks(
+        List.copyOf(reads.values()),
+        options.maxSearchCount(),
+        read -> {
+          read.follower().readReplicas(read.state());
+          return read;
+        },
+        _ -> {});
     for (ShardRead read : reads.values()) {
       read.follower().emitRows(read.state(), sink);
     }
+    localFiles.checkFiles(listReplicas());
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.catchup.connector.opensearch.follow;
 
+import dev.catchup.connector.opensearch.document.Document;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
 import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
@@ -7,9 +8,13 @@ import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SeqNoRange.Summary;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -26,7 +31,10 @@ final class ReplicaFollower {
   /** Keeps a request below the default limits of 1,024 clauses and 65,535 buckets. */
   private static final int MAX_RANGE_COUNT = 256;
 
-  private static final int MAX_BUCKET_COUNT = FAN_OUT * MAX_RANGE_COUNT;
+  /** The searchable checkpoint is inferred, so what follows it is compared for this long. */
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Checkpoint(long nanos, long seqNo) {}
 
   private final RowEmitter emitter;
   private final Consumer<KeyId> changeListener;
@@ -35,6 +43,11 @@ final class ReplicaFollower {
   private volatile ReplicaStats stats;
   private volatile long highestSeqNo = -1;
   private volatile boolean isRetired;
+  private final AtomicBoolean needsFullComparison = new AtomicBoolean(true);
+  private final Queue<Checkpoint> settlingCheckpoints = new ArrayDeque<>();
+
+  /** No document at or below it can still appear. */
+  private long settledSeqNo = -1;
 
   /** Creates a follower that passes the ID of each changed row to {@code changeListener}. */
   ReplicaFollower(ReplicaStats stats, RowEmitter emitter, Consumer<KeyId> changeListener) {
@@ -45,6 +58,10 @@ final class ReplicaFollower {
 
   Replica getReplica() {
     return stats.replica();
+  }
+
+  ReplicaStats getStats() {
+    return stats;
   }
 
   DocumentTable getTable() {
@@ -68,6 +85,18 @@ final class ReplicaFollower {
     isRetired = true;
   }
 
+  /** Makes the next read compare every sequence number, which relies on no inference. */
+  void requestFullComparison() {
+    needsFullComparison.set(true);
+  }
+
+  /** Returns whether {@code newStats} shows that a read would find nothing. */
+  boolean isCurrent(ReplicaStats newStats) {
+    return !needsFullComparison.get()
+        && settledSeqNo == newStats.maxSeqNo()
+        && stats.documentCount() == newStats.documentCount();
+  }
+
   boolean canContinue(ReplicaStats newStats) {
     return !isRetired && newStats.isSuccessorOf(stats);
   }
@@ -75,22 +104,46 @@ final class ReplicaFollower {
   /** Reads the changes of a {@code snapshot} that was opened after {@code newStats}. */
   void readChanges(ReplicaSnapshot snapshot, ReplicaStats newStats) throws IOException {
     stats = newStats;
-    long end = highestSeqNo + 1;
-    readDocuments(snapshot, List.of(new SeqNoRange(end, Long.MAX_VALUE)));
-    // Operations complete out of order, so one can still appear anywhere above the checkpoint.
-    long start = Math.max(refreshTracker.getSearchableCheckpoint() + 1, end - MAX_BUCKET_COUNT);
-    if (start < end) {
-      reconcileRanges(snapshot, List.of(new SeqNoRange(start, end)), 1);
+    advanceSettledSeqNo();
+    boolean isFull = needsFullComparison.getAndSet(false);
+    try {
+      snapshot.scanDocumentsFrom(
+          highestSeqNo + 1, newStats.maxSeqNo() + 1, this::createRow, this::putRow);
+      // Operations complete out of order, so one can still appear anywhere above the checkpoint.
+      if (!isFull && settledSeqNo < highestSeqNo) {
+        long width = findCoveringWidth(highestSeqNo - settledSeqNo);
+        reconcileRanges(snapshot, List.of(new SeqNoRange(settledSeqNo + 1, Long.MAX_VALUE)), width);
+      }
+      // The table now has every live document, so only a delete can make the counts differ.
+      if (isFull || snapshot.countDocuments() != table.getSummary().documentCount()) {
+        reconcileAllDocuments(snapshot);
+      }
+    } catch (IOException | RuntimeException e) {
+      requestFullComparison();
+      throw e;
     }
-    reconcileAllDocuments(snapshot);
+  }
+
+  private void advanceSettledSeqNo() {
+    long nowNanos = System.nanoTime();
+    settlingCheckpoints.add(new Checkpoint(nowNanos, refreshTracker.getSearchableCheckpoint()));
+    while (nowNanos - settlingCheckpoints.element().nanos() >= SETTLING_NANOS) {
+      settledSeqNo = settlingCheckpoints.remove().seqNo();
+    }
+  }
+
+  /** Returns the lowest power of {@link #FAN_OUT} above {@code span}. */
+  private static long findCoveringWidth(long span) {
+    long width = FAN_OUT;
+    while (width <= span) {
+      width *= FAN_OUT;
+    }
+    return width;
   }
 
   /** Finds deletes, which no search returns. */
   private void reconcileAllDocuments(ReplicaSnapshot snapshot) throws IOException {
-    long width = FAN_OUT;
-    while (width <= highestSeqNo) {
-      width *= FAN_OUT;
-    }
+    long width = findCoveringWidth(highestSeqNo);
     List<SeqNoRange> root = List.of(new SeqNoRange(0, width));
     Summary summary = snapshot.summarizeBuckets(root, width).getOrDefault(0L, Summary.EMPTY);
     if (!summary.equals(table.getSummary())) {
@@ -120,14 +173,17 @@ final class ReplicaFollower {
   }
 
   private void readDocuments(ReplicaSnapshot snapshot, List<SeqNoRange> ranges) throws IOException {
-    snapshot.scanDocuments(
-        ranges,
-        document -> {
-          Row row = emitter.createRow(getReplica().formatShardName(), document);
-          table.putRow(row);
-          changeListener.accept(row.rowId());
-          highestSeqNo = Math.max(highestSeqNo, document.seqNo());
-        });
+    snapshot.scanDocuments(ranges, document -> putRow(createRow(document)));
+  }
+
+  private Row createRow(Document document) {
+    return emitter.createRow(getReplica().formatShardName(), document);
+  }
+
+  private void putRow(Row row) {
+    table.putRow(row);
+    changeListener.accept(row.rowId());
+    highestSeqNo = Math.max(highestSeqNo, row.seqNo());
   }
 
   private void deleteDocument(long seqNo) {

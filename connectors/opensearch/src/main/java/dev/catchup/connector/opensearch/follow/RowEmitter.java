@@ -54,7 +54,8 @@ final class RowEmitter {
     return hashText(indexShard + "/" + id);
   }
 
-  Row createRow(String indexShard, Document document) {
+  /** May run on several threads, while no other method does. */
+  synchronized Row createRow(String indexShard, Document document) {
     RowHasher.JsonRow content =
         sourceShards.contains(document.sourceShard())
             ? jsonHasher.hashRow(document.json(), 0, document.json().length)

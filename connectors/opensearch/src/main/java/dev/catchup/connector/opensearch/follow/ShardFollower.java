@@ -185,8 +185,13 @@ final class ShardFollower {
         !copiesSegments
             && (tracker.isUnchanged(stats)
                 || (stats.isDrained() && state.getSegments().areSegmentsSearchable(stats)));
-    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(stats.replica(), scope)) {
-      replica.readChanges(snapshot, stats);
+    if (state.getSettings().hasAliasFilter()) {
+      replica.requestFullComparison();
+    }
+    if (!replica.isCurrent(stats)) {
+      try (ReplicaSnapshot snapshot = snapshots.openSnapshot(stats.replica(), scope)) {
+        replica.readChanges(snapshot, stats);
+      }
     }
     if (copiesSegments) {
       ReplicaFollower primary = replicas.getFirst();

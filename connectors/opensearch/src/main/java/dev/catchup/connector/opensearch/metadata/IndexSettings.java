@@ -21,6 +21,7 @@ import tools.jackson.databind.node.MissingNode;
  *
  * @param searchedShards the index shards that a search through the alias reads
  * @param filters the JSON queries that every audited document matches
+ * @param hasAliasFilter whether a document can start or cease to match without a write
  * @param refreshInterval null if the index uses the cluster's default; negative if it has no
  *     scheduled refresh
  * @param pipelines the IDs of its default and final ingest pipelines
@@ -32,6 +33,7 @@ public record IndexSettings(
     String uuid,
     List<Integer> searchedShards,
     List<String> filters,
+    boolean hasAliasFilter,
     @Nullable Duration refreshInterval,
     boolean hasSegmentReplication,
     List<String> pipelines,
@@ -82,6 +84,7 @@ public record IndexSettings(
         uuid,
         searchedShards,
         Stream.concat(filters.stream(), Stream.of(query)).toList(),
+        hasAliasFilter,
         refreshInterval,
         hasSegmentReplication,
         pipelines,
@@ -101,6 +104,7 @@ public record IndexSettings(
                 .boxed()
                 .toList(),
         alias.has("filter") ? List.of(alias.path("filter").toString()) : List.of(),
+        alias.has("filter"),
         interval.isString() ? parseInterval(interval.asString()) : null,
         settings.path("index.replication.type").asString("").equalsIgnoreCase("SEGMENT"),
         Stream.of("index.default_pipeline", "index.final_pipeline")

@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
  * @param externalRefreshCount the completed refreshes that made writes searchable
  * @param documentCount the live Lucene documents as of the last refresh of any kind, such as that
  *     of a flush, which empties the indexing buffer but shows nothing to searches
+ * @param commitId the ID in the header of its last Lucene commit, in Base64
  * @param uncommittedCount the number of operations that have followed the last flush
  */
 public record ReplicaStats(
@@ -27,7 +28,8 @@ public record ReplicaStats(
     long externalRefreshCount,
     long documentCount,
     boolean isBufferEmpty,
-    long uncommittedCount) {
+    long uncommittedCount,
+    String commitId) {
 
   /**
    * Returns the audited replicas of each shard: the primary first, then by node ID.
@@ -79,7 +81,14 @@ public record ReplicaStats(
 
   public ReplicaStats withoutRefreshes() {
     return new ReplicaStats(
-        replica, localCheckpoint, maxSeqNo, 0, documentCount, isBufferEmpty, uncommittedCount);
+        replica,
+        localCheckpoint,
+        maxSeqNo,
+        0,
+        documentCount,
+        isBufferEmpty,
+        uncommittedCount,
+        commitId);
   }
 
   static String getNodeId(JsonNode replica) {
@@ -125,7 +134,8 @@ public record ReplicaStats(
         node.requiredAt("/docs/count").asLong(),
         node.requiredAt("/segments/index_writer_memory_in_bytes").asLong() == 0,
         node.requiredAt("/seq_no/max_seq_no").asLong()
-            - node.at("/commit/user_data/max_seq_no").asLong(-1));
+            - node.at("/commit/user_data/max_seq_no").asLong(-1),
+        node.at("/commit/id").asString(""));
   }
 
   private static boolean isPrimary(JsonNode replica) {

@@ -21,7 +21,7 @@ public final class SegmentListing {
    * a new document is in a segment that is not searched or not listed, or a deleted one is still
    * counted.
    */
-  public boolean areSegmentsSearchable(ReplicaStats stats) throws IOException {
+  public synchronized boolean areSegmentsSearchable(ReplicaStats stats) throws IOException {
     if (shards == null) {
       shards =
           client

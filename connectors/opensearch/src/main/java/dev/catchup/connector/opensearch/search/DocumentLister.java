@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Lists documents with their sizes before any is fetched. OpenSearch stores no sizes, so a script
- * measures each document, of which the node then holds one at a time. Confined to one thread.
+ * measures each document, of which the node then holds one at a time. Thread-safe.
  */
 final class DocumentLister {
   /** The documents by ascending sequence number, and whether the query may match later ones. */
@@ -30,18 +30,17 @@ final class DocumentLister {
 
   private static final int MAX_LIMIT = 4000;
 
-  private int limit = 64;
-  private boolean areScriptsAllowed = true;
+  private volatile int limit = 64;
+  private volatile boolean areScriptsAllowed = true;
 
   Listing listDocuments(PointInTime pointInTime, String query, int maxHitCount) throws IOException {
-    limit = Math.min(limit, maxHitCount);
-    int requestedCount = limit;
+    int requestedCount = Math.min(limit, maxHitCount);
     JsonNode hits;
     try {
-      hits = fetchHits(pointInTime, query).requiredAt("/hits/hits");
+      hits = fetchHits(pointInTime, query, requestedCount).requiredAt("/hits/hits");
     } catch (IOException e) {
       // The same listing might time out again.
-      limit = Math.ceilDiv(limit, LIMIT_FACTOR);
+      limit = Math.ceilDiv(requestedCount, LIMIT_FACTOR);
       throw e;
     }
     List<DocumentSize> documents =
@@ -64,12 +63,13 @@ final class DocumentLister {
     return new Listing(documents, isTruncated);
   }
 
-  private JsonNode fetchHits(PointInTime pointInTime, String query) throws IOException {
+  private JsonNode fetchHits(PointInTime pointInTime, String query, int maxCount)
+      throws IOException {
     String request =
 """
 "size": %d, "sort": {"_seq_no": {"unmapped_type": "long"}}, "_source": false
 """
-            .formatted(limit);
+            .formatted(maxCount);
     if (!areScriptsAllowed) {
       return pointInTime.sendSearch(query, request);
     }

@@ -5,23 +5,29 @@ import dev.catchup.connector.opensearch.http.StatusException;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
 
 /** An unchanging view of one replica, so that a concurrent update never looks like a delete. */
-record PointInTime(RestClient client, String id, List<String> filters) {
+record PointInTime(RestClient client, String id, List<String> filters, Semaphore searchPermits) {
   /** The cluster releases a point in time that was unused for this long, as after a crash. */
   private static final String KEEP_ALIVE = "1m";
 
-  static PointInTime createPointInTime(RestClient client, Replica replica, List<String> filters)
+  static PointInTime createPointInTime(
+      RestClient client, Replica replica, List<String> filters, Semaphore searchPermits)
       throws IOException {
     String path =
         "%s/_search/point_in_time?keep_alive=%s&allow_partial_pit_creation=false&%s"
             .formatted(
                 IndexSettings.formatPath(replica.index()), KEEP_ALIVE, replica.formatPreference());
     return new PointInTime(
-        client, client.sendRequest("POST", path, "").required("pit_id").asString(), filters);
+        client,
+        client.sendRequest("POST", path, "").required("pit_id").asString(),
+        filters,
+        searchPermits);
   }
 
   /**
@@ -30,15 +36,35 @@ record PointInTime(RestClient client, String id, List<String> filters) {
    * is bypassed, since it may filter and rewrite hits.
    */
   JsonNode sendSearch(String query, String members) throws IOException {
+    return sendSearch(query, members, false);
+  }
+
+  long countDocuments() throws IOException {
+    return sendSearch("{\"match_all\": {}}", "\"size\": 0", true)
+        .requiredAt("/hits/total/value")
+        .asLong();
+  }
+
+  private JsonNode sendSearch(String query, String members, boolean countsHits) throws IOException {
     String filteredQuery =
         filters.isEmpty()
             ? query
             : "{\"bool\": {\"must\": %s, \"filter\": %s}}".formatted(query, filters);
-    return client.sendRequest(
-        "POST",
-        "/_search?allow_partial_search_results=false&search_pipeline=_none",
-        "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": false, \"query\": %s, %s}"
-            .formatted(id, KEEP_ALIVE, filteredQuery, members));
+    try {
+      searchPermits.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+    try {
+      return client.sendRequest(
+          "POST",
+          "/_search?allow_partial_search_results=false&search_pipeline=_none",
+          "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": %s, \"query\": %s, %s}"
+              .formatted(id, KEEP_ALIVE, countsHits, filteredQuery, members));
+    } finally {
+      searchPermits.release();
+    }
   }
 
   /** Returns false if the cluster may still hold the point in time. */

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -24,22 +26,64 @@ public final class ReplicaSnapshot implements AutoCloseable {
   /** Any filter makes the node parse a _source and serialize it again. */
   private static final String REWRITTEN_SOURCE = "[\"*\"]";
 
+  /** The documents that one task lists and fetches. */
+  private static final int CHUNK_DOCUMENT_COUNT = 3000;
+
+  private static final int MAX_SPLIT_BUCKET_COUNT = 4096;
+
   private final PointInTime pointInTime;
   private final String index;
   private final int maxHitCount;
+  private final int maxSearchCount;
   private final DocumentFormat format;
   private final DocumentLister lister;
   private final Runnable closeAction;
   private @Nullable DocumentParser parser;
 
   ReplicaSnapshot(
-      PointInTime pointInTime, SearchScope scope, DocumentLister lister, Runnable closeAction) {
+      PointInTime pointInTime,
+      SearchScope scope,
+      int maxSearchCount,
+      DocumentLister lister,
+      Runnable closeAction) {
     this.pointInTime = pointInTime;
     index = scope.settings().name();
     maxHitCount = scope.settings().maxHitCount();
     format = scope.format();
     this.lister = lister;
+    this.maxSearchCount = maxSearchCount;
     this.closeAction = closeAction;
+  }
+
+  /**
+   * Like {@link #scanDocuments}, with concurrent searches.
+   *
+   * @param expectedEnd about the highest sequence number; the scan has no end
+   * @param converter runs on any thread, so that no task keeps the contents of its documents
+   */
+  public <T> void scanDocumentsFrom(
+      long start, long expectedEnd, Function<Document, T> converter, Consumer<T> consumer)
+      throws IOException {
+    List<SeqNoRange> chunks = new ArrayList<>();
+    long chunkStart = start;
+    for (long boundary : findChunkBoundaries(new SeqNoRange(start, expectedEnd))) {
+      chunks.add(new SeqNoRange(chunkStart, boundary));
+      chunkStart = boundary;
+    }
+    chunks.add(new SeqNoRange(chunkStart, Long.MAX_VALUE));
+    ConcurrentTasks.runTasks(
+        chunks,
+        maxSearchCount,
+        chunk -> {
+          List<T> results = new ArrayList<>();
+          scanDocuments(List.of(chunk), document -> results.add(converter.apply(document)));
+          return results;
+        },
+        results -> results.forEach(consumer));
+  }
+
+  public long countDocuments() throws IOException {
+    return pointInTime.countDocuments();
   }
 
   /** Passes the documents in {@code ranges} to {@code consumer} by ascending sequence number. */
@@ -55,7 +99,9 @@ public final class ReplicaSnapshot implements AutoCloseable {
                       SeqNoRange.formatQuery(ranges), SeqNoRange.formatQuery(List.of(window))),
               maxHitCount);
       List<DocumentSize> documents = listing.documents();
-      fetchDocuments(documents, consumer);
+      for (LongList page : splitIntoPages(documents)) {
+        fetchPage(page, consumer);
+      }
       if (listing.isTruncated()) {
         // Without an upper bound, the server would sort all remaining documents for every listing.
         long start = documents.getLast().seqNo() + 1;
@@ -71,9 +117,15 @@ public final class ReplicaSnapshot implements AutoCloseable {
   /** Passes those of {@code documents} that are still live to {@code consumer}, in their order. */
   public void fetchDocuments(List<DocumentSize> documents, Consumer<Document> consumer)
       throws IOException {
-    for (LongList page : splitIntoPages(documents)) {
-      fetchPage(page, consumer);
-    }
+    ConcurrentTasks.runTasks(
+        splitIntoPages(documents),
+        maxSearchCount,
+        page -> {
+          List<Document> results = new ArrayList<>();
+          fetchPage(page, results::add);
+          return results;
+        },
+        results -> results.forEach(consumer));
   }
 
   /** Unlike a real-time get, this causes no refresh, and needs no routing value. */
@@ -128,6 +180,40 @@ public final class ReplicaSnapshot implements AutoCloseable {
     closeAction.run();
   }
 
+  /** Returns ascending sequence numbers inside {@code range}. Updates leave old ranges sparse. */
+  private List<Long> findChunkBoundaries(SeqNoRange range) throws IOException {
+    List<Long> boundaries = new ArrayList<>();
+    long span = range.end() - range.start();
+    if (span <= CHUNK_DOCUMENT_COUNT) {
+      return boundaries;
+    }
+    long width = Math.max(CHUNK_DOCUMENT_COUNT / 4, Math.ceilDiv(span, MAX_SPLIT_BUCKET_COUNT));
+    long documentCount = 0;
+    for (var bucket : new TreeMap<>(summarizeBuckets(List.of(range), width)).entrySet()) {
+      long start = Math.max(bucket.getKey(), range.start());
+      long bucketCount = bucket.getValue().documentCount();
+      if (documentCount > 0 && documentCount + bucketCount > CHUNK_DOCUMENT_COUNT) {
+        boundaries.add(start);
+        documentCount = 0;
+      }
+      documentCount += bucketCount;
+      if (bucketCount > CHUNK_DOCUMENT_COUNT) {
+        boundaries.addAll(
+            findChunkBoundaries(
+                new SeqNoRange(start, Math.min(bucket.getKey() + width, range.end()))));
+      }
+    }
+    return boundaries;
+  }
+
+  /** Reads the mapping after the point in time, so that it has every dynamically mapped field. */
+  private synchronized DocumentParser getParser() throws IOException {
+    if (parser == null) {
+      parser = DocumentParser.fetchMapping(pointInTime.client(), index, format);
+    }
+    return parser;
+  }
+
   private List<LongList> splitIntoPages(List<DocumentSize> documents) {
     return DocumentSize.splitIntoPages(
         documents, Math.min(maxHitCount, DocumentSize.MAX_PAGE_DOCUMENT_COUNT));
@@ -159,12 +245,9 @@ public final class ReplicaSnapshot implements AutoCloseable {
 
   private List<Document> fetchHits(String query, int maxCount, String sourceFilter)
       throws IOException {
-    if (parser == null) {
-      // Read after the point in time, so that it has every dynamically mapped field of the hits.
-      parser = DocumentParser.fetchMapping(pointInTime.client(), index, format);
-    }
+    DocumentParser hitParser = getParser();
     String probedQuery =
-        "{\"bool\": {\"filter\": %s, \"should\": %s}}".formatted(query, parser.getProbes());
+        "{\"bool\": {\"filter\": %s, \"should\": %s}}".formatted(query, hitParser.getProbes());
     String request =
         """
         "size": %d, "sort": "_doc", "seq_no_primary_term": true, "version": true, "_source": %s
@@ -172,7 +255,7 @@ public final class ReplicaSnapshot implements AutoCloseable {
             .formatted(maxCount, sourceFilter);
     List<Document> documents = new ArrayList<>();
     for (JsonNode hit : pointInTime.sendSearch(probedQuery, request).requiredAt("/hits/hits")) {
-      documents.add(parser.parseHit(hit));
+      documents.add(hitParser.parseHit(hit));
     }
     documents.sort(Comparator.comparingLong(Document::seqNo));
     return documents;

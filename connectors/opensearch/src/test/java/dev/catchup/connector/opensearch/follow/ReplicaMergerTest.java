@@ -125,6 +125,13 @@ class ReplicaMergerTest {
 
   private static ReplicaStats createStats(String node, long maxSeqNo) {
     return new ReplicaStats(
-        new Replica("index", "uuid", 0, node, "a", "history"), maxSeqNo, maxSeqNo, 0, 0, true, 0);
+        new Replica("index", "uuid", 0, node, "a", "history"),
+        maxSeqNo,
+        maxSeqNo,
+        0,
+        0,
+        true,
+        0,
+        "");
   }
 }

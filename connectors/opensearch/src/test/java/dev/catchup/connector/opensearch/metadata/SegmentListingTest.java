@@ -16,7 +16,7 @@ class SegmentListingTest {
          {"generation": 2, "num_docs": 0, "deleted_docs": 1, "committed": false, "search": false}]
         """;
     Replica replica = new Replica("index", "uuid", 0, "node", "node", "history");
-    ReplicaStats stats = new ReplicaStats(replica, 2, 2, 1, 1, true, 1);
+    ReplicaStats stats = new ReplicaStats(replica, 2, 2, 1, 1, true, 1, "");
 
     assertThat(SegmentListing.showsAllDocuments(RestClient.JSON.readTree(segments), stats))
         .isFalse();

@@ -1,0 +1,54 @@
+package dev.catchup.connector.opensearch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.CopyFollower;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the reads that are split into concurrent searches, and those that are left out. */
+class LargeIndexTest extends IndexTestBase {
+  @Test
+  void followsChangesAndSearchesNoIdleShard() throws Exception {
+    index =
+        cluster.createIndex("{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}");
+    writeDocuments(0, 16_000, 1);
+    writeDocuments(4000, 8000, 2);
+    CopyFollower follower = followIndex(index, Map.of());
+    assertThat(follower.getSink().getRows(0))
+        .hasSize(16_000)
+        .contains(createRow("3999", "{\"v\": 1}"), createRow("4000", "{\"v\": 2}"));
+
+    follower.readUntil(
+        () -> {
+          long searchCount = countSearches();
+          follower.readChanges();
+          assertThat(countSearches()).isEqualTo(searchCount);
+        });
+
+    sendRequest("DELETE", "/_doc/5", "");
+    writeDocuments(15_999, 16_001, 3);
+    assertThat(readRows(follower))
+        .hasSize(16_000)
+        .contains(createRow("15999", "{\"v\": 3}"), createRow("16000", "{\"v\": 3}"))
+        .doesNotContain(createRow("5", "{\"v\": 1}"));
+  }
+
+  private long countSearches() throws Exception {
+    return sendRequest("GET", "/_stats/search", "")
+        .requiredAt("/_all/total/search/query_total")
+        .asLong();
+  }
+
+  private void writeDocuments(int startId, int endId, int version) throws Exception {
+    sendRequest(
+        "POST",
+        "/_bulk",
+        IntStream.range(startId, endId)
+            .mapToObj(id -> "{\"index\": {\"_id\": \"%d\"}}\n{\"v\": %d}\n".formatted(id, version))
+            .collect(Collectors.joining()));
+    sendRequest("POST", "/_refresh", "");
+  }
+}
