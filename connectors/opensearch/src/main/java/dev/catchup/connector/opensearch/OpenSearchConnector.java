@@ -3,6 +3,7 @@ package dev.catchup.connector.opensearch;
 import dev.catchup.connector.opensearch.document.DocumentFormat;
 import dev.catchup.connector.opensearch.follow.IndexOptions;
 import dev.catchup.connector.opensearch.follow.IndexReader;
+import dev.catchup.connector.opensearch.follow.SavedIndex;
 import dev.catchup.connector.opensearch.http.Endpoint;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.spi.Copy;
@@ -16,6 +17,7 @@ import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardRule;
 import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.ViewDefinition;
+import java.io.DataInput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -109,7 +111,14 @@ public final class OpenSearchConnector implements CopyConnector {
     @Override
     public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
 
-      return new IndexReader(options, shards, hasher);
+      return new IndexReader(options, shards, hasher, null);
+    }
+
+    @Override
+    public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
+        throws IOException {
+      SavedIndex saved = SavedIndex.readIndex(checkpoint);
+      return new IndexReader(options, shards, hasher, saved);
     }
   }
 }

@@ -36,6 +36,27 @@ class LargeIndexTest extends IndexTestBase {
         .doesNotContain(createRow("5", "{\"v\": 1}"));
   }
 
+  @Test
+  void readsUncommittedDocumentsAgainAfterCheckpointIfScrubReadsFiles() throws Exception {
+    index = cluster.createIndex("{}");
+    writeDocuments(0, 10, 1);
+    sendRequest("POST", "/_flush", "");
+    writeDocuments(10, 20, 1);
+    CopyFollower follower =
+        followIndex(index, Map.of("data_path", cluster.getDirectory().resolve("first/data")));
+    byte[] checkpoint = follower.suspendReader();
+    long rowCallCount = follower.getSink().getRowCallCount();
+    sendRequest("DELETE", "/_doc/5", "");
+    sendRequest("DELETE", "/_doc/15?refresh", "");
+    sendRequest("POST", "/_refresh", "");
+
+    follower.resumeReader(checkpoint);
+
+    follower.readUntil(() -> assertThat(follower.getSink().getRows(0)).hasSize(18));
+    assertThat(follower.getSink().getRowCallCount()).isEqualTo(rowCallCount + 2);
+    assertThat(follower.getSink().getResetCount()).isOne();
+  }
+
   private long countSearches() throws Exception {
     return sendRequest("GET", "/_stats/search", "")
         .requiredAt("/_all/total/search/query_total")

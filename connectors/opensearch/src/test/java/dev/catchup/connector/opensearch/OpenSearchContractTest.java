@@ -45,6 +45,7 @@ class OpenSearchContractTest extends CopyConnectorContract {
           Capability.MULTIPLE_SHARDS,
           Capability.STORED_POSITIONS,
           Capability.STORE_REPLACEMENT,
+          Capability.INCREMENTAL_RESUME,
           Capability.RECORD_READS);
     }
 

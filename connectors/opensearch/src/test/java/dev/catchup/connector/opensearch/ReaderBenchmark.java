@@ -7,6 +7,7 @@ import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.Copy;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -66,6 +67,15 @@ final class ReaderBenchmark {
         writeDocuments(client, new Random().ints(changeCount, 0, documentCount));
         timeStep(client, changeCount + " updates", follower::readChanges);
       }
+      ByteArrayOutputStream checkpoint = new ByteArrayOutputStream();
+      timeStep(client, "checkpoint", () -> checkpoint.write(follower.suspendReader()));
+      timeStep(
+          client,
+          "resume",
+          () -> {
+            follower.resumeReader(checkpoint.toByteArray());
+            follower.readChanges();
+          });
     }
   }
 

@@ -55,7 +55,8 @@ class ReplicaTest extends IndexTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void findsDamageByChecksumsOfLocalFiles(boolean isSourceDamaged) throws Exception {
-    index = cluster.createIndex("{\"settings\": {\"number_of_replicas\": 1}}");
+    index =
+        cluster.createIndex("{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}");
     String title =
         new Random(1)
             .ints(200, 'A', 'Z')

@@ -1,7 +1,9 @@
 package dev.catchup.connector.opensearch.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.connector.opensearch.document.DocumentFormat;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
@@ -16,6 +18,7 @@ import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,13 +51,20 @@ public final class IndexReader implements CopyReader {
   private final Map<String, ShardFollower> shardsByHistoryId = new HashMap<>();
   private volatile List<ShardFollower> shards = List.of();
   private @Nullable SourceSchema sourceSchema;
+  private @Nullable SavedIndex checkpoint;
   private boolean isLastReadComplete;
   private Duration reorderingWindow = Duration.ZERO;
   private @Nullable ScrubPass scrubPass;
 
-  public IndexReader(IndexOptions options, Set<Integer> sourceShards, RowHasher hasher)
+  /** With a {@code checkpoint}, the sink of the first read has the rows that it had then. */
+  public IndexReader(
+      IndexOptions options,
+      Set<Integer> sourceShards,
+      RowHasher hasher,
+      @Nullable SavedIndex checkpoint)
       throws IOException {
     this.options = options;
+    this.checkpoint = checkpoint;
     this.sourceShards = Set.copyOf(sourceShards);
     client = new RestClient(options.endpoint());
     emitter = new RowEmitter(sourceShards, hasher, options.format().positionField());
@@ -124,6 +134,13 @@ public final class IndexReader implements CopyReader {
   }
 
   @Override
+  public void writeCheckpoint(DataOutput output) throws IOException {
+    Map<String, SavedIndex.SavedShard> savedShards = new HashMap<>();
+    shardsByHistoryId.forEach((historyId, shard) -> savedShards.put(historyId, shard.saveState()));
+    new SavedIndex(savedShards).writeIndex(output);
+  }
+
+  @Override
   public void close() {
     snapshots.close();
     scrubSnapshots.close();
@@ -138,7 +155,10 @@ public final class IndexReader implements CopyReader {
     for (IndexSettings settings : indexes) {
       IndexState state = new IndexState(client, settings, options.replicaNumber());
       for (int shard : settings.searchedShards()) {
-        String historyId = state.formatHistoryId(shard) + format.layout().getKeyNames();
+        String historyId =
+            Hashing.xxh3_128()
+                .hashCharsTo128Bits(state.formatHistoryId(shard) + format.layout().getKeyNames())
+                .toString();
         ShardFollower follower = shardsByHistoryId.get(historyId);
         reads.put(
             historyId,
@@ -150,6 +170,7 @@ public final class IndexReader implements CopyReader {
                 state));
       }
     }
+    restoreFollowers(reads);
     replaceFollowers(reads, sink);
     ConcurrentTasks.runTasks(
         List.copyOf(reads.values()),
@@ -164,6 +185,21 @@ public final class IndexReader implements CopyReader {
     }
     localFiles.checkFiles(listReplicas());
     return true;
+  }
+
+  /** A checkpoint with a shard that is gone is dropped, so that the sink is reset. */
+  private void restoreFollowers(Map<String, ShardRead> reads) {
+    if (checkpoint != null && reads.keySet().containsAll(checkpoint.shardsByHistoryId().keySet())) {
+      checkpoint
+          .shardsByHistoryId()
+          .forEach(
+              (historyId, saved) -> {
+                ShardFollower follower = requireNonNull(reads.get(historyId)).follower();
+                follower.restoreState(saved, options.dataPath() == null);
+                shardsByHistoryId.put(historyId, follower);
+              });
+    }
+    checkpoint = null;
   }
 
   private void replaceFollowers(Map<String, ShardRead> reads, CopySink sink) {

@@ -97,6 +97,23 @@ final class ReplicaFollower {
         && stats.documentCount() == newStats.documentCount();
   }
 
+  SavedIndex.SavedReplica saveState() {
+    return new SavedIndex.SavedReplica(stats, isRetired, highestSeqNo, table.listRows());
+  }
+
+  /** Adopts the saved rows through {@code maxSeqNo}; the next read fetches the others again. */
+  void restoreState(SavedIndex.SavedReplica saved, long maxSeqNo) {
+    isRetired = saved.isRetired();
+    highestSeqNo = Math.min(saved.highestSeqNo(), maxSeqNo);
+    for (Row row : saved.rows()) {
+      if (row.seqNo() <= maxSeqNo) {
+        table.putRow(row);
+      } else {
+        changeListener.accept(row.rowId());
+      }
+    }
+  }
+
   boolean canContinue(ReplicaStats newStats) {
     return !isRetired && newStats.isSuccessorOf(stats);
   }

@@ -110,6 +110,18 @@ final class RowEmitter {
     }
   }
 
+  @Nullable Row findEmittedRow(KeyId rowId) {
+    return emittedRows.get(rowId);
+  }
+
+  /** States that the sink already holds {@code row}, if it is of an assigned source shard. */
+  void restoreRow(Row row) {
+    if (sourceShards.contains(row.sourceShard())) {
+      emittedRows.put(row.rowId(), row);
+      countMismatch(row, 1);
+    }
+  }
+
   /** Reports the source shards that hold a document which cannot be judged. */
   void reportMismatches(CopySink sink) throws IOException {
     for (Mismatch mismatch : rowCountsByMismatch.keySet()) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -49,6 +50,41 @@ final class ShardFollower {
 
   SearchScope getScope() {
     return scope;
+  }
+
+  SavedIndex.SavedShard saveState() {
+    Set<KeyId> pendingRowIds = merger.listPendingRowIds();
+    return new SavedIndex.SavedShard(
+        replicas.stream().map(ReplicaFollower::saveState).toList(),
+        pendingRowIds,
+        pendingRowIds.stream().map(emitter::findEmittedRow).filter(Objects::nonNull).toList());
+  }
+
+  /**
+   * Adopts a checkpoint. A node may have crashed since, and given the sequence numbers after its
+   * last commit to other operations.
+   *
+   * @param rereadsDocuments whether the first scrub would find such documents
+   */
+  void restoreState(SavedIndex.SavedShard saved, boolean rereadsDocuments) {
+    saved.pendingRowIds().forEach(merger::markChanged);
+    saved.emittedRows().forEach(emitter::restoreRow);
+    saved.replicas().stream()
+        .limit(1)
+        .flatMap(replica -> replica.rows().stream())
+        .filter(row -> !saved.pendingRowIds().contains(row.rowId()))
+        .forEach(emitter::restoreRow);
+    List<ReplicaFollower> followers = new ArrayList<>();
+    for (SavedIndex.SavedReplica replica : saved.replicas()) {
+      ReplicaStats stats = replica.stats();
+      followers.add(new ReplicaFollower(stats, emitter, merger::markChanged));
+      followers
+          .getLast()
+          .restoreState(
+              replica,
+              rereadsDocuments ? Long.MAX_VALUE : stats.maxSeqNo() - stats.uncommittedCount());
+    }
+    replicas = List.copyOf(followers);
   }
 
   /** Removes the rows of a shard that the alias no longer searches. */

@@ -1,0 +1,145 @@
+package dev.catchup.connector.opensearch.follow;
+
+import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.spi.KeyId;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The checkpoint of an {@link IndexReader}.
+ *
+ * @param shardsByHistoryId the followers' state
+ */
+public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
+  /**
+   * One index shard.
+   *
+   * @param emittedRows what the sink holds under the pending row IDs; under any other, it holds the
+   *     row on which all replicas agree
+   */
+  record SavedShard(List<SavedReplica> replicas, Set<KeyId> pendingRowIds, List<Row> emittedRows) {}
+
+  /** One replica, as of its last read. */
+  record SavedReplica(ReplicaStats stats, boolean isRetired, long highestSeqNo, List<Row> rows) {}
+
+  private interface Encoder<T> {
+    void writeValue(DataOutput output, T value) throws IOException;
+  }
+
+  private interface Decoder<T> {
+    T readValue(DataInput input) throws IOException;
+  }
+
+  private static final int FORMAT_VERSION = 1;
+
+  public static SavedIndex readIndex(DataInput input) throws IOException {
+    int version = input.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "the checkpoint has version %d instead of %d".formatted(version, FORMAT_VERSION));
+    }
+    Map<String, SavedShard> shards = new HashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      shards.put(
+          input.readUTF(),
+          new SavedShard(
+              readList(input, SavedIndex::readReplica),
+              Set.copyOf(readList(input, SavedIndex::readKey)),
+              readList(input, SavedIndex::readRow)));
+    }
+    return new SavedIndex(shards);
+  }
+
+  void writeIndex(DataOutput output) throws IOException {
+    output.writeInt(FORMAT_VERSION);
+    output.writeInt(shardsByHistoryId.size());
+    for (Map.Entry<String, SavedShard> entry : shardsByHistoryId.entrySet()) {
+      output.writeUTF(entry.getKey());
+      writeList(output, entry.getValue().replicas(), SavedIndex::writeReplica);
+      writeList(output, entry.getValue().pendingRowIds(), SavedIndex::writeKey);
+      writeList(output, entry.getValue().emittedRows(), SavedIndex::writeRow);
+    }
+  }
+
+  private static void writeReplica(DataOutput output, SavedReplica replica) throws IOException {
+    output.writeUTF(RestClient.JSON.writeValueAsString(replica.stats()));
+    output.writeBoolean(replica.isRetired());
+    output.writeLong(replica.highestSeqNo());
+    writeList(output, replica.rows(), SavedIndex::writeRow);
+  }
+
+  private static SavedReplica readReplica(DataInput input) throws IOException {
+    ReplicaStats stats;
+    try {
+      stats = RestClient.JSON.readValue(input.readUTF(), ReplicaStats.class);
+    } catch (JacksonException e) {
+      throw new IOException("the checkpoint has invalid statistics", e);
+    }
+    return new SavedReplica(
+        stats, input.readBoolean(), input.readLong(), readList(input, SavedIndex::readRow));
+  }
+
+  private static void writeRow(DataOutput output, Row row) throws IOException {
+    output.writeLong(row.seqNo());
+    writeKey(output, row.rowId());
+    writeKey(output, row.key());
+    output.writeInt(row.sourceShard());
+    output.writeLong(row.position());
+    output.writeLong(row.contentHash());
+    output.writeBoolean(row.isDamaged());
+    output.writeBoolean(row.mismatch() != null);
+    if (row.mismatch() != null) {
+      output.writeUTF(row.mismatch());
+    }
+    output.writeLong(row.checksum());
+    output.writeInt(row.byteCount());
+  }
+
+  private static Row readRow(DataInput input) throws IOException {
+    return new Row(
+        input.readLong(),
+        readKey(input),
+        readKey(input),
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean(),
+        input.readBoolean() ? input.readUTF().intern() : null,
+        input.readLong(),
+        input.readInt());
+  }
+
+  private static void writeKey(DataOutput output, KeyId key) throws IOException {
+    output.writeLong(key.high());
+    output.writeLong(key.low());
+  }
+
+  private static KeyId readKey(DataInput input) throws IOException {
+    return new KeyId(input.readLong(), input.readLong());
+  }
+
+  private static <T> void writeList(DataOutput output, Collection<T> values, Encoder<T> encoder)
+      throws IOException {
+    output.writeInt(values.size());
+    for (T value : values) {
+      encoder.writeValue(output, value);
+    }
+  }
+
+  private static <T> List<T> readList(DataInput input, Decoder<T> decoder) throws IOException {
+    List<T> values = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      values.add(decoder.readValue(input));
+    }
+    return values;
+  }
+}
