@@ -30,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every decision of one monitor, as a deterministic state machine.
@@ -271,27 +272,32 @@ public final class MonitorState {
 
   /** Returns empty if neither the inventory nor the configuration has {@code viewShard}. */
   public Optional<Verdict> getVerdict(ViewShard viewShard, ReadTime time) {
-    return Optional.ofNullable(replicated.getInventory().getAssignment(viewShard))
-        .or(
-            () ->
-                Optional.ofNullable(settings.owners().get(viewShard))
-                    .map(owner -> new Assignment(owner, UNCOMMITTED_EPOCH)))
-        .map(
-            assignment ->
-                createEvaluator(time).evaluate(viewShard, assignment, inventoryChangedNanos));
+    return listVerdicts(List.of(viewShard), time).stream().findFirst();
   }
 
-  /** Returns, in order, the verdicts whose view-shard and owner pass {@code filter}. */
-  public List<Verdict> listVerdicts(BiPredicate<ViewShard, String> filter, ReadTime time) {
-    VerdictEvaluator evaluator = createEvaluator(time);
-    List<Verdict> verdicts = new ArrayList<>();
+  /** Returns, in order, the view-shards that pass {@code filter} with their owner. */
+  public List<ViewShard> listViewShards(BiPredicate<ViewShard, String> filter) {
+    List<ViewShard> viewShards = new ArrayList<>();
     listExpectedViewShards()
         .forEach(
             (viewShard, assignment) -> {
               if (filter.test(viewShard, assignment.owner())) {
-                verdicts.add(evaluator.evaluate(viewShard, assignment, inventoryChangedNanos));
+                viewShards.add(viewShard);
               }
             });
+    return viewShards;
+  }
+
+  /** Omits those of {@code viewShards} that are no longer expected. */
+  public List<Verdict> listVerdicts(List<ViewShard> viewShards, ReadTime time) {
+    VerdictEvaluator evaluator = createEvaluator(time);
+    List<Verdict> verdicts = new ArrayList<>(viewShards.size());
+    for (ViewShard viewShard : viewShards) {
+      Assignment assignment = findAssignment(viewShard);
+      if (assignment != null) {
+        verdicts.add(evaluator.evaluate(viewShard, assignment, inventoryChangedNanos));
+      }
+    }
     return verdicts;
   }
 
@@ -326,6 +332,10 @@ public final class MonitorState {
     return replicated.getFindings().listOpenFindings();
   }
 
+  public List<Finding> listOpenFindings(ViewShard viewShard) {
+    return List.copyOf(replicated.getFindings().getOpenFindings(viewShard));
+  }
+
   public Annotation getAnnotation(long findingId) {
     return replicated.getFindings().getAnnotation(findingId);
   }
@@ -337,6 +347,12 @@ public final class MonitorState {
   /** Returns the history from the oldest closure to the newest. */
   public List<ClosedFinding> listClosedFindings() {
     return replicated.getFindings().listClosedFindings();
+  }
+
+  private @Nullable Assignment findAssignment(ViewShard viewShard) {
+    Assignment committed = replicated.getInventory().getAssignment(viewShard);
+    String owner = committed == null ? settings.owners().get(viewShard) : null;
+    return owner == null ? committed : new Assignment(owner, UNCOMMITTED_EPOCH);
   }
 
   /** Includes configured view-shards that are not committed yet, so that none goes unlisted. */

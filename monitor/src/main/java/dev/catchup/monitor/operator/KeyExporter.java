@@ -6,7 +6,6 @@ import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
-import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.v1.AffectedKeyProto;
@@ -115,11 +114,7 @@ public final class KeyExporter {
     List<Verdict> verdicts =
         context
             .state()
-            .read(
-                state ->
-                    state.listVerdicts(
-                        (viewShard, _) -> filter.test(viewShard),
-                        new ReadTime(System.nanoTime(), OptionalLong.empty())));
+            .listVerdicts((viewShard, _) -> filter.test(viewShard), OptionalLong.empty());
     for (Verdict verdict : verdicts) {
       if (!verdict.hasCurrentEvidence()) {
         addProblem(verdict.viewShard(), "it has no current audit result");

@@ -1,26 +1,36 @@
 package dev.catchup.monitor.state;
 
+import com.google.common.collect.Lists;
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
 import dev.catchup.core.command.Snapshot;
 import dev.catchup.core.inventory.Settings;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.MonitorState;
+import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Guards the {@link MonitorState} for the threads of one monitor, and applies the log to it. */
 public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.RecoveryTarget {
+  private static final int SLICE_SIZE = 256;
+
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final MonitorState state;
 
@@ -46,6 +56,30 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     } finally {
       lock.readLock().unlock();
     }
+  }
+
+  /**
+   * Concatenates what {@code reader} returns for the view-shards that pass {@code filter}. It holds
+   * the lock for a few at a time, because a waiting writer would make every query wait too.
+   */
+  public <T> List<T> readInSlices(
+      BiPredicate<ViewShard, String> filter,
+      BiFunction<MonitorState, List<ViewShard>, List<T>> reader) {
+    List<T> results = new ArrayList<>();
+    for (List<ViewShard> slice :
+        Lists.partition(read(locked -> locked.listViewShards(filter)), SLICE_SIZE)) {
+      results.addAll(read(locked -> reader.apply(locked, slice)));
+    }
+    return results;
+  }
+
+  /** Returns, in order, the verdicts whose view-shard and owner pass {@code filter}. */
+  public List<Verdict> listVerdicts(
+      BiPredicate<ViewShard, String> filter, OptionalLong noQuorumSinceNanos) {
+    return readInSlices(
+        filter,
+        (locked, slice) ->
+            locked.listVerdicts(slice, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
   }
 
   public <T> T compute(Function<MonitorState, T> writer) {

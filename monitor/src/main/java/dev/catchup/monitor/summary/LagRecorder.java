@@ -3,7 +3,6 @@ package dev.catchup.monitor.summary;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.verdict.Measurement;
-import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.state.SharedState;
@@ -62,11 +61,7 @@ public final class LagRecorder implements AutoCloseable {
 
   private void recordSamples() {
     // Lag comes from the evidence alone, so it needs no quorum.
-    List<Verdict> verdicts =
-        state.read(
-            locked ->
-                locked.listVerdicts(
-                    (_, _) -> true, new ReadTime(System.nanoTime(), OptionalLong.empty())));
+    List<Verdict> verdicts = state.listVerdicts((_, _) -> true, OptionalLong.empty());
     long timeMillis = System.currentTimeMillis();
     for (Verdict verdict : verdicts) {
       Measurement measurement = verdict.measurement();

@@ -3,7 +3,6 @@ package dev.catchup.monitor.http.read;
 import com.linecorp.armeria.common.HttpResponse;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.inventory.ViewShard;
-import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.http.support.ApiException;
 import dev.catchup.monitor.nodes.NodeRegistry;
@@ -59,8 +58,7 @@ public record ApiContext(
 
   List<Verdict> listVerdicts(
       BiPredicate<ViewShard, String> filter, OptionalLong noQuorumSinceNanos) {
-    return state.read(
-        locked -> locked.listVerdicts(filter, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+    return state.listVerdicts(filter, noQuorumSinceNanos);
   }
 
   private HttpResponse callHandler(

@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** {@code GET /api/v1/findings}. */
@@ -63,10 +62,7 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
           if (problem.isPresent() && !acceptsPartial) {
             throw createIncompletenessError(problem.get());
           }
-          List<FindingEntry> rows =
-              api.state().read(state -> listRows(state, stateFilter)).stream()
-                  .filter(row -> filter.test(row.finding().viewShard()))
-                  .collect(Collectors.toCollection(ArrayList::new));
+          List<FindingEntry> rows = new ArrayList<>(listRows(stateFilter, filter));
           if (order == Order.SIZE) {
             rows.sort(LARGEST_FIRST);
           }
@@ -137,12 +133,21 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
                         && copy.shards().contains(viewShard.shard()));
   }
 
-  private static List<FindingEntry> listRows(MonitorState state, StateFilter stateFilter) {
-    return switch (stateFilter) {
-      case OPEN -> FindingEntry.streamOpen(state).toList();
-      case CLOSED -> FindingEntry.streamClosed(state).toList();
-      case ALL ->
-          Stream.concat(FindingEntry.streamOpen(state), FindingEntry.streamClosed(state)).toList();
-    };
+  /** Only one read of the whole state lists a finding exactly once while it closes. */
+  private List<FindingEntry> listRows(StateFilter stateFilter, Predicate<ViewShard> filter) {
+    if (stateFilter == StateFilter.OPEN) {
+      return api.state()
+          .readInSlices((viewShard, _) -> filter.test(viewShard), FindingEntry::listOpen);
+    }
+    return api.state()
+        .read(
+            state ->
+                Stream.concat(
+                        stateFilter == StateFilter.ALL
+                            ? FindingEntry.streamOpen(state)
+                            : Stream.empty(),
+                        FindingEntry.streamClosed(state))
+                    .filter(row -> filter.test(row.finding().viewShard()))
+                    .toList());
   }
 }
