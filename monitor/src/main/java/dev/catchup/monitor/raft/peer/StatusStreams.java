@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /**
  * Open streams to the few peers that answered a read first. A call to every peer for each read took
- * most of a queried monitor's CPU time; see journal/monitor-load.md. One thread may use it.
+ * most of a queried monitor's CPU time; see journal/idle-cost.md. One thread may use it.
  */
 public final class StatusStreams {
   /** A peer authorizes a stream only when it opens, and another peer may have become faster. */
