@@ -185,11 +185,7 @@ public final class CopySession {
             request.verifiedPosition(),
             index.getDigests().computeRoot());
     boolean isRepeated =
-        !isStarting
-            && summary.equals(previous)
-            && changes.frontier.isEmpty()
-            && changes.overrides.isEmpty()
-            && table.isEmpty();
+        !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
     return new Snapshot(
         ++sequence,
         start,
@@ -285,6 +281,10 @@ public final class CopySession {
       this.table = table;
       this.sendsWrites = sendsWrites;
       this.hasStoredWatermark = hasStoredWatermark;
+    }
+
+    boolean isEmpty() {
+      return frontier.isEmpty() && overrides.isEmpty();
     }
 
     @Override

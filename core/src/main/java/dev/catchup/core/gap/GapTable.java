@@ -2,7 +2,6 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
-import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.AuditResult;
@@ -386,25 +385,8 @@ public final class GapTable {
         || !groups.adoptGroup(group.id(), group.addedCount())) {
       return;
     }
-    if (row == null) {
-      StoredRecord unread = new StoredRecord(key.id(), key.foundPosition(), Fingerprints.ABSENT);
-      row =
-          new TrackedKey(
-              KeyState.createCorrect(unread, Positions.NONE, 0), false, null, createFacts(false));
-    }
-    Gap own = row.gap();
-    rows.putRow(
-        row.withGap(
-            new Gap(
-                Stage.RESTORED,
-                key.kind(),
-                group.toPosition(),
-                own == null ? Positions.NONE : own.validUntil(),
-                own == null ? Fingerprints.ABSENT : own.fingerprint(),
-                own == null ? Positions.NONE : own.heldPosition(),
-                own != null && own.isOlderVersion(),
-                own == null ? 0 : own.ageNanos(),
-                group.id())));
+    TrackedKey own = row != null ? row : TrackedKey.createUnread(key, createFacts(false));
+    rows.putRow(own.joinGroup(group));
     changeCount++;
   }
 

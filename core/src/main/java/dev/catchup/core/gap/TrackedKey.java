@@ -1,5 +1,7 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapStatus;
@@ -16,6 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param gap null for a key that is only undecidable, excused by compaction, or not yet evaluated
  */
 record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, KeyFacts facts) {
+  /** Returns the row of a key that no round has evaluated yet. */
+  static TrackedKey createUnread(GapKey key, KeyFacts facts) {
+    StoredRecord unread = new StoredRecord(key.id(), key.foundPosition(), Fingerprints.ABSENT);
+    return new TrackedKey(KeyState.createCorrect(unread, Positions.NONE, 0), false, null, facts);
+  }
+
+  /** Returns this row as the only key of another table's {@code group}; a gap keeps its age. */
+  TrackedKey joinGroup(GapGroup group) {
+    return withGap(
+        new Gap(
+            Gap.Stage.RESTORED,
+            group.kind(),
+            group.toPosition(),
+            gap == null ? Positions.NONE : gap.validUntil(),
+            gap == null ? Fingerprints.ABSENT : gap.fingerprint(),
+            gap == null ? Positions.NONE : gap.heldPosition(),
+            gap != null && gap.isOlderVersion(),
+            gap == null ? 0 : gap.ageNanos(),
+            group.id()));
+  }
+
   /** Returns whether the source would not report a change of the state without being asked. */
   boolean needsState() {
     return !isStateCurrent || state.type() == KeyState.Type.CORRECT;
