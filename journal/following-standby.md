@@ -41,7 +41,22 @@ that was.
 ## Measurements
 
 In [the comparison with `6105ff6`](write-cost.md), the projection threads fell from 7.7 to 9.2 µs per write to 2.8 at 256 bytes. That
-includes the faster text hashing. Sending the feed added about 0.6 µs to the request threads.
+includes the faster text hashing. Sending the feed added about 0.6 µs to the request threads, and both source agents together fell from
+12.4 to 15.1 µs to 10.2 to 10.4.
+
+The two designs alone ran side by side only once, on a saturated machine, with `write-cost` at 6,000 writes/s of 256 bytes:
+
+| µs per write | Two readers | Following standby |
+|---|---|---|
+| Fetching and projecting | 9.2 | 5.7 |
+| gRPC threads | 5.8 | 8.6 |
+| Both source agents, without compilation | 18.9 | 20.1 |
+
+So the feed's two calls per second and peer cost as much as it saves at that rate, and it pays only on busier agents or larger documents.
+It was chosen for those, and for the source's load. An earlier pair at 15,000 writes/s is void, because the appliers starved.
+
+The standby's run failed the checker: 9 of 1,854 verdicts were older than 5 s, at about the time when the copies returned to their
+preferred agents. The cause is not proven. A return then wasted one round on an agent that did not know the session, which is now fixed.
 
 `standby.yaml` kills, pauses and cuts off one source agent each while it is followed, with one view 30 s behind. It passed twice on a busy
 machine: 100% and 99.95% of 16,260 verdicts were fresh, and all 165 faults were found, within 3.8 and 5.9 s. In the first run, the standby

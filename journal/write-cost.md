@@ -41,7 +41,8 @@ Means of the two valid runs with uniform keys. The last column is the sum of the
 | The rest: the monitor, transport, checkpoints, collection, the standby, polling | 5.4 | 8.6 | 0.25 / 0.25 |
 
 The first row and much of the last do not grow with the rate: they double at 1 KB, where the rate is half. At a real host's rate they
-would be small, so these totals are upper bounds. Code that runs once per round is still being compiled after 90 s, and a longer warm-up
+would be small, so these totals are upper bounds. Code that runs once per round is still being compiled after 90 s, the more
+so as copies return to their preferred source agent shortly before the measurement, and a longer warm-up
 does not fit the ten minutes that the benchmark may take. Without both rows, a write costs 17 and 36 µs, which is a lower bound.
 
 A wrong guess: that [the check of merges by one sum](lucene-cost.md) had cut the Lucene copy by a third. In whole processes it went from

@@ -227,6 +227,7 @@ public final class AuditedShard {
         && isResponsive.test(sourceAgents.getFirst())) {
       sourceAgentIndex = 0;
       failedReturnCount++;
+      session.endSession();
     }
   }
 
