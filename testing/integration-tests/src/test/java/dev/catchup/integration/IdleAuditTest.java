@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.catchup.agent.AgentGroup;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import javax.management.JMException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,9 +46,14 @@ class IdleAuditTest extends RealStoreTestBase {
     }
   }
 
+  /** A renewal keeps the result's round number, but each round has a later head. */
   private static void waitForRounds(AgentGroup agents, int roundCount) {
-    long firstRound = agents.waitForReport(0, _ -> true).result().round().number();
-    agents.waitForReport(0, report -> report.result().round().number() >= firstRound + roundCount);
+    Set<Long> headTimes = new HashSet<>();
+    agents.waitForReport(
+        0,
+        report ->
+            headTimes.add(report.result().progress().headTimeMillis())
+                && headTimes.size() > roundCount);
   }
 
   private ReadCounts countReads() throws JMException {
