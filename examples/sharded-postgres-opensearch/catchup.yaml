@@ -12,12 +12,9 @@ views:
     projection:
       fields: {title: string, revision: integer}
 copies:
-  # One index holds all shards. The indexer of each server has a slot, which is the watermark of its shards.
-  - for_each: databases
-    view: search
-    shards: "{databases.shards}"
+  - view: search
     connector: opensearch
     options: {url: "${env:OPENSEARCH_URL}", index: documents, shard_field: shard, key_template: "doc-{id}"}
+    # The indexer of each server has a slot, which is the watermark of that server's shards.
     watermark_source:
-      connector: postgresql
-      options: {url: "{databases.url}", slot: indexer}
+      - {for_each: databases, shards: "{databases.shards}", connector: postgresql, options: {url: "{databases.url}", slot: indexer}}

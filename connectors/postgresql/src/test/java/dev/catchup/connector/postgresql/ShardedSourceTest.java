@@ -18,6 +18,7 @@ import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -180,6 +181,24 @@ class ShardedSourceTest {
       server.executeSql("UPDATE s1.t SET v = 1", "ALTER PUBLICATION p ADD TABLE s1.t");
 
       assertThat(sink.readToHead(reader, 1).entries).containsExactly(formatRow(1));
+    }
+  }
+
+  @Test
+  void skipsChangesOfTheRunningFeedThatPrecedeSnapshot() throws Exception {
+    server.executeSql("DROP TABLE s1.t");
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      createTable(1);
+      server.executeSql(
+          "UPDATE s1.t SET v = 1",
+          "ALTER PUBLICATION p DROP TABLE s1.t",
+          "UPDATE s1.t SET v = 2",
+          "ALTER PUBLICATION p ADD TABLE s1.t");
+      // Once the table's retry is due, its snapshot begins before the feed has passed these writes.
+      Thread.sleep(Duration.ofSeconds(2));
+
+      assertThat(sink.readToHead(reader, 1).entries).containsExactly(formatRow(2));
     }
   }
 
