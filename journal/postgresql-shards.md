@@ -51,3 +51,36 @@ the end of a pass waits for the next round, which for 32 tables in turn would ha
 
 `for_each` is expanded while the YAML tree is read, so it works in every list, and an error names both the template's line and
 the inventory's. A template engine was not used: its errors would name lines of a file that nobody wrote.
+
+The check for a view-shard with two owners compared every pair of copies, and now uses one bit set per view.
+
+| File (three runs, 8 shared cores, load average 228 on 32) | First load in a new JVM | Reload | `check-config` (0.8 to 0.9 s for a minimal file) |
+|---|---|---|---|
+| `examples/fleet`: 81 lines, an inventory of 712, and 500 copies | 1.5 to 2.1 s | 0.3 to 0.4 s | 1.8 to 2.1 s |
+| One RocksDB copy for each of 20,000 view-shards | 2.3 to 2.4 s | 0.7 to 0.8 s | 2.4 to 3.4 s |
+
+**The target of 1 s is missed for the first load**, and was not measured on a quiet machine. Its profile is flat, and mostly code
+that runs for the first time: the JDBC URLs 18%, CEL 12%, the lookup of a service provider 7%. None of these was tuned.
+
+## Measurements
+
+`TMPDIR=/dev/shm CATCHUP_JAVA_OPTIONS=-Xmx4g testing/benchmarks/postgresql/sharded_source.py`, one run of each size. Both servers,
+the load and all four nodes shared 8 cores with other work (load average 87 to 123 on 32).
+
+| | 32 shards, 16M rows, 30,000 writes/s (three minutes) | 250 shards, 1M rows, 10,000 writes/s (one minute, `-Xmx2g`) |
+|---|---|---|
+| Slots on the primary | 2 | 2 |
+| Cores per source agent | 0.19 to 0.30 | 0.19 |
+| Cores of the primary for both agents | 0.36 to 0.38 | 0.26 |
+| Polled verdicts that were `CAUGHT_UP` | All 11,424 | All 29,500 |
+| Age of a verdict: median, maximum | 1.3 s, 1.9 s | 1.3 s, 2.7 s |
+| Until both source agents follow every shard, with a budget of 500 MiB/s | 118 s | 69 s |
+| Until then after a reload that restarts both from their checkpoints | 12 s | 6 s |
+| A deleted row is named | 1.5 s | 1.9 s |
+
+The minutes ran at the default budget, at which a first read or a scrub of the 16M rows would take over 10 minutes. The view had
+`scrub_period: 20m`, because one thread does not re-read that copy in 40 s. A transaction had 20 rows. Several servers were run
+only in `FleetVerdictTest` and the example, and 4,000 shards were only loaded as a file.
+
+**Left.** Each snapshot waits for the open write transactions by itself, so on a server that always has long ones, hundreds of
+tables start slowly. An agent that a new assignment takes off a server leaves its durable slot there, up to `max_slot_wal_keep_size`.
