@@ -9,7 +9,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; the cause is unknown | `finding_not_closed` in one of eight runs, whose record was not kept |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
-| Simulation seed 6187: wrong content changes while the history has a hole | Starts the gap's age again | [Simulation](simulation.md) |
+| Simulation seeds 6187, 10571, 11215 and 18018: wrong content changes while the history has a hole | Starts the gap's age again | [Simulation](simulation.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
 | A flipped base offset hides a batch of a compacted topic, and neither a follower nor a timestamp exposes it | Takes it for compaction, and blames the copies that hold its records | [Reading Kafka](kafka-reader.md#what-stays-hidden) |
 | A key moved to an added Kafka partition and was deleted there, and no running agent or checkpoint knows that tombstone | Reports the old partition's version as `absent` | [Shared copies](shared-copies.md) |
