@@ -5,7 +5,8 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | Case | What catchup does | Record |
 |---|---|---|
 | A copy without a claim loses a row after the copy agent and all monitors lost their disks, and before the next audit | Says `record_overdue`, and opens no finding. A row that never arrived looks the same | [Independent check](independent-check.md#the-causes) |
-| A copy without a claim replays a version that is older than the history | Opens a `corrupt` finding, although the record is only old. Damage looks the same | The same |
+| A source agent starts without a disk while its peer is paused, on a compacted log | Waits for the peer, so both miss entries; keys of a lagging copy are `record_overdue` for some seconds | [Seed 1014](independent-check.md#results-with-proven-exceptions) |
+| A copy without a claim replays a version that is older than the history | Opens a `corrupt` finding, although the record is only old. Damage looks the same | [Independent check](independent-check.md#the-causes) |
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; the cause is unknown | `finding_not_closed` in one of eight runs, whose record was not kept |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |

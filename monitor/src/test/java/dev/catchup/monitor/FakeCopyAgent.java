@@ -16,13 +16,17 @@ import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
+import dev.catchup.protocol.v1.GapKeysRequest;
+import dev.catchup.protocol.v1.GapKeysResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -60,7 +64,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   void start() throws IOException {
     server =
         Transport.PLAINTEXT.startServer(
-            "127.0.0.1", port, (_, _) -> true, this, new WitnessEndpoint());
+            "127.0.0.1", port, (_, _) -> true, this, new WitnessEndpoint(), new KeyEndpoint());
   }
 
   int getPort() {
@@ -71,6 +75,24 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   synchronized void setGaps(int shard, long... positions) {
     gapsByShard.getOrDefault(shard, List.of()).forEach(gap -> endedGroupIds.put(shard, gap.id()));
     gapsByShard.put(shard, Arrays.stream(positions).mapToObj(FakeCopyAgent::createGap).toList());
+  }
+
+  /** Adds a key at the next position to the shard's only gap. */
+  synchronized void growGap(int shard) {
+    GapGroup gap = gapsByShard.get(shard).getFirst();
+    gapsByShard.put(
+        shard,
+        List.of(
+            new GapGroup(
+                gap.id(),
+                gap.addedCount() + 1,
+                gap.status(),
+                gap.fromPosition(),
+                gap.toPosition() + 1,
+                gap.recordCount() + 1,
+                gap.validUntil(),
+                gap.ageMillis(),
+                gap.firstKey())));
   }
 
   /** Pads the key names of the shard's present gaps to {@code length}. */
@@ -148,6 +170,27 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   /** A group that is listed again takes precedence over its empty predecessor. */
   private Map<Long, Long> listEmptyGroups(int shard) {
     return Maps.toMap(endedGroupIds.get(shard), _ -> 1L);
+  }
+
+  /** Lists one key for each position of each gap. */
+  private final class KeyEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
+    @Override
+    public void listGapKeys(GapKeysRequest request, StreamObserver<GapKeysResponse> observer) {
+      GapKeysResponse.Builder page = GapKeysResponse.newBuilder().setTableId(7).setIsComplete(true);
+      synchronized (FakeCopyAgent.this) {
+        for (GapGroup gap : gapsByShard.getOrDefault(request.getShard(), List.of())) {
+          for (long position = gap.fromPosition(); position <= gap.toPosition(); position++) {
+            page.addKeysBuilder()
+                .setKey(OperatorCodec.encodeKey(new KeyId(0, position), null))
+                .setGroupId(gap.id())
+                .setKind(gap.firstKey().kind().name())
+                .setExpectedPosition(position);
+          }
+        }
+      }
+      observer.onNext(page.build());
+      observer.onCompleted();
+    }
   }
 
   private static GapGroup createGap(long position) {

@@ -161,11 +161,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   Response get(int index, String path) throws IOException, InterruptedException {
+    HttpResponse<String> response = getText(index, path);
+    return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  HttpResponse<String> getText(int index, String path) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://" + nodes.get(index).httpAddress() + path))
             .build();
-    HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-    return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+    return client.send(request, HttpResponse.BodyHandlers.ofString());
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.verdict.Verdict;
@@ -72,6 +73,7 @@ public final class KeyExporter {
 
   private static final GapStatus[] OVERDUE_STATUSES = {GapStatus.OVERDUE, GapStatus.UNDECIDABLE};
   private static final int MAX_PROBLEM_COUNT = 100;
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
   private final OperatorContext context;
   private final Duration callTimeout;
@@ -156,6 +158,10 @@ public final class KeyExporter {
                 (stub, observer) -> stub.listGapKeys(pageRequest, observer));
         pageHeaders.add(page.toBuilder().clearKeys().build());
         page.getKeysList().forEach(gap -> countsByGroupId.merge(gap.getGroupId(), 1L, Long::sum));
+        if (!waitForGrowth(viewShard, findings, countsByGroupId)) {
+          addProblem(viewShard, "a finding has gained keys that are not committed; export again");
+          return;
+        }
         consumer.acceptPage(
             addKeyBytes(verdict, page.getKeysList()).stream()
                 .map(gap -> new Row(viewShard, findingsByGroupId.get(gap.getGroupId()), gap))
@@ -170,6 +176,32 @@ public final class KeyExporter {
     } catch (AgentClient.CallException e) {
       addProblem(viewShard, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The agent lists a group's new keys before they are durable. Returns false after a timeout. */
+  private boolean waitForGrowth(
+      ViewShard viewShard, List<Finding> findings, Map<Long, Long> countsByGroupId)
+      throws InterruptedException {
+    Map<Long, Long> addedCountsByFindingId = new HashMap<>();
+    for (Finding finding : findings) {
+      GapGroup group = finding.group();
+      long newKeyCount = countsByGroupId.getOrDefault(group.id(), 0L) - group.recordCount();
+      if (newKeyCount > 0) {
+        addedCountsByFindingId.put(finding.id(), group.addedCount() + newKeyCount);
+      }
+    }
+    Predicate<Verdict> isCommitted =
+        verdict ->
+            verdict.findings().stream()
+                .allMatch(
+                    finding ->
+                        finding.group().addedCount()
+                            >= addedCountsByFindingId.getOrDefault(finding.id(), 0L));
+    return addedCountsByFindingId.isEmpty()
+        || context
+            .waitForVerdict(viewShard, isCommitted, System.nanoTime() + COMMIT_TIMEOUT.toNanos())
+            .filter(isCommitted)
+            .isPresent();
   }
 
   /** A finding's own table lists fewer keys only after a repair; another may have lost some. */

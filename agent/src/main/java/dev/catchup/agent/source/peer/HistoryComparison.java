@@ -65,7 +65,7 @@ public final class HistoryComparison {
     return donor.map(
         peer ->
             new Problem(
-                Reason.HISTORY_UNAVAILABLE,
+                Reason.SOURCE_AGENT_BEHIND,
                 "it lacks history that the copy needs, which source agent %s has"
                     .formatted(peer.name())));
   }

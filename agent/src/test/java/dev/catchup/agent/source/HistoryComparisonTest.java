@@ -1,0 +1,38 @@
+package dev.catchup.agent.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.agent.source.peer.HistoryComparison;
+import dev.catchup.agent.source.peer.PeerStatus;
+import dev.catchup.agent.source.peer.ShardStatus;
+import dev.catchup.agent.source.peer.ShardStatus.Phase;
+import dev.catchup.config.Address;
+import dev.catchup.config.NodeAddress;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.source.RequiredPositions.Report;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HistoryComparisonTest {
+  private static final NodeAddress PEER = new NodeAddress("peer", new Address("127.0.0.1", 1));
+
+  /** With a reason that concerns single keys, a monitor would take the last result for current. */
+  @Test
+  void redirectsAsAFailedRoundOnceItMeetsAHoleAfterTheLastPoll() {
+    HistoryComparison comparison = new HistoryComparison(Duration.ofSeconds(1));
+    ShardStatus complete = createStatus(0, false);
+    comparison.compareHistories(complete, List.of(new PeerStatus(PEER, complete)), 0);
+    assertThat(comparison.findRedirect(complete, "view", 0)).isEmpty();
+
+    Problem redirect = comparison.findRedirect(createStatus(90, true), "view", 0).orElseThrow();
+
+    assertThat(redirect.reason().concernsSingleKeys()).isFalse();
+  }
+
+  private static ShardStatus createStatus(long floor, boolean startsAfterHole) {
+    Map<String, Report> reports = Map.of("view", new Report(50, 0));
+    return new ShardStatus(Phase.FOLLOWING, "history", 0, floor, startsAfterHole, 100, reports);
+  }
+}
