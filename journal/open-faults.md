@@ -9,6 +9,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A copy without a claim replays a version that is older than the history | Opens a `corrupt` finding, although the record is only old. Damage looks the same | [Independent check](independent-check.md#the-causes) |
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; the cause is unknown | `finding_not_closed` in one of eight runs, whose record was not kept |
+| A lagging applier never receives a tombstone, because compaction removed it after a later insert | Opens an `unexpected` finding if the watermark stays between the two for `gap_timeout`, although only lag caused it | [Compaction](compaction-excuse.md) |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
 | Simulation seeds 6187, 10571, 11215 and 18018: wrong content changes while the history has a hole | Starts the gap's age again | [Simulation](simulation.md) |
 | Simulation seeds 6596 and 7616, of the first 20,000: a copy without a watermark loses a record, and its agent a disk | Misses P2's deadline | [Simulation](simulation.md) |
