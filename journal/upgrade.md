@@ -68,6 +68,10 @@ These runs had no excuse for the upgrade, and shared their cores with builds. No
   seed 202 `wrong_position`. That seed also has `finding_forgotten` for two keys, while a range at the snapshot's position stayed open.
 - A finding that the release opened for a late record in a copy without a watermark stays open, as P4 demands: `finding_without_claim`.
 
+Seed 205 (Kafka, random order) then found a fault that adoption had made likely. The leader records an adopted group as unconfirmed. An old monitor
+dropped that status from its snapshot, and could not start once it was upgraded. An empty status now reads as unconfirmed. That run also kept two ranges
+in a copy without a watermark for 160 s after their repair, and said `LAGGING` for 1 s just after the first inferred watermark, with a gap not yet listed.
+
 ## What the checker assumed in the first two passes
 
 The clock stop and the first installation below went beyond the seven exceptions, and are removed.

@@ -211,13 +211,23 @@ public final class ReportCodec {
     return new GapGroup(
         proto.getId(),
         proto.getAddedCount(),
-        proto.getIsConfirmed() ? GapStatus.CONFIRMED : GapStatus.valueOf(proto.getStatus()),
+        decodeStatus(proto),
         proto.getFromPosition(),
         proto.getToPosition(),
         proto.getRecordCount(),
         proto.getValidUntil(),
         proto.getAgeMillis(),
         decodeGapKey(proto.getFirstKey()));
+  }
+
+  /** A monitor of the first release drops the status of a finding when it writes a snapshot. */
+  private static GapStatus decodeStatus(GapGroupProto proto) {
+    if (proto.getIsConfirmed()) {
+      return GapStatus.CONFIRMED;
+    }
+    return proto.getStatus().isEmpty()
+        ? GapStatus.UNCONFIRMED
+        : GapStatus.valueOf(proto.getStatus());
   }
 
   public static OrphanProto encodeOrphan(ViewShard viewShard, Orphan orphan) {

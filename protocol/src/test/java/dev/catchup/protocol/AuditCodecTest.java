@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
@@ -41,6 +45,17 @@ class AuditCodecTest {
       assertThat(AuditCodec.decodeCopyMessage(AuditCodec.encodeCopyMessage(0, snapshot)))
           .isEqualTo(snapshot);
     }
+  }
+
+  @Test
+  void restoresAnUnconfirmedGroupThatTheFirstReleaseHasRewritten() {
+    GapKey key = new GapKey(new KeyId(1, 2), "key", GapKind.ABSENT, 41, 7);
+    GapGroup group = GapGroup.createForKey(5, GapStatus.UNCONFIRMED, key, 40, 0);
+
+    assertThat(
+            ReportCodec.decodeGapGroup(
+                ReportCodec.encodeGapGroup(group).toBuilder().clearStatus().build()))
+        .isEqualTo(group);
   }
 
   @Test
