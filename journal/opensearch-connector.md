@@ -79,15 +79,43 @@ reports 1 s under `cluster.default.index.refresh_interval`, which gave false fin
 hidden write directly. A first version ignored the segments of an outdated commit, and so missed a flushed insert that
 an unrefreshed delete offsets; see [the review](public-reports-indexes.md).
 
-## Requests as built
+## At size
 
-A round makes up to six requests, and at least four for each replica of each index shard. It fetches the changed
-documents, and sums `_seq_no` over all live ones; only a different count or sum starts a search for deletes. These
-searches keep a shard from becoming search-idle. The scrub re-reads every `_source` of every replica once per
-`scrub_period`; if it cannot, the view is `UNKNOWN` (`scrub_overdue`), and the detail names the period to set.
+A reader made one request at a time, and summed every live sequence number in each round.
 
-A script measures documents before they are fetched, so that a response holds 4 MiB of them, or a single larger one. A
-cluster that refuses inline scripts is read 16 documents at a time. A request that gets 429, 502, 503 or 504 is repeated
-for 5 s with growing delays. After a failed read the view is `UNKNOWN`, and the next read continues where it stopped.
-The index is read in full after a restart of the agent, a restore or a change of the alias; a replica, after it moves
-or its primary changes.
+- **Concurrent searches.** A histogram cuts the new sequence numbers into chunks of 3,000 documents, of which four are listed and fetched
+  at once. Index shards and the scrub's pages share that limit.
+- **Rounds.** The sum now covers only what follows the checkpoint that was searchable 5 s ago, and a count finds deletes. Each scrub pass,
+  a failed read and an alias filter bring back the full sum, which relies on no inference. A replica whose statistics have settled is not searched.
+  A delete still costs histograms over the whole shard.
+- **File checksums.** Under `data_path` the scrub verifies each segment file's CRC-32. The ID of the last commit tells which replica
+  the directory holds. Only a failed file causes a re-read; if that finds no changed document, the view is `UNKNOWN`.
+- **Checkpoint.** It holds every row, and is written between two reads: 1.3 to 2.7 s for 2M, and 3.3 to 8.0 s to resume. Above 3M rows none is
+  written, since that pause would approach `max_verdict_age`. A node can reuse uncommitted sequence numbers after a crash, which file
+  checksums do not show, so with `data_path` those documents are read again.
+
+`ReaderBenchmark` (in the connector's tests), one node with one shard and a 2 GiB heap. Node and reader shared 8 vCPUs with other builds, at a load
+average of 37 to 190 on 32, so only large differences mean anything. Each run leaves 60,000 updates for the next. Runs are in order.
+
+| Documents | Version | First read (s) | Its node CPU (s) | Scrub (s) | Idle round (ms) | 30,000 updates (s) |
+|---|---|---|---|---|---|---|
+| 500,000, never updated | New | 8.0 | 21 | 3.1 | 9 | 0.8, 0.9 |
+| 500,000 | Old | 41.9 | 32 | 19.9 | 33 | 1.9, 1.9 |
+| | New, one search at a time | 39.5 | 44 | 23.0 | 10 | 2.2, 2.1 |
+| | New, `data_path` | 11.8 | 30 | 0.2 | 7 | 0.6, 0.6 |
+| | Old | 39.0 | 29 | 23.0 | 49 | 2.4, 2.0 |
+| | New | 23.5 | 30 | 13.2 | 17 | 1.6, 1.5 |
+| | Old | 52.4 | 26 | 28.1 | 59 | 4.0, 2.6 |
+| 2M, never updated | New | 32.3 | 28 | 16.6 | 12 | 1.1, 0.7 |
+| 2M | New, `data_path` | 93.4 | 97 | 2.5 | 26 | 1.7, 2.8 |
+| | New | 90.1 | 123 | 33.7 | 14 | 0.9, 0.9 |
+
+The whole gain of reads is concurrency: the node's CPU per document is unchanged. It triples or worse once a few percent of the documents have been
+updated. The likely cause, not profiled, is that the fetch phase reuses a decompressed block only for consecutive Lucene documents.
+
+Missed: a first verdict in 20 s for 2M documents, and the default `scrub_period` for 2M updated documents without `data_path`. Following 30,000 updates costs
+the node about 50 µs each, against 87 µs to index a new document, far above a goal of 15%; that needs a reader of the segments themselves. So do 20M documents, for which
+the heap would be 5 GB. No run had writes during the reads.
+
+A request that gets 429, 502, 503 or 504 is repeated for 5 s with growing delays. After a failed read the view is `UNKNOWN`, and the next read
+continues where it stopped.

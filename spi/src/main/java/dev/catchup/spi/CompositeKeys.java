@@ -3,7 +3,9 @@ package dev.catchup.spi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +22,16 @@ public final class CompositeKeys {
                 .map(text -> text.replace("\\", "\\\\").replace(",", "\\,"))
                 .collect(Collectors.joining(",")))
         .getBytes(UTF_8);
+  }
+
+  /** Returns the values of {@code key} by column name; none if it has another number of values. */
+  public static Map<String, String> nameValues(String key, List<String> columnNames) {
+    List<String> values = splitKey(key, columnNames.size());
+    Map<String, String> valuesByName = new LinkedHashMap<>();
+    for (int index = 0; values.size() == columnNames.size() && index < values.size(); index++) {
+      valuesByName.put(columnNames.get(index), values.get(index));
+    }
+    return valuesByName;
   }
 
   /** The result has another size than {@code columnCount} if {@code key} does not fit. */

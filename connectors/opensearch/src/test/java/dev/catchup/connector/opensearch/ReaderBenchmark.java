@@ -52,6 +52,9 @@ final class ReaderBenchmark {
         timeStep(client, "index", () -> writeDocuments(client, IntStream.range(0, documentCount)));
       }
       timeStep(client, "first read", follower::readChanges);
+      if (follower.getSink().getRows(0).size() != documentCount) {
+        throw new IllegalStateException("the reader has not delivered " + documentCount + " rows");
+      }
       timeStep(
           client,
           "scrub",

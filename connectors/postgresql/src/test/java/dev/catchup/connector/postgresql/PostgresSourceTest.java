@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.connector.postgresql.table.KeyFormat;
+import dev.catchup.spi.CompositeKeys;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
@@ -382,7 +382,7 @@ class PostgresSourceTest extends TableSourceContract {
         .isInstanceOf(InvalidKeyException.class)
         .hasMessageContaining("has the form <");
     Map<String, String> keyColumns = source.splitKeys(List.of(expectedKey)).getFirst();
-    assertThat(KeyFormat.joinValues(List.copyOf(keyColumns.values()))).isEqualTo(key);
+    assertThat(CompositeKeys.joinValues(List.copyOf(keyColumns.values()))).isEqualTo(key);
     assertThat(keyColumns.keySet()).allMatch(columns::contains);
     server.executeSql("DELETE FROM t");
     assertThat(source.readDocument(0, key, 0)).isEmpty();

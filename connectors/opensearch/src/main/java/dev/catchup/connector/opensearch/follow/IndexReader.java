@@ -40,6 +40,9 @@ public final class IndexReader implements CopyReader {
 
   private record ShardRead(ShardFollower follower, IndexState state) {}
 
+  /** Rounds wait for a checkpoint, about a second per million rows. A larger index has none. */
+  private static final long MAX_SAVED_ROW_COUNT = 3_000_000;
+
   private final IndexOptions options;
   private final RestClient client;
   private final RowEmitter emitter;
@@ -135,6 +138,12 @@ public final class IndexReader implements CopyReader {
 
   @Override
   public void writeCheckpoint(DataOutput output) throws IOException {
+    if (listReplicas().stream()
+            .mapToLong(replica -> replica.getTable().getSummary().documentCount())
+            .sum()
+        > MAX_SAVED_ROW_COUNT) {
+      return;
+    }
     Map<String, SavedIndex.SavedShard> savedShards = new HashMap<>();
     shardsByHistoryId.forEach((historyId, shard) -> savedShards.put(historyId, shard.saveState()));
     new SavedIndex(savedShards).writeIndex(output);

@@ -7,11 +7,11 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
-import dev.catchup.connector.postgresql.table.KeyFormat;
 import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.spi.CompositeKeys;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Options;
@@ -154,7 +154,7 @@ public final class PostgresSource implements Source {
   public List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
     List<String> names =
         database.runQueries(connection -> readSchema(connection, shard)).listKeyNames();
-    return keys.stream().map(key -> KeyFormat.nameValues(key, names)).toList();
+    return keys.stream().map(key -> CompositeKeys.nameValues(key, names)).toList();
   }
 
   @Override

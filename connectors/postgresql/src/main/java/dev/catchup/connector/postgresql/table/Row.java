@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.spi.CompositeKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -110,12 +111,12 @@ public final class Row {
     return row;
   }
 
-  /** Returns the key in the source's form; see {@link KeyFormat}. */
+  /** Returns the key in the source's form; see {@link CompositeKeys}. */
   public byte[] encodeKey() {
     List<Integer> keyIndexes = schema.keyIndexes();
     return keyIndexes.size() == 1
         ? convertKeyValue(keyIndexes.getFirst())
-        : KeyFormat.joinValues(
+        : CompositeKeys.joinValues(
             keyIndexes.stream().map(index -> new String(convertKeyValue(index), UTF_8)).toList());
   }
 

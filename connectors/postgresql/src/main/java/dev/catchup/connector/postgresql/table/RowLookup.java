@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.catchup.spi.CompositeKeys;
 import dev.catchup.spi.InvalidKeyException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -58,7 +59,7 @@ public final class RowLookup {
   public static List<Row> readRecord(Connection connection, TableSchema schema, byte[] key)
       throws SQLException {
     List<Column> columns = schema.listKeyColumns();
-    List<String> values = KeyFormat.splitKey(new String(key, UTF_8), columns.size());
+    List<String> values = CompositeKeys.splitKey(new String(key, UTF_8), columns.size());
     if (values.size() != columns.size()) {
       return List.of();
     }
@@ -86,7 +87,7 @@ public final class RowLookup {
   public static byte[] normalizeKey(Connection connection, TableSchema schema, String typedKey)
       throws SQLException {
     List<Column> columns = schema.listKeyColumns();
-    List<String> typedValues = KeyFormat.splitKey(typedKey, columns.size());
+    List<String> typedValues = CompositeKeys.splitKey(typedKey, columns.size());
     List<String> values = new ArrayList<>();
     for (int index = 0; typedValues.size() == columns.size() && index < columns.size(); index++) {
       castValue(connection, columns.get(index), typedValues.get(index)).ifPresent(values::add);
@@ -100,7 +101,7 @@ public final class RowLookup {
     }
     // Equal values of some types have several text forms, such as 1.5 and 1.50.
     List<StoredRow> rows = readRows(connection, schema.selectKeyColumns(), List.of(values));
-    return rows.isEmpty() ? KeyFormat.joinValues(values) : rows.getFirst().row().encodeKey();
+    return rows.isEmpty() ? CompositeKeys.joinValues(values) : rows.getFirst().row().encodeKey();
   }
 
   /** Returns empty if the column cannot hold {@code text}, or would truncate or round it. */
