@@ -48,6 +48,15 @@ does not fit the ten minutes that the benchmark may take. Without both rows, a w
 A wrong guess: that [the check of merges by one sum](lucene-cost.md) had cut the Lucene copy by a third. In whole processes it went from
 4.8 to 6.6 µs to 4.8 to 5.6 at 256 bytes, and from 14.3 to 17.3 to 13.5 to 13.9 at 1 KB.
 
+## TLS and English prose
+
+Each pair ran once, side by side on a busy machine and at a low rate, so only the threads named here can be compared.
+
+- **English** (`--text-file` with the manual; 1 KB, 4,000 writes/s; both runs passed): projecting took 11.8 µs instead of 6.4. The Lucene copy
+  took 15.7 instead of 20.0.
+- **TLS** (`--testbed-option=--tls`; 256 bytes, 6,000 writes/s; both passed the checker, but a copy lagged): the gRPC event loops took 8.4 µs
+  instead of 7.9, which is within the noise. Kafka's connections were not encrypted.
+
 ## Each change by itself
 
 [The following standby](following-standby.md) has its own entry.
