@@ -184,3 +184,23 @@ not help either, as far as we know the server: a sender that waits for its socke
 **Rule for the runs, fixed before them.** The statistic and the controls stay as in `docs/development/testbed.md`. There is one run
 each of Kafka, PostgreSQL and PostgreSQL through a standby, on one quiet machine. The committed scenarios are shortened to fit the
 available time: 540 s, 400 s and 480 s. None is repeated or dropped.
+
+**Every run.** The build was commit 3f512bc4 with the first version of the following standby agent, which only Kafka uses.
+
+| Source | Blocks, steady and start | Steal time | Control | Positive control | Steady | Start | Outcome |
+|---|---|---|---|---|---|---|---|
+| Kafka | 26, 18 | 675 s | 0.2 (-1.5 to 1.8) | 3.1 (-0.2 to 5.4) | 7.0 (2.9 to 11.5) | 34.7 (16.2 to 64.4) | `OVER_LIMIT` |
+| PostgreSQL through a standby | 23, 17 | 6 s | 2.7 (-0.5 to 5.2) | 17.2 (13.4 to 21.4) | 3.9 (-0.2 to 8.3) | -0.7 (-4.4 to 4.7) | `UNDECIDED` |
+| PostgreSQL | 18, 15 | 2 s | -3.3 (-5.5 to -1.0) | 12.1 (6.4 to 18.9) | 27.3 (18.1 to 38.1) | 5.4 (-0.2 to 11.4) | `OVER_LIMIT` |
+
+- **No run passed both controls.** Kafka's positive control includes 0, and both PostgreSQL controls exceed 3%.
+- **Wrong guess.** We expected smaller fetches and one reader to lower Kafka's figures; both are higher than before. The steal time
+  was 13% of that run's CPU time, so the run shows neither a gain nor a regression. The first eight start windows had a p99 of
+  23 to 40 ms, and the last ten of 16 to 20 ms. The smaller fetches stay because they bound each response; their gain is unproven.
+- **A standby removes most of PostgreSQL's steady cost**: about 0.05 ms instead of 0.4 ms on a p99 of 1.4 ms. The testbed logged the
+  primary's running transactions twice a second in all arms, without which a slot on a standby takes 15 s or more to start.
+- The verdict was known at the end of all of Kafka's steady windows, but of only 74% (standby) and 83% of PostgreSQL's. That was not
+  analyzed. 16, 17 and 15 start windows ended in a paced read.
+
+**Not done.** One WAL sender for both agents, paced decoding, Kafka's other read paths, the cost to copies, and the detection time
+with `standby_url`. The agents' own CPU use may reach the source through shared cores of the host; no arm separates that.
