@@ -47,6 +47,10 @@ final class EntryWriter {
     return lastTruncation;
   }
 
+  boolean isLastTruncationForeign() {
+    return isLastTruncationForeign;
+  }
+
   EventOrder getLastEvent() {
     return lastEvent;
   }
@@ -57,10 +61,10 @@ final class EntryWriter {
   }
 
   /** Continues at {@code offset}, after the given truncation and event. */
-  void seekToOffset(long offset, EventOrder truncation, EventOrder event) {
+  void seekToOffset(long offset, EventOrder truncation, EventOrder event, boolean isForeign) {
     decoder.seekToOffset(offset);
     lastTruncation = truncation;
-    isLastTruncationForeign = false;
+    isLastTruncationForeign = isForeign;
     lastEvent = event;
     if (!truncation.equals(EventOrder.START)) {
       truncations.addTruncation(truncation);

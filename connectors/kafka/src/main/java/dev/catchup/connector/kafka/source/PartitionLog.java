@@ -133,7 +133,8 @@ final class PartitionLog {
     truncationOffset = token.nextOffset() == point.position() ? point.position() : -1;
     moveToOffset(truncationOffset < 0 ? point.position() + 1 : truncationOffset);
     lastEpoch = token.nextOffset() == nextOffset ? token.leaderEpoch() : NO_EPOCH;
-    writer.seekToOffset(nextOffset, token.lastTruncation(), token.lastEvent());
+    writer.seekToOffset(
+        nextOffset, token.lastTruncation(), token.lastEvent(), token.isLastTruncationForeign());
     long ageMillis = Math.max(0, System.currentTimeMillis() - token.timeMillis());
     long headNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     compaction.recordHeadReached(headNanos);
@@ -259,6 +260,7 @@ final class PartitionLog {
             System.currentTimeMillis() - ageMillis,
             writer.getLastTruncation(),
             writer.getLastEvent(),
+            writer.isLastTruncationForeign(),
             writer.getColumns().stateColumns(partition.partition(), sink));
     OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
     if (transaction != null) {
@@ -289,7 +291,7 @@ final class PartitionLog {
   /** Rebuilds the shard from the log start, after the next head. */
   void discardHistory() {
     hasHistory = false;
-    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     resetPosition();
   }
 
@@ -335,7 +337,7 @@ final class PartitionLog {
     truncationOffset = -1;
     moveToOffset(head.startOffset());
     lastEpoch = NO_EPOCH;
-    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START);
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     writer.getColumns().clearColumns();
     compaction.recordRebuildStart(head);
     backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());

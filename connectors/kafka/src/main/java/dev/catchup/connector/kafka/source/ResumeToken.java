@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
  * The state of a partition's reader at a synchronization.
  *
  * @param leaderEpoch the epoch of the batch before {@code nextOffset}, or {@link Head#NO_EPOCH}
+ * @param isLastTruncationForeign another partition had {@code lastTruncation}
  * @param columns see {@link ColumnTracker#stateColumns}
  * @param timeMillis the wall-clock time at which the reader was at the head
  */
@@ -22,10 +23,11 @@ record ResumeToken(
     long timeMillis,
     EventOrder lastTruncation,
     EventOrder lastEvent,
+    boolean isLastTruncationForeign,
     String columns) {
   private static final Pattern FORMAT =
       Pattern.compile(
-          "v3:(\\d{1,18}):(-1|\\d{1,9}):(\\d{1,18})" + ":(-?\\d{1,19})".repeat(4) + ":(.*)",
+          "v4:(\\d{1,18}):(-1|\\d{1,9}):(\\d{1,18})" + ":(-?\\d{1,19})".repeat(4) + ":([01]):(.*)",
           Pattern.DOTALL);
 
   /**
@@ -35,7 +37,7 @@ record ResumeToken(
     Matcher matcher =
         FORMAT.matcher(
             acceptsVersion1 && text.startsWith("v1:")
-                ? "v3" + text.substring(2) + ":-1".repeat(4) + ":[]"
+                ? "v4" + text.substring(2) + ":-1".repeat(4) + ":0:[]"
                 : text);
     if (!matcher.matches()) {
       return Optional.empty();
@@ -51,6 +53,7 @@ record ResumeToken(
             numbers[2],
             new EventOrder(numbers[3], numbers[4]),
             new EventOrder(numbers[5], numbers[6]),
+            numbers[7] == 1,
             matcher.group(matcher.groupCount())));
   }
 
@@ -62,8 +65,9 @@ record ResumeToken(
             lastTruncation.sourceLsn(),
             lastTruncation.timeMillis(),
             lastEvent.sourceLsn(),
-            lastEvent.timeMillis())
+            lastEvent.timeMillis(),
+            isLastTruncationForeign ? 1 : 0)
         .mapToObj(Long::toString)
-        .collect(Collectors.joining(":", "v3:", ":" + columns));
+        .collect(Collectors.joining(":", "v4:", ":" + columns));
   }
 }

@@ -139,6 +139,19 @@ abstract class DebeziumTopicCases {
   }
 
   @Test
+  void dropsEventFromBeforeTruncationThatArrivesAfterRestart() throws Exception {
+    sendInsert(0, 1, 10);
+    sendTruncation(1, 20);
+    sendInsert(0, 2, 25);
+    ShardState shard = readShards(Map.of());
+
+    sendInsert(0, 3, 15);
+
+    assertThat(readShards(listResumePoints())).isSameAs(shard);
+    assertThat(shard.entries).endsWith("2={}", "3=null");
+  }
+
+  @Test
   void failsEveryShardAfterTruncationWithoutLsn() throws Exception {
     sendEvent(0, null, "{\"op\":\"t\"}");
     try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
