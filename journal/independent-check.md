@@ -277,10 +277,11 @@ Seed 1009 is sparse. The [checker](checker-changes.md#exceptions-need-proof) was
 | Seeds | Source and outages | Violations |
 |---|---|---|
 | 1001, 1004, 1008; 1003, 1012; 1005, 1009 | Compacted: `mixed`; `redundant`; `disk-loss` | None |
-| 1002, 1010; 1006 | PostgreSQL: `disk-loss`; `mixed` | None |
+| 1002, 1010; 1006; 1018 | PostgreSQL: `disk-loss`; `mixed`; `redundant` | None |
 | 1011; 1015 | Kafka: `redundant`; `mixed` | None |
 | 1007 | Kafka, `disk-loss` | `gap_not_reported`: a skip before a stall. [Fixed](watermark-inference.md#compacted-logs-and-a-skip-before-a-stall) |
 | 1013 | PostgreSQL, `redundant` | 40 `finding_forgotten`: an export listed a finding's new keys 0.2 s before their commit. Fixed: it waits for the commit |
 | 1014 | Compacted, `mixed` | 3 `stale_answer`: a redirect had the reason `history_unavailable`, under which `explain` took evidence of 17 s for current. Fixed: it is `source_agent_behind` |
 | 1014 | | 68 `false_overdue_record` in 8 s. **Open.** One agent started without a disk, and waited for its peer, which was then paused for 13 s. Neither read the log, so the hole outlasted the 8 s that the checker allows for a start |
 | 1016 | PostgreSQL, upgrade, `monitors-first` | **Open**, as [before](upgrade.md): the history starts again at a snapshot. 69 `gap_not_reported`, and thousands of replies. The upgrade proves no hole, so a range at that snapshot's position now covers no key: 76,910 `finding_forgotten` instead of 2,385. No inherited finding or note was lost |
+| 1017 | Compacted, `mixed` | Not checked: the broker compacted an entry before the harness had recorded it |
