@@ -8,6 +8,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | A source agent starts without a disk while its peer is paused, on a compacted log | Waits for the peer, so both miss entries; keys of a lagging copy are `record_overdue` for some seconds | [Seed 1014](independent-check.md#results-with-proven-exceptions) |
 | A copy without a claim replays a version that is older than the history | Opens a `corrupt` finding, although the record is only old. Damage looks the same | [Independent check](independent-check.md#the-causes) |
 | A range finding whose gap table is lost, as in an upgrade from `6105ff6`, is repaired | Lists it until every earlier incorrect key is repaired or in a finding | [Upgrade](upgrade.md) |
+| The first rounds after an upgrade from `6105ff6`, in a copy without a stored watermark | Says `LAGGING` for about 1 s while an old gap is unlisted; `explain` calls a lost record late for up to 18 s | [Upgrade](upgrade.md), seed 205 |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; the cause is unknown | `finding_not_closed` in one of eight runs, whose record was not kept |
 | A lagging applier never receives a tombstone, because compaction removed it after a later insert | Opens an `unexpected` finding if the watermark stays between the two for `gap_timeout`, although only lag caused it | [Compaction](compaction-excuse.md) |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |

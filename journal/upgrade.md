@@ -71,6 +71,7 @@ These runs had no excuse for the upgrade, and shared their cores with builds. No
 Seed 205 (Kafka, random order) then found a fault that adoption had made likely. The leader records an adopted group as unconfirmed. An old monitor
 dropped that status from its snapshot, and could not start once it was upgraded. An empty status now reads as unconfirmed. That run also kept two ranges
 in a copy without a watermark for 160 s after their repair, and said `LAGGING` for 1 s just after the first inferred watermark, with a gap not yet listed.
+With the fix, that seed started every monitor and kept all 13 findings; its other violations recurred.
 
 ## What the checker assumed in the first two passes
 
