@@ -144,12 +144,14 @@ leaves or takes. No other model has checked these changes.
 | An inferred watermark | It may trail by 100 entries, or by 100 writes after a hole | At least what any verdict has stated, and what the manual promises: four later keys that are not hot |
 | A removed tombstone | Excused if superseded | Never. The row that the copy keeps is a gap, also of a key without a fault, which must be reported and [may be a finding](compaction-excuse.md) |
 
-Four rules became wider, each because it contradicted the design:
+Four rules were also widened, and taken back after a second model's review. Seeds 1001 to 1018 ran with the wider ones, and were not checked again:
 
 - A watermark may pass entries that the log was seen to lack, beyond the 12 that leave no unique row.
-- Without a claim, a finding may name a version that was overwritten before the five minutes of history, as it already could before a hole. It now needs the copy to have reached that hole.
-- A finding is judged by its key's gaps of the last 15 s on P2's clock, not by the wall clock, and in a `no_quorum` reply by all of them.
+- Without a claim, a finding may name a version that was overwritten before the five minutes of history. This hid seed 413.
+- A finding is judged by its key's gaps of the last 15 s on P2's clock, and in a `no_quorum` reply by all of them.
 - Compaction can excuse a gap that was seen, if every disk that had seen it was lost since.
+
+The bound on an inferred watermark is stricter with cold keys, but demands nothing while only hot keys are written.
 
 `plant.py` gained three falsifications behind a hole, and two of the record itself: with no removal, or with every disk kept, the excused replies must
 become violations. All 30 were caught on at least one of seeds 1002 and 1005. Each seed missed one: in 1002 every long gap was behind a proven hole, and 1005 had no outage

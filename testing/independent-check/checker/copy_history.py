@@ -81,7 +81,7 @@ class CopyHistory:
 
     def get_highest_watermark(self, time):
         progress = self._progress_by_poll[bisect.bisect_right(self._starts, time) - 1]
-        return self.source_log.find_retained_position(progress, WATERMARK_SLACK_ENTRY_COUNT, time)
+        return self.source_log.get_entry_above(progress, WATERMARK_SLACK_ENTRY_COUNT).position
 
     def has_held_version(self, key, entry, time):
         row = self._project_row(entry.changes[key])

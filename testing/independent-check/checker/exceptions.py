@@ -48,8 +48,7 @@ class _Case:
         return self._count_clock_seconds(self.gap.start, end) <= DETECTION_TIMEOUT_SECONDS
 
     def is_lagging_excused(self, time):
-        """No disk that is left has seen the gap, other than while compaction excused it."""
-        is_unseen = self._count_kept_seconds(time)[-1] <= OBSERVATION_SECONDS
+        is_unseen = self._count_clock_seconds(self.gap.start, time) <= OBSERVATION_SECONDS
         return is_unseen and is_version_compacted(self._history, self.gap, time)
 
     def is_closing_excused(self, time):

@@ -13,7 +13,6 @@ from deployment.topology import MONITORS, has_watermark
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
 GAP_TIMEOUT_SECONDS = 45
-HISTORY_RETENTION_SECONDS = 300
 
 
 def measure_detection(truth, listings):
@@ -127,16 +126,16 @@ def _may_be_finding(truth, view, history, key, listing):
     time, log = listing.reply["received"], history.source_log
     if truth.plan["views"][view]["watermark"] != "none" or history.first_damage_times.get(key, math.inf) <= time:
         return True
-    # The finding of an earlier gap may still be closing, and a monitor without a quorum may list any earlier one.
+    # The finding of an earlier gap may still be closing.
     start = history.get_last_possible_gap(key, time).start
     for gap in (gap for gap in reversed(history.possible_gaps[key]) if gap.start < start):
-        if listing.is_complete and truth.availability.count_clock_seconds(view, gap.end, time) > CLOSE_TIMEOUT_SECONDS:
+        if gap.end < listing.reply["sent"] - CLOSE_TIMEOUT_SECONDS:
             break
         start = gap.start
     held_rows = history.list_rows(key, start, time)
     progress_time = log.get_entry_above(history.get_highest_watermark(time)).latest
     history_start = max(
-        [time - HISTORY_RETENTION_SECONDS, *(hole.end for hole in log.holes if hole.start <= min(time, progress_time))]
+        [-math.inf, *(hole.end for hole in log.holes if hole.start <= min(time, progress_time))]
     )
     return any(
         entry.changes[key] and tuple(entry.changes[key]) in held_rows and successor.earliest <= history_start

@@ -1,7 +1,6 @@
 """What one shard of the source committed, and when."""
 
 import bisect
-import itertools
 import math
 from dataclasses import dataclass
 
@@ -62,12 +61,6 @@ class SourceLog:
     def find_last_position_before(self, time):
         index = bisect.bisect_left(self.entries, time, key=lambda entry: entry.latest)
         return self.entries[index - 1].position if index else -1
-
-    def find_retained_position(self, position, skip_count, time):
-        """Like get_entry_above, but counts only the entries that the log certainly had at the time."""
-        indexes = range(self.count_entries_through(position), len(self.entries))
-        positions = (self.entries[index].position for index in indexes if self.entries[index].removal_time > time)
-        return next(itertools.islice(positions, skip_count, None), math.inf)
 
     def list_removed_tombstones(self, key):
         return [entry for entry in self.get_versions(key) if not entry.changes[key] and entry.removal_time < math.inf]

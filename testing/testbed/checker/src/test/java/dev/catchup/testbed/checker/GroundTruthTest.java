@@ -117,6 +117,19 @@ final class GroundTruthTest {
   }
 
   @Test
+  void doesNotExcuseEntryThatIsTooYoungForCompaction() throws IOException {
+    removals.recordRemoval(10, 0);
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 20, 20);
+      writeEntries(journal, 70, 30, 30);
+    }
+
+    assertThat(deriveTruth(Duration.ofSeconds(10), COMPLETE_ROWS).gaps())
+        .extracting(Gap::cause)
+        .containsExactly(Gap.Cause.UNAPPLIED_ENTRY);
+  }
+
+  @Test
   void doesNotExcuseRemovedTombstone() throws IOException {
     entries.add(1, new ShardLogBuilder.Entry(15, 0, "a", null));
     removals.recordRemoval(15, 0);

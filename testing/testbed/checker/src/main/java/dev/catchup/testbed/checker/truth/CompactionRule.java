@@ -1,6 +1,8 @@
 package dev.catchup.testbed.checker.truth;
 
+import java.time.Duration;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which of the entries that one copy lacks compaction may excuse. */
 final class CompactionRule {
@@ -9,17 +11,17 @@ final class CompactionRule {
 
   private final ShardLog log;
   private final KeyChains chains;
-  private final boolean isEnabled;
+  private final @Nullable Duration logRetention;
   private final BitSet heldEntries = new BitSet();
 
-  CompactionRule(ShardLog log, KeyChains chains, boolean isEnabled) {
+  CompactionRule(ShardLog log, KeyChains chains, @Nullable Duration logRetention) {
     this.log = log;
     this.chains = chains;
-    this.isEnabled = isEnabled;
+    this.logRetention = logRetention;
   }
 
   boolean isEnabled() {
-    return isEnabled;
+    return logRetention != null;
   }
 
   void recordApply(int entry) {
@@ -39,13 +41,21 @@ final class CompactionRule {
    * the copy has held are never excused.
    */
   boolean mayExcuseEntry(int entry, Moment claimMoment) {
-    if (!isEnabled || entry < 0 || heldEntries.get(entry) || log.isTombstone(entry)) {
+    return isRemovable(entry, claimMoment)
+        && !log.isTombstone(entry)
+        && log.removalTimes().getTime(log.positions().getLong(entry))
+            <= claimMoment.latest() + OBSERVATION_PERIOD;
+  }
+
+  /** Returns whether the topic's policy allowed {@code entry} to be removed in that time. */
+  boolean isRemovable(int entry, Moment claimMoment) {
+    if (logRetention == null || entry < 0 || heldEntries.get(entry)) {
       return false;
     }
     int successor = chains.getNextEntry(entry);
     long seenTime = claimMoment.latest() + OBSERVATION_PERIOD;
     return successor != KeyChains.END
         && log.earliestCommitTimes().getLong(successor) <= seenTime
-        && log.removalTimes().getTime(log.positions().getLong(entry)) <= seenTime;
+        && log.earliestCommitTimes().getLong(entry) + logRetention.toNanos() <= seenTime;
   }
 }

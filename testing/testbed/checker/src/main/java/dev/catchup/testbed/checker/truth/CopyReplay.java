@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the truth about one view-shard on one host by replaying its writes against the log. */
 final class CopyReplay implements StoreHistory.Listener {
@@ -39,14 +41,14 @@ final class CopyReplay implements StoreHistory.Listener {
   private record Snapshot(IntArrayList heldVersions, long watermark) {}
 
   /** The declarations that decide which gaps matter. */
-  record Settings(Projection projection, boolean isContiguous, boolean hasCompaction) {}
+  record Settings(Projection projection, boolean isContiguous, @Nullable Duration logRetention) {}
 
   CopyReplay(
       ShardLog log, Settings settings, StoreHistory history, int shard, BitSet omittedWrites) {
     this.log = log;
     chains = new KeyChains(log);
     state = new CopyState(log, chains, settings.projection());
-    compaction = new CompactionRule(log, chains, settings.hasCompaction());
+    compaction = new CompactionRule(log, chains, settings.logRetention());
     gapTracker = new GapTracker(log, chains, state, settings.isContiguous(), compaction);
     timeline = new Timeline(log, state.findLowestUnreflectedEntry());
     pendingSnapshotTimes = new ArrayDeque<>(history.getSnapshotTimes());

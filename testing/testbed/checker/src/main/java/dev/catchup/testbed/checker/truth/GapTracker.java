@@ -149,7 +149,8 @@ final class GapTracker {
         keyIds.add(keyId);
       } else if (gap.cause == Gap.Cause.UNAPPLIED_ENTRY
           && isExcused
-          && moment.earliest() - gap.start.latest() < CompactionRule.OBSERVATION_PERIOD) {
+          && compaction.isRemovable(gap.highestEntry, gap.start)
+          && moment.earliest() - gap.ageStartTime < CompactionRule.OBSERVATION_PERIOD) {
         gap.cause = Gap.Cause.COMPACTED_ENTRY;
       }
     }

@@ -80,7 +80,7 @@ public final class GroundTruth {
                           owner,
                           log,
                           new CopyReplay.Settings(
-                              projection, view.isContiguous(), spec.hasCompaction()),
+                              projection, view.isContiguous(), spec.logRetention()),
                           isLast))
               .orElseGet(() -> describeSourceReplica(owner, log));
       copies.add(copy);
