@@ -214,8 +214,10 @@ public final class GapTable {
     Coverage previous = coverage;
     coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
+    // Emptying a misconfigured copy, as for a reindex, does not turn its groups into loss.
+    boolean wasUnmatched = lastRule != null && lastRule.isUnmatched() && groups.getGroupCount() > 0;
     boolean isUnmatched =
-        (keys.hasNoMatch() || read.selectionProblem() != null)
+        (keys.hasNoMatch() || read.selectionProblem() != null || wasUnmatched)
             && !coverage.hasMatched()
             && !hasViewMatched;
     long watermark = progress.getEvaluatedPosition();
@@ -460,7 +462,8 @@ public final class GapTable {
                         .map(range::describeGroup));
     overflowGroup.ifPresent(listed::add);
     if (rule.isUnmatched()) {
-      listed.replaceAll(group -> group.id() == GapGroup.NO_ID ? group : group.markUnmatched());
+      listed.replaceAll(
+          group -> group.id() == GapGroup.NO_ID ? group : group.withKind(GapKind.UNMATCHED));
     }
     boolean isComplete =
         evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();

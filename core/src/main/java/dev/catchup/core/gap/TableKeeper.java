@@ -37,6 +37,8 @@ public final class TableKeeper {
   private @Nullable TableBackup backup;
   private long backupNanos;
   private long backupConfirmationCount;
+  private long backupChangeCount;
+  private long lastChangeCount;
 
   /**
    * Creates a keeper with an empty table.
@@ -61,8 +63,16 @@ public final class TableKeeper {
     firstResultNanos = firstResultNanos == null ? nowNanos : firstResultNanos;
     // A monitor that commits a finding thus has a backup with that finding's keys.
     boolean hasNewKeys = table.getConfirmationCount() != backupConfirmationCount;
-    if (backup == null || hasNewKeys || nowNanos - backupNanos >= BACKUP_INTERVAL_NANOS) {
+    // Only renewals may follow a round without a change, and they make no backup.
+    long changeCount = table.getChangeCount();
+    boolean hasSettled = changeCount == lastChangeCount && changeCount != backupChangeCount;
+    lastChangeCount = changeCount;
+    if (backup == null
+        || hasNewKeys
+        || hasSettled
+        || nowNanos - backupNanos >= BACKUP_INTERVAL_NANOS) {
       backupConfirmationCount = table.getConfirmationCount();
+      backupChangeCount = changeCount;
       backup = createBackup();
       backupNanos = nowNanos;
     }

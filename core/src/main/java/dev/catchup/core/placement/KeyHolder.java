@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyHolder(
     int shard, long position, long fingerprint, CommitTime time, @Nullable CommitTime matchTime) {
-  /** Covers the rounding of two conversions between clocks. */
-  private static final long TOLERANCE_MILLIS = 1;
+  /** A standby agent's times include its peer's delay. Closer entries need the store's times. */
+  private static final long TOLERANCE_MILLIS = 5_000;
 
   /**
    * Looks up a key for which a copy holds {@code copyFingerprint}.

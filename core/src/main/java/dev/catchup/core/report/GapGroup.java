@@ -49,8 +49,8 @@ public record GapGroup(
     return kind() == GapKind.UNMATCHED;
   }
 
-  public GapGroup markUnmatched() {
-    return withFirstKey(firstKey.withKind(GapKind.UNMATCHED));
+  public GapGroup withKind(GapKind newKind) {
+    return withFirstKey(firstKey.withKind(newKind));
   }
 
   public GapGroup withKeyName(@Nullable String name) {

@@ -146,7 +146,10 @@ final class FindingRule {
     if (progress.verifiedPosition() >= recorded.toPosition()) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
     }
-    if (heirs.accountedPosition() < recorded.toPosition()) {
+    boolean wouldEndAlert =
+        !recorded.isUnmatched()
+            && heirs.findings().values().stream().anyMatch(GapGroup::isUnmatched);
+    if (heirs.accountedPosition() < recorded.toPosition() || wouldEndAlert) {
       return Optional.empty();
     }
     List<Long> heirIds = selectHeirIds(recorded, heirs);
@@ -241,7 +244,7 @@ final class FindingRule {
         && recorded.fromPosition() == listed.fromPosition()
         && recorded.toPosition() == listed.toPosition()
         && recorded.recordCount() == listed.recordCount()
-        && recorded.firstKey().equals(normalizeName(listed, recorded.firstKey()).firstKey());
+        && recorded.firstKey().equals(normalizeGroup(listed, recorded.firstKey()).firstKey());
   }
 
   /** Positions of different histories do not compare. */
@@ -272,12 +275,19 @@ final class FindingRule {
             viewShard,
             progress.historyId(),
             result.round(),
-            normalizeName(group, recordedKey),
+            normalizeGroup(group, recordedKey),
             firstSeenMillis));
   }
 
   private Command closeFinding(Finding finding, Resolution resolution, List<Long> heirIds) {
     return new Command.CloseFinding(viewShard, finding.id(), resolution, result.round(), heirIds);
+  }
+
+  /** An owner that has lost its record of a match must not stop the alert of an open finding. */
+  private static GapGroup normalizeGroup(GapGroup group, @Nullable GapKey recordedKey) {
+    return normalizeName(
+        recordedKey != null && group.isUnmatched() ? group.withKind(recordedKey.kind()) : group,
+        recordedKey);
   }
 
   /** Truncates the key's name, and keeps a recorded name that the owner does not know. */

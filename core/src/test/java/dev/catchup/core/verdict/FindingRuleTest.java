@@ -59,6 +59,23 @@ class FindingRuleTest {
   }
 
   @Test
+  void keepsAlertingWhenTheOwnerNoLongerKnowsOfAMatch() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41), createGroup(2, 50, 59, true, 0)));
+
+    monitor.commitResult(
+        buildResult(
+            2,
+            1,
+            createGap(7, 41).withKind(GapKind.UNMATCHED),
+            createGap(8, 52).withKind(GapKind.UNMATCHED)));
+
+    assertThat(monitor.state.listOpenFindings())
+        .filteredOn(finding -> !finding.group().isUnmatched())
+        .extracting(Finding::id)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void closesAFindingOnlyOnALaterCompleteResult() {
     monitor.commitResult(buildResult(1, 5, createGap(1, 41)));
 

@@ -45,6 +45,13 @@ class UnmatchedViewTest {
   }
 
   @Test
+  void isNotMissingWhileEmptiedForReindex() {
+    IntStream.range(0, keyCount).forEach(scenario::deleteRecord);
+
+    assertThat(scenario.recordStatuses(10)).containsExactly(Status.UNKNOWN);
+  }
+
+  @Test
   void isNeverMissingIfAllRecordsMatchAtOnce() {
     IntStream.range(0, keyCount).forEach(scenario::repairRecord);
 
