@@ -35,8 +35,7 @@ Rejected without building them:
   that lacks history repeats its redirect.
 
 **PostgreSQL still has two readers.** A suspended reader's slot would have to advance, which decodes the WAL too, and a temporary slot
-ends with its agent. A Debezium topic is not followed once the reader has seen a truncation, because a resume token does not say in which partition
-that was.
+ends with its agent. A Debezium topic is not followed once the reader has seen a truncation.
 
 ## Measurements
 

@@ -141,6 +141,16 @@ final class PartitionLog {
     backlog.resumeAt(nextOffset, headNanos);
   }
 
+  /** Seeking reads the last entry again, so a partition that has not moved keeps its position. */
+  void resumeAfterSuspension(ResumePoint point) {
+    long suspendedOffset = nextOffset;
+    boolean isSameHistory = point.historyId().equals(historyId);
+    resumeFrom(point);
+    if (nextOffset != suspendedOffset || !isSameHistory) {
+      resetPosition();
+    }
+  }
+
   /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
   void acceptHead(Head head, long offsetAtRequest, CleanupPolicy policy, SourceSink sink) {
     if (hasHistory && head.endOffset() < offsetAtRequest) {

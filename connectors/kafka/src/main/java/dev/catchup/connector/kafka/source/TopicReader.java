@@ -98,8 +98,7 @@ final class TopicReader implements AutoCloseable {
             .filter(log -> shards.contains(log.getPartition().partition()))
             .filter(log -> log.isIdle() && !headRequests.isPending(log))
             .toList();
-    // No head is reported unless all partitions are read, and a token does not state whether a
-    // truncation was in another partition.
+    // No head is reported unless all partitions are read, and a truncation concerns them all.
     if (hasTruncations && (idleLogs.size() < logs.size() || !truncations.isEmpty())) {
       return Set.of();
     }
@@ -111,8 +110,7 @@ final class TopicReader implements AutoCloseable {
     for (PartitionLog log : logs) {
       ResumePoint point = points.get(log.getPartition().partition());
       if (point != null && suspendedLogs.remove(log)) {
-        log.resumeFrom(point);
-        log.resetPosition();
+        log.resumeAfterSuspension(point);
       }
     }
   }
