@@ -16,7 +16,7 @@ the checkers, and `compaction.yaml` gave 75 violations.
 `compaction.yaml` then passed with seeds 13, 14 and 15 on an idle machine, and 1,500 simulation seeds had no new failure. The record of the 75 violations was not
 kept, so they were not classified one by one. They vanished when only a superseded tombstone was excused again, so all were of that case, described below.
 
-A gap that began at a tombstone, and whose watermark passed a removed successor within 3 s, is excused in the testbed: no round need have seen
+A gap that began at an entry old enough for compaction, such as a tombstone, and whose watermark passed a removed successor within 3 s, is excused in the testbed: no round need have seen
 it, and the version that is due is the successor.
 
 Rejected: excusing only entries that the applier's journal shows it never received. The auditor cannot know that, and may excuse any entry that one

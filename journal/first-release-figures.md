@@ -312,3 +312,40 @@ keeps the files of the last commit that it read mapped, so their disk space is f
 
 Measured by `ReaderBenchmark` in the connector's tests, with 3M JSON values of 290 bytes in 500 shards, on a shared
 32-core AMD EPYC virtual machine.
+
+## Summary tables
+
+`catchup testbed bench NAME` repeats these. The ranges cover three runs on 2 to 12 vCPUs of one machine, with 256-byte
+documents and both uniform and Zipf keys.
+
+| Name and load | Result | Goal |
+|---|---|---|
+| `index`: 2M and 66M keys | 2.7M to 4.7M updates per CPU second, 52 to 62% of a bare hash table | **Misses** 70% |
+| `ingest`: a source agent, Kafka, 8M records, four views | 229,000 to 287,000 entries per CPU second | **Misses** 300,000 |
+| `ingest` with a fifth view of analyzed text | 149,000 to 194,000; 45,000 to 60,000 with 1 KB documents | 170,000; **missed** twice |
+| `traffic`: 30,000 writes/s | 0.93 to 1.78 bytes per write and copy | 2 |
+| `copy`: 67M records in RocksDB, in memory, 1M applies/s | 2.1 to 3.0 cores | **Misses** 2 |
+| The same: peak memory | 47.1 to 48.3 bytes per record | 48; **missed** twice |
+| The same: oldest verdict | 3.9 to 27.3 s | 5 s; **missed** in two runs |
+| `monitor`: 10,000 queries/s | p99 of 9.0 to 19.8 ms | 10 ms; **missed** twice |
+| `findings`: also 80,000 findings and listings | p99 of 158 ms or more on a busy machine; 1.2 to 1.4 cores | **Misses** 10 ms, 1 core |
+
+`catchup status` takes 0.43 s, and 0.67 s over TLS, which **misses** the goal of 0.5 s (medians of nine runs on four busy vCPUs).
+
+These are single runs in the testbed's [multi-machine mode](../docs/development/testbed.md#several-machines). The table has the peak load on 15
+machines with 73 cores, for 180 s with TLS. Times to a finding are p50 / p99 in seconds, and include the outages.
+
+| Scenario | `ledgerfield-failures.yaml` | `peak-detection.yaml` |
+|---|---|---|
+| Nodes killed | A monitor, a source agent, a broker and a copy host | A monitor and a source agent |
+| Faults named, with no wrong verdict | All 3,030 | All 4,000 |
+| Fresh verdicts | 99.981% | 99.875%; **misses** 99.9% |
+| Damaged record | 2.9 / 12.4 | 2.7 / 4.7 |
+| Skip, `contiguous` | 2.9 / 9.1 | 2.6 / 4.2 |
+| Skip, `max_applied` | 47.9 / 59.4 | 47.8 / 50.5; **misses** 50 |
+| Flipped bit | Not injected | 23.7 / 46.4 |
+
+`many-hosts.yaml` passed with 600 copy hosts at 2,000 writes/s, under node failures; a monitor used 1.3 cores and 1.1 GB.
+`machine-failures.yaml` passed on 11 machines with power losses and partitions. In version 0.2,
+[`true-density.yaml`](true-density.md) passed once: 32 shards of 2M records at 30,000 writes/s each, with four node
+failures. The auditor used 58 µs per write, source replicas included.

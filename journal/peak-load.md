@@ -108,3 +108,25 @@ shards. Without that wait the p90 stayed at 2.7 s, so the change was dropped.
 `ledgerfield-failures.yaml` ran once on set A, with that change. It reached 98,062 writes/s, named all 3,030 faults with no wrong verdict, and
 failed with 99.861% fresh verdicts. Seven of its 23 million samples were `no_quorum`, from the killed monitor as it returned.
 Engine damage took 3.2 / 11.5 / 23.4 s, and skips 3.2 / 10.9 / 18.4 s and 47.6 / 62.0 / 66.6 s, outages included.
+
+## With renewals and a following standby
+
+One set of 15 machines with 76 cores, and no other runs. Every run named all 3,030 faults. Times are p50 / p99 / max in seconds.
+
+| Scenario, commit | Outcome | Fresh | Engine damage | Skip, `max_applied` | CPU seconds: source agents, copy agents, monitors |
+|---|---|---|---|---|---|
+| `ledgerfield.yaml`, `4a9d79d1` | Passed | 99.969% | 1.9 / 4.0 / 5.9 | 46.7 / 48.3 / 49.9 | 631, 804, 474 |
+| `ledgerfield-failures.yaml`, `4a9d79d1` | **Failed** | 99.899% | 3.2 / 12.9 / 23.8 | 47.5 / 62.0 / 67.4 | 1,353, 776, 581 |
+| `ledgerfield.yaml`, `ff73bdc5` | Passed | 100.000% | 1.9 / 4.5 / 5.5 | 46.6 / 48.8 / 49.9 | 735, 728, 531 |
+
+The total is that of the first release on other machines (1,940), far from the goal of a third. Samples of `no_quorum` were not counted.
+In the failed run the brokers reached 92,320 writes/s at a write p99 of 37 s, and 20 verdicts had a wrong lag.
+
+The ten small scenarios ran at `ff73bdc5` on one core each, with all of their processes:
+
+| Outcome | Scenarios |
+|---|---|
+| Passed | `single-nodes`, `source-replicas`, `compaction`, `source-failures` |
+| Missed only freshness or the write rate | `auditor-disks`, `data-faults`, `node-faults` |
+| Also named gaps late | `network-faults` (3), `bit-flips` (4) |
+| Also 3,418 `finding_not_closed` and 24 `wrong_lag` | `floods` (12,389 late) |
