@@ -151,7 +151,7 @@ Four rules were also widened, and taken back after a second model's review. Seed
 - A finding is judged by its key's gaps of the last 15 s on P2's clock, and in a `no_quorum` reply by all of them.
 - Compaction can excuse a gap that was seen, if every disk that had seen it was lost since.
 
-The bound on an inferred watermark is stricter with cold keys, but demands nothing while only hot keys are written.
+The new bound on an inferred watermark demanded nothing while only hot keys were written, so the bound of 100 entries applies as well.
 
 `plant.py` gained three falsifications behind a hole, and two of the record itself: with no removal, or with every disk kept, the excused replies must
 become violations. All 30 were caught on at least one of seeds 1002 and 1005. Each seed missed one: in 1002 every long gap was behind a proven hole, and 1005 had no outage

@@ -16,8 +16,8 @@ the checkers, and `compaction.yaml` gave 75 violations.
 `compaction.yaml` then passed with seeds 13, 14 and 15 on an idle machine, and 1,500 simulation seeds had no new failure. The record of the 75 violations was not
 kept, so they were not classified one by one. They vanished when only a superseded tombstone was excused again, so all were of that case, described below.
 
-A gap that began at an entry old enough for compaction, such as a tombstone, and whose watermark passed a removed successor within 3 s, is excused in the testbed: no round need have seen
-it, and the version that is due is the successor.
+The testbed briefly excused a gap that began at a tombstone if its watermark passed a removed successor within 3 s. That was taken back, because a
+tombstone is never excused. The product judges only the version that is due at a round, so it misses such a gap if no round saw the tombstone.
 
 Rejected: excusing only entries that the applier's journal shows it never received. The auditor cannot know that, and may excuse any entry that one
 replica lacks. Also rejected: refusing the excuse if any tombstone lies between the held version and the watermark. It reports more lag as loss.

@@ -11,6 +11,7 @@ Answers that are known to be wrong or late, and that no exception of `docs/guara
 | The first rounds after an upgrade from `6105ff6`, in a copy without a stored watermark | Says `LAGGING` for about 1 s while an old gap is unlisted; `explain` calls a lost record late for up to 18 s | [Upgrade](upgrade.md), seed 205 |
 | `bit-flips.yaml` on four cores | Once listed a finding of `replica-a` 14 s after its repair; the cause is unknown | `finding_not_closed` in one of eight runs, whose record was not kept |
 | A lagging applier never receives a tombstone, because compaction removed it after a later insert | Opens an `unexpected` finding if the watermark stays between the two for `gap_timeout`, although only lag caused it | [Compaction](compaction-excuse.md) |
+| On a compacted topic, the watermark passes a key's removed tombstone and its removed successor between two rounds | Excuses the deleted record that the copy still serves, until the watermark reaches a retained version | [Compaction](compaction-excuse.md) |
 | A rolling upgrade from `6105ff6` | Audits stop between versions, and the history and inferred watermarks start again | [Upgrade](upgrade.md) |
 | A flipped base offset hides a batch of a compacted topic, and neither a follower nor a timestamp exposes it | Takes it for compaction, and blames the copies that hold its records | [Reading Kafka](kafka-reader.md#what-stays-hidden) |
 | A key moved to an added Kafka partition and was deleted there, and no running agent or checkpoint knows that tombstone | Reports the old partition's version as `absent` | [Shared copies](shared-copies.md) |

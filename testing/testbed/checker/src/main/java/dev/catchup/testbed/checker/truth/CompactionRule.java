@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells which of the entries that one copy lacks compaction may excuse. */
 final class CompactionRule {
   /** An auditor has read a gap of this age, and has asked the log for its entry. */
-  static final long OBSERVATION_PERIOD = 3 * Limits.SECOND;
+  private static final long OBSERVATION_PERIOD = 3 * Limits.SECOND;
 
   private final ShardLog log;
   private final KeyChains chains;
@@ -41,21 +41,14 @@ final class CompactionRule {
    * the copy has held are never excused.
    */
   boolean mayExcuseEntry(int entry, Moment claimMoment) {
-    return isRemovable(entry, claimMoment)
-        && !log.isTombstone(entry)
-        && log.removalTimes().getTime(log.positions().getLong(entry))
-            <= claimMoment.latest() + OBSERVATION_PERIOD;
-  }
-
-  /** Returns whether the topic's policy allowed {@code entry} to be removed in that time. */
-  boolean isRemovable(int entry, Moment claimMoment) {
-    if (logRetention == null || entry < 0 || heldEntries.get(entry)) {
+    if (logRetention == null || entry < 0 || heldEntries.get(entry) || log.isTombstone(entry)) {
       return false;
     }
     int successor = chains.getNextEntry(entry);
     long seenTime = claimMoment.latest() + OBSERVATION_PERIOD;
     return successor != KeyChains.END
         && log.earliestCommitTimes().getLong(successor) <= seenTime
-        && log.earliestCommitTimes().getLong(entry) + logRetention.toNanos() <= seenTime;
+        && log.earliestCommitTimes().getLong(entry) + logRetention.toNanos() <= seenTime
+        && log.removalTimes().getTime(log.positions().getLong(entry)) <= seenTime;
   }
 }

@@ -129,10 +129,7 @@ final class GapTracker {
     return endedGaps.stream().map(this::convertGap).toList();
   }
 
-  /**
-   * Compaction excuses a version only until the claim passes its successor; returns those keys. A
-   * gap that no auditor has seen yet is judged by the version that is due now.
-   */
+  /** Compaction excuses a version only until the claim passes its successor; returns those keys. */
   private IntList endExcusedGaps(int newClaimedEntry, Moment moment) {
     IntList keyIds = new IntArrayList(0);
     for (int entry = claimedEntry + 1;
@@ -140,18 +137,11 @@ final class GapTracker {
         entry++) {
       int keyId = log.keyIds().getInt(entry);
       TrackedGap gap = openGaps.get(keyId);
-      if (gap == null) {
-        continue;
-      }
-      boolean isExcused = compaction.mayExcuseEntry(entry, moment);
-      if (gap.cause == Gap.Cause.COMPACTED_ENTRY && !isExcused) {
+      if (gap != null
+          && gap.cause == Gap.Cause.COMPACTED_ENTRY
+          && !compaction.mayExcuseEntry(entry, moment)) {
         endGap(keyId, moment);
         keyIds.add(keyId);
-      } else if (gap.cause == Gap.Cause.UNAPPLIED_ENTRY
-          && isExcused
-          && compaction.isRemovable(gap.highestEntry, gap.start)
-          && moment.earliest() - gap.ageStartTime < CompactionRule.OBSERVATION_PERIOD) {
-        gap.cause = Gap.Cause.COMPACTED_ENTRY;
       }
     }
     return keyIds;
