@@ -110,8 +110,11 @@ public final class CopyHost implements Closeable {
     Path stateDirectory =
         Files.createDirectories(settings.dataDirectory().resolve("faults").resolve(view.getName()));
     DamageRegistry damage = new DamageRegistry(stateDirectory.resolve("damaged-keys-v1.jsonl"));
+    Path journalDirectory = settings.journalDirectory();
     StoreJournal journal =
-        StoreJournal.open(settings.journalDirectory(), settings.hostIndex(), view.getName());
+        journalDirectory == null
+            ? StoreJournal.createDisabled()
+            : StoreJournal.open(journalDirectory, settings.hostIndex(), view.getName());
     resources.push(journal);
     Path storeDirectory = view.getStoreDirectory(settings.dataDirectory());
     ViewStore store =

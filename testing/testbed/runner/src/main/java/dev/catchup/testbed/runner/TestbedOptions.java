@@ -67,6 +67,7 @@ public final class TestbedOptions {
         usesDefaultReadBudget,
         requireNonNullElse(auditorDirectory, projectDirectory).toAbsolutePath(),
         usesTls,
-        null);
+        null,
+        false);
   }
 }

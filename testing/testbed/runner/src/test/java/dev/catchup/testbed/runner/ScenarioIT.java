@@ -1,6 +1,7 @@
 package dev.catchup.testbed.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.catchup.testbed.runner.network.PortAllocator;
 import java.io.IOException;
@@ -55,6 +56,7 @@ class ScenarioIT {
         "floods",
         "bit-flips",
         "compaction",
+        "standby",
         "source-failures"
       })
   @Timeout(value = 15, unit = TimeUnit.MINUTES)
@@ -62,6 +64,21 @@ class ScenarioIT {
     int exitCode = runScenario(PROJECT_DIRECTORY.resolve("testing/scenarios/" + name + ".yaml"));
 
     assertThat(exitCode).as(readOutput()).isZero();
+  }
+
+  @Test
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
+  void printsThreeAnswersInDemo() throws IOException, InterruptedException {
+    Process demo = startCommand(List.of("demo"));
+    try {
+      await().forever().until(() -> !demo.isAlive() || readOutput().contains("All view-shards:"));
+    } finally {
+      demo.destroy();
+      demo.waitFor();
+    }
+
+    assertThat(readOutput())
+        .contains("answers LAGGING", "answers MISSING", "answers UNKNOWN (copy_unreachable");
   }
 
   @Test
@@ -134,6 +151,12 @@ class ScenarioIT {
   }
 
   private Process startRunner(Path scenarioFile, String... options) throws IOException {
+    String reportFile = directory.resolve("report.json").toString();
+    return startCommand(
+        List.of("testbed", "run", scenarioFile.toString(), "--report", reportFile), options);
+  }
+
+  private Process startCommand(List<String> command, String... options) throws IOException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -144,12 +167,8 @@ class ScenarioIT {
                 "-Dcatchup.home=" + PROJECT_DIRECTORY,
                 "-cp",
                 "target/lib/*",
-                Main.class.getName(),
-                "testbed",
-                "run",
-                scenarioFile.toString(),
-                "--report",
-                directory.resolve("report.json").toString()));
+                Main.class.getName()));
+    arguments.addAll(command);
     arguments.addAll(List.of(options));
     return TestJvms.createBuilder(arguments)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("output.log").toFile()))

@@ -2,12 +2,14 @@ package dev.catchup.testbed.common.copyhost;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings file of one copy host, which is the only argument of its process.
  *
  * @param dataDirectory holds the stores and the faults in force; a wiped disk loses it
- * @param journalDirectory receives the ground truth; must be outside {@code dataDirectory}
+ * @param journalDirectory receives the ground truth, unless it is null; must be outside {@code
+ *     dataDirectory}
  * @param httpHost the address on which the health, read and control API listens
  * @param views an entry for each view that the host has or may gain, even with no shards
  */
@@ -16,7 +18,7 @@ public record CopyHostSettings(
     String bootstrapServers,
     String topic,
     Path dataDirectory,
-    Path journalDirectory,
+    @Nullable Path journalDirectory,
     String httpHost,
     int httpPort,
     List<ViewSettings> views) {

@@ -47,6 +47,11 @@ public final class StoreJournal implements Closeable {
     this.clock = clock;
   }
 
+  /** Returns a journal that stores nothing, for a run without a checker. */
+  public static StoreJournal createDisabled() {
+    return new StoreJournal(new DataOutputStream(OutputStream.nullOutputStream()), () -> 0);
+  }
+
   /** Starts a new file under {@code directory}; files of earlier processes are kept. */
   public static StoreJournal open(Path directory, int hostIndex, String view) throws IOException {
     return open(directory, hostIndex, view, MonotonicClock::getNanos);

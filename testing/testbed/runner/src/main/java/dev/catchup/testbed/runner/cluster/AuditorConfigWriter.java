@@ -32,6 +32,10 @@ record AuditorConfigWriter(
   synchronized void writeConfig() throws IOException {
     Map<String, Object> config = new LinkedHashMap<>();
     config.put("cluster", "testbed");
+    if (options.runsIndefinitely()) {
+      config.put(
+          "audit", Map.of("history_max_size", ResourceCheck.INDEFINITE_HISTORY_MEBIBYTES + "MiB"));
+    }
     config.put(
         "monitors", layout.listNodes(Role.MONITOR).stream().map(this::declareMonitor).toList());
     Optional<SecurityDirectory> securityDirectory = layout.findSecurityDirectory();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param auditorDirectory the checkout whose agents and monitors run
  * @param usesTls whether the auditor requires TLS and a token on one machine too
  * @param postgres the stores to audit, or null for the testbed's own
+ * @param runsIndefinitely whether the disk usage must not depend on the scenario's duration
  */
 public record ClusterOptions(
     Path projectDirectory,
@@ -31,7 +32,8 @@ public record ClusterOptions(
     boolean usesDefaultReadBudget,
     Path auditorDirectory,
     boolean usesTls,
-    @Nullable PostgresServers postgres) {
+    @Nullable PostgresServers postgres,
+    boolean runsIndefinitely) {
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
         projectDirectory,
@@ -43,7 +45,8 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        postgres);
+        postgres,
+        runsIndefinitely);
   }
 
   public ClusterOptions withLatencySettings(int newAgentsPerShard) {
@@ -57,7 +60,8 @@ public record ClusterOptions(
         true,
         auditorDirectory,
         usesTls,
-        postgres);
+        postgres,
+        runsIndefinitely);
   }
 
   /** Gives {@code role} these JVM options, unless it has some. */
@@ -74,7 +78,8 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        postgres);
+        postgres,
+        runsIndefinitely);
   }
 
   public ClusterOptions withPostgres(@Nullable PostgresServers servers) {
@@ -88,6 +93,22 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        servers);
+        servers,
+        runsIndefinitely);
+  }
+
+  public ClusterOptions withIndefiniteDuration() {
+    return new ClusterOptions(
+        projectDirectory,
+        workDirectory,
+        apiPort,
+        javaOptions,
+        hosts,
+        agentsPerShard,
+        usesDefaultReadBudget,
+        auditorDirectory,
+        usesTls,
+        postgres,
+        true);
   }
 }

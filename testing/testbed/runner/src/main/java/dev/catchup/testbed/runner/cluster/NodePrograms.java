@@ -142,7 +142,7 @@ public final class NodePrograms implements NodeStarter {
             layout.getBootstrapServers(),
             SourceTopic.NAME,
             layout.getDataDirectory(node),
-            layout.getJournalDirectory(),
+            options.runsIndefinitely() ? null : layout.getJournalDirectory(),
             layout.getServiceEndpoint(node).getListenHost(),
             layout.getServiceEndpoint(node).listenPort(),
             views)

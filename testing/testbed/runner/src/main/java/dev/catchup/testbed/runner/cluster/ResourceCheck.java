@@ -25,7 +25,12 @@ import org.apache.commons.io.FileUtils;
  *
  * @param roles has an element for each node on this machine
  */
-public record ResourceCheck(Scenario scenario, List<Role> roles) {
+public record ResourceCheck(Scenario scenario, List<Role> roles, boolean runsIndefinitely) {
+  /**
+   * The {@code history_max_size} of an indefinite run, which a dead copy makes the agents reach.
+   */
+  static final int INDEFINITE_HISTORY_MEBIBYTES = 512;
+
   private static final int LOG_OVERHEAD_BYTES_PER_ENTRY = 20;
   private static final int JOURNAL_BYTES_PER_ENTRY = 25;
   private static final int HISTORY_BYTES_PER_ENTRY = 100;
@@ -50,7 +55,7 @@ public record ResourceCheck(Scenario scenario, List<Role> roles) {
                         Collections.nCopies(scenario.topology().getNodeCount(role), role).stream())
             : hosts.listNodes(hosts.ownIndex()).stream().map(Node::role);
     Path directory = options.workDirectory();
-    new ResourceCheck(scenario, roles.toList())
+    new ResourceCheck(scenario, roles.toList(), options.runsIndefinitely())
         .requireLimits(
             directory,
             // A machine that has restarted finds its nodes' files.
@@ -91,10 +96,12 @@ public record ResourceCheck(Scenario scenario, List<Role> roles) {
                   * (valueBytes + LOG_OVERHEAD_BYTES_PER_ENTRY)
                   * countReplicas();
           case SOURCE_AGENT ->
-              countEntries(Math.min(seconds, HISTORY_SECONDS)) * HISTORY_BYTES_PER_ENTRY;
+              runsIndefinitely
+                  ? 2.0 * (INDEFINITE_HISTORY_MEBIBYTES << 20) // The history and its checkpoints.
+                  : countEntries(Math.min(seconds, HISTORY_SECONDS)) * HISTORY_BYTES_PER_ENTRY;
           case COPY_HOST ->
               countEntries(0) * valueBytes * STORED_COPY_COUNT
-                  + countEntries(seconds) * JOURNAL_BYTES_PER_ENTRY;
+                  + (runsIndefinitely ? 0 : countEntries(seconds) * JOURNAL_BYTES_PER_ENTRY);
           case COPY_AGENT, MONITOR -> 0;
         };
     return bytesOfAllNodes / scenario.topology().getNodeCount(role);

@@ -55,7 +55,9 @@ public final class DemoCommand implements Callable<Integer> {
     Duration duration = durationText == null ? scenario.duration() : parseDuration(durationText);
     try (WorkDirectory workDirectory = options.createWorkDirectory(false);
         Testbed testbed =
-            new Testbed(scenario, options.createClusterOptions(workDirectory, API_PORT))) {
+            new Testbed(
+                scenario,
+                options.createClusterOptions(workDirectory, API_PORT).withIndefiniteDuration())) {
       try {
         testbed.startStores();
         testbed.startAuditor();

@@ -22,7 +22,8 @@ class ResourceCheckTest {
           workload: {writes_per_second: 100000, value_bytes: {min: 980, max: 980}}
           """);
 
-  private final ResourceCheck brokerCheck = new ResourceCheck(SCENARIO, List.of(Role.SOURCE));
+  private final ResourceCheck brokerCheck =
+      new ResourceCheck(SCENARIO, List.of(Role.SOURCE), false);
 
   @Test
   void refusesLogThatExceedsTheDisk() {
@@ -38,7 +39,7 @@ class ResourceCheckTest {
 
   @Test
   void countsOnlyTheNodesOfThisMachine() {
-    ResourceCheck monitorCheck = new ResourceCheck(SCENARIO, List.of(Role.MONITOR));
+    ResourceCheck monitorCheck = new ResourceCheck(SCENARIO, List.of(Role.MONITOR), false);
 
     assertThatNoException().isThrownBy(() -> monitorCheck.requireLimits(DIRECTORY, GIGABYTE, 1024));
     assertThatNoException()

@@ -145,7 +145,8 @@ class PostgresTargetIT {
             true,
             projectDirectory,
             false,
-            servers),
+            servers,
+            false),
         servers,
         new LocalLauncher());
   }
