@@ -30,14 +30,17 @@ final class HeadClient implements AutoCloseable {
     this.clientId = clientId;
   }
 
+  Admin connectLeader(Node leader) {
+    return adminsByLeader.computeIfAbsent(
+        leader,
+        _ ->
+            settings.createAdmin(
+                clientId + "-broker-" + leader.id(), leader.host() + ":" + leader.port()));
+  }
+
   Map<PartitionLog, CompletionStage<Head>> requestHeads(
       Node leader, Collection<PartitionLog> logs) {
-    Admin admin =
-        adminsByLeader.computeIfAbsent(
-            leader,
-            _ ->
-                settings.createAdmin(
-                    clientId + "-broker-" + leader.id(), leader.host() + ":" + leader.port()));
+    Admin admin = connectLeader(leader);
     Map<TopicPartition, OffsetSpec> endSpecs = new HashMap<>();
     Map<TopicPartition, OffsetSpec> startSpecs = new HashMap<>();
     for (PartitionLog log : logs) {
@@ -73,10 +76,12 @@ final class HeadClient implements AutoCloseable {
     return heads;
   }
 
-  /** Discards a client whose leader cache may name a broker that no longer responds. */
-  void disconnectLeader(Node leader) {
-    Admin admin = adminsByLeader.remove(leader);
-    if (admin != null) {
+  /**
+   * Discards a client whose leader cache may name a broker that no longer responds. Its other
+   * requests then time out too, which must not close its successor.
+   */
+  void disconnectLeader(Node leader, Admin admin) {
+    if (adminsByLeader.remove(leader, admin)) {
       admin.close(Duration.ZERO);
     }
   }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one head request per partition outstanding, and tracks which ones a read waits for. */
 final class HeadRequests implements AutoCloseable {
-  private record Request(Node leader, long offset, boolean hasStartOffset, long sequenceNumber) {}
+  private record Request(
+      Node leader, Admin admin, long offset, boolean hasStartOffset, long sequenceNumber) {}
 
   private record Response(
       PartitionLog log, Request request, @Nullable Head head, @Nullable Throwable failure) {}
@@ -82,7 +84,7 @@ final class HeadRequests implements AutoCloseable {
       awaitedLogs.remove(log);
       if (response.head() == null) {
         if (response.failure() instanceof TimeoutException) {
-          client.disconnectLeader(request.leader());
+          client.disconnectLeader(request.leader(), request.admin());
         }
         reportFailure(
             log, "broker " + request.leader().id() + " gave no head: " + response.failure(), sink);
@@ -100,12 +102,14 @@ final class HeadRequests implements AutoCloseable {
   }
 
   private void sendToLeader(Node leader, List<PartitionLog> logs) {
+    Admin admin = client.connectLeader(leader);
     client
         .requestHeads(leader, logs)
         .forEach(
             (log, head) -> {
               Request request =
-                  new Request(leader, log.getNextOffset(), log.needsStartOffset(), requestCount++);
+                  new Request(
+                      leader, admin, log.getNextOffset(), log.needsStartOffset(), requestCount++);
               pendingRequests.put(log, request);
               if (!failedLogs.contains(log)) {
                 awaitedLogs.add(log);

@@ -1,0 +1,13 @@
+# record-12: a broker restart stops all auditing
+
+- IDs: record-12
+- Status: fixed
+- Test: HeadClientTest.keepsNewClientAfterLateTimeoutOfClosedClient
+
+Found by a model-run test of 73584b5f. Every shard stayed `source_unreachable` after a broker returned.
+
+**Cause.** A timeout closed the leader's present client, not the one that had sent the request. Closing fails a client's other requests with timeouts, which closed the next client.
+
+**Fix.** A request keeps its client, and closes only that one.
+
+**Cost.** None.
