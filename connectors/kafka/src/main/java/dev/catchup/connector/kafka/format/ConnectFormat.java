@@ -136,10 +136,12 @@ final class ConnectFormat implements RecordFormat {
   private List<RowColumn> listColumns(Message row, Map<String, Message> columns) {
     List<RowColumn> rowColumns = new ArrayList<>(columns.size());
     if (hasEnvelopes || row.schema().isObject()) {
+      ExpansionBudget budget = new ExpansionBudget();
       columns.forEach(
           (name, value) ->
               rowColumns.add(
-                  new RowColumn(name, values.findSqlType(value), values.formatDefault(value))));
+                  new RowColumn(
+                      name, values.findSqlType(value), values.formatDefault(value, budget))));
     }
     return rowColumns;
   }
@@ -152,12 +154,14 @@ final class ConnectFormat implements RecordFormat {
     Set<String> omittedColumns = new HashSet<>();
     Map<String, Message> columns = row.listFields();
     columns.keySet().removeAll(excludedColumns);
+    ExpansionBudget budget = new ExpansionBudget();
     try {
       for (var column : columns.entrySet()) {
         if (placeholder.matchesValue(column.getValue().payload())) {
           omittedColumns.add(column.getKey());
         } else {
-          document.set(column.getKey(), values.decodeValue(column.getKey(), column.getValue()));
+          document.set(
+              column.getKey(), values.decodeValue(column.getKey(), column.getValue(), budget));
         }
       }
       return Change.createWrite(

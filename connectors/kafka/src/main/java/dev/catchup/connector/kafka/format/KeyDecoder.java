@@ -136,7 +136,7 @@ public final class KeyDecoder {
 
   private JsonNode parseTypedValue(String name, String text, Message sample)
       throws UndecodableException {
-    if (values.decodeValue(name, sample).isNumber()) {
+    if (values.decodeValue(name, sample, new ExpansionBudget()).isNumber()) {
       if (!NUMBER.matcher(text.strip()).matches()) {
         throw new UndecodableException("the key column '" + name + "' is a number");
       }
@@ -167,7 +167,7 @@ public final class KeyDecoder {
   }
 
   private String formatKey(Message key) throws UndecodableException {
-    JsonNode decoded = values.decodeValue("key", key);
+    JsonNode decoded = values.decodeValue("key", key, new ExpansionBudget());
     return decoded.isObject() ? formatColumns(decoded) : formatValue(decoded);
   }
 

@@ -76,14 +76,14 @@ final class ValueDecoder {
   }
 
   /** Returns the JSON of the default in the schema of {@code value}; empty if it has none. */
-  String formatDefault(Message value) {
+  String formatDefault(Message value, ExpansionBudget budget) {
     JsonNode payload = value.schema().path("default");
     if (payload.isMissingNode() || payload.isNull()) {
       return "";
     }
     try {
       return MessageParser.JSON.writeValueAsString(
-          decodeValue("default", new Message(value.schema(), payload)));
+          decodeValue("default", new Message(value.schema(), payload), budget));
     } catch (UndecodableException _) {
       return "";
     }
@@ -97,12 +97,17 @@ final class ValueDecoder {
     return "\\x" + HexFormat.of().formatHex(bytes);
   }
 
-  JsonNode decodeValue(String columnName, Message value) throws UndecodableException {
+  JsonNode decodeValue(String columnName, Message value, ExpansionBudget budget)
+      throws UndecodableException {
     try {
       boolean isDecoded =
           decodesAllTypes()
               || (scope == Scope.JSON_COLUMNS && value.getTypeName().equals(JSON_TYPE_NAME));
-      return isDecoded ? decodeValue(value) : value.payload();
+      return isDecoded ? decodeValue(value, budget) : value.payload();
+    } catch (ExpansionBudget.ExceededException _) {
+      throw new UndecodableException(
+          "at '%s', the schema pads the record's values with more than %d digits"
+              .formatted(columnName, ExpansionBudget.MAX_DIGIT_COUNT));
     } catch (JacksonException
         | ArithmeticException
         | DateTimeException
@@ -112,7 +117,7 @@ final class ValueDecoder {
     }
   }
 
-  private static JsonNode decodeValue(Message value) {
+  private static JsonNode decodeValue(Message value, ExpansionBudget budget) {
     JsonNode payload = value.payload();
     if (payload.isNull() || !value.schema().isObject()) {
       return payload;
@@ -130,21 +135,28 @@ final class ValueDecoder {
           // With decimal.format=NUMERIC, the converter writes a number.
           payload.isNumber()
               ? payload
-              : NumberText.decodeDecimal(payload, value.getParameter("scale").asInt());
+              : decodeDecimal(payload, value.getParameter("scale").asInt(), budget);
       case DEBEZIUM_DATA + "VariableScaleDecimal" ->
-          NumberText.decodeDecimal(payload.required("value"), payload.required("scale").intValue());
+          decodeDecimal(payload.required("value"), payload.required("scale").intValue(), budget);
       case JSON_TYPE_NAME -> decodeJson(payload);
       case DEBEZIUM_DATA + "Bits" ->
           NODES.stringNode(
-              formatBits(payload.binaryValue(), value.getParameter("length").asInt(0)));
+              formatBits(payload.binaryValue(), value.getParameter("length").asInt(0), budget));
       case DEBEZIUM_DATA + "DoubleVector", DEBEZIUM_DATA + "FloatVector" ->
           NODES.stringNode(formatVector(payload));
-      case DEBEZIUM_DATA + "SparseDoubleVector" -> NODES.stringNode(formatSparseVector(payload));
-      default -> decodeBaseType(value);
+      case DEBEZIUM_DATA + "SparseDoubleVector" ->
+          NODES.stringNode(formatSparseVector(payload, budget));
+      default -> decodeBaseType(value, budget);
     };
   }
 
-  private static JsonNode decodeBaseType(Message value) {
+  private static JsonNode decodeDecimal(JsonNode unscaledBytes, int scale, ExpansionBudget budget) {
+    JsonNode decimal = NumberText.decodeDecimal(unscaledBytes, scale);
+    budget.addDigits(Math.abs(scale));
+    return decimal;
+  }
+
+  private static JsonNode decodeBaseType(Message value, ExpansionBudget budget) {
     JsonNode schema = value.schema();
     JsonNode payload = value.payload();
     return switch (schema.path("type").asString("")) {
@@ -160,22 +172,24 @@ final class ValueDecoder {
         ArrayNode array = NODES.arrayNode();
         payload
             .asArray()
-            .forEach(element -> array.add(decodeValue(new Message(schema.path("items"), element))));
+            .forEach(
+                element ->
+                    array.add(decodeValue(new Message(schema.path("items"), element), budget)));
         yield array;
       }
       case "map" -> {
         ObjectNode map = NODES.objectNode();
-        listMapEntries(payload, schema.path("keys"))
+        listMapEntries(payload, schema.path("keys"), budget)
             .forEach(
                 (key, element) ->
-                    map.set(key, decodeValue(new Message(schema.path("values"), element))));
+                    map.set(key, decodeValue(new Message(schema.path("values"), element), budget)));
         yield map;
       }
       case "struct" -> {
         ObjectNode struct = NODES.objectNode();
         new Message(schema, payload.asObject())
             .listFields()
-            .forEach((name, field) -> struct.set(name, decodeValue(field)));
+            .forEach((name, field) -> struct.set(name, decodeValue(field, budget)));
         yield struct;
       }
       default -> payload;
@@ -183,7 +197,8 @@ final class ValueDecoder {
   }
 
   /** A map whose keys are not strings is an array of pairs in JSON, and of records in Avro. */
-  private static Map<String, JsonNode> listMapEntries(JsonNode map, JsonNode keySchema) {
+  private static Map<String, JsonNode> listMapEntries(
+      JsonNode map, JsonNode keySchema, ExpansionBudget budget) {
     Map<String, JsonNode> entries = new LinkedHashMap<>();
     if (map.isObject()) {
       map.forEachEntry(entries::put);
@@ -192,7 +207,8 @@ final class ValueDecoder {
     for (JsonNode pair : map.asArray()) {
       JsonNode key =
           decodeValue(
-              new Message(keySchema, pair.isArray() ? pair.required(0) : pair.required("key")));
+              new Message(keySchema, pair.isArray() ? pair.required(0) : pair.required("key")),
+              budget);
       entries.put(
           key.isString() ? key.stringValue() : key.toString(),
           pair.isArray() ? pair.required(1) : pair.required("value"));
@@ -217,13 +233,14 @@ final class ValueDecoder {
   }
 
   /** The bytes are little-endian. Without a declared length, Debezium drops leading zeros. */
-  private static String formatBits(byte[] bytes, int length) {
+  private static String formatBits(byte[] bytes, int length, ExpansionBudget budget) {
     BitSet bits = BitSet.valueOf(bytes);
     boolean isDeclared = length > 0 && length < Integer.MAX_VALUE;
     if (isDeclared && length > NumberText.MAX_SCALE * 1024) {
       throw new IllegalArgumentException("length exceeds the limit of PostgreSQL: " + length);
     }
     int bitCount = Math.max(bits.length(), isDeclared ? length : 0);
+    budget.addDigits(bitCount - (long) bytes.length * Byte.SIZE);
     StringBuilder text = new StringBuilder(bitCount);
     for (int index = bitCount - 1; index >= 0; index--) {
       text.append(bits.get(index) ? '1' : '0');
@@ -239,8 +256,10 @@ final class ValueDecoder {
         .collect(Collectors.joining(",", "[", "]"));
   }
 
-  private static String formatSparseVector(JsonNode vector) {
-    return listMapEntries(vector.required("vector"), MissingNode.getInstance()).entrySet().stream()
+  private static String formatSparseVector(JsonNode vector, ExpansionBudget budget) {
+    return listMapEntries(vector.required("vector"), MissingNode.getInstance(), budget)
+        .entrySet()
+        .stream()
         .sorted(Comparator.comparingInt(entry -> Integer.parseInt(entry.getKey())))
         .map(
             entry ->

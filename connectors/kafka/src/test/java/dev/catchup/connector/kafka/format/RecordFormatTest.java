@@ -185,6 +185,19 @@ class RecordFormatTest {
         .isEqualTo("k={\"value\":\"\\\\x0041\"}");
   }
 
+  @Test
+  void makesRecordWithExcessivePaddingUndecodable() throws IOException {
+    String row =
+        """
+        {"schema":{"type":"struct","fields":[{"field":"v","type":"array","items":{"type":"bytes",
+        "name":"io.debezium.data.Bits","parameters":{"length":"9000000"}}}]},"payload":{"v":%s}}""";
+
+    assertThat(decodeRecord(Map.of(), "k", row.formatted("[\"AQ==\"]")).kind)
+        .isNotEqualTo(Change.Kind.UNDECODABLE);
+    assertThat(decodeRecord(Map.of(), "k", row.formatted("[\"AQ==\",\"AQ==\"]")).kind)
+        .isEqualTo(Change.Kind.UNDECODABLE);
+  }
+
   private static String formatRow(String type, String name, String value) {
     return """
         {"schema":{"type":"struct","fields":[{"field":"v","type":"%s","name":"io.debezium.%s"}]},"payload":{"v":%s}}"""
