@@ -105,8 +105,10 @@ final class ProjectionBuilder implements AutoCloseable {
     planned.forEach(
         (number, build) -> {
           donors.put(number, build.donor());
-          for (long id : build.projectionIds()) {
-            projections.add(present.projections().get(present.projectionIds().indexOf(id)));
+          for (int index = 0; index < present.projections().size(); index++) {
+            if (build.projectionIds().contains(present.projectionIds().get(index))) {
+              projections.add(present.projections().get(index));
+            }
           }
         });
     LOGGER.info("Reading {} shards for {} projections", donors.size(), projections.size());
@@ -140,7 +142,6 @@ final class ProjectionBuilder implements AutoCloseable {
           IntStream.range(0, present.projectionIds().size())
               .filter(projection -> !state.isProjectionBuilt(projection))
               .mapToObj(present.projectionIds()::get)
-              .distinct()
               .toList();
       return ids.isEmpty()
           ? Optional.empty()
@@ -186,8 +187,13 @@ final class ProjectionBuilder implements AutoCloseable {
       if (!donor.isProjectionBuilt(donor.getProjectionIds().indexOf(id))) {
         return; // The schema changed while the donor was read.
       }
-      ProjectionBackfill backfill =
-          new ProjectionBackfill(build.state(), donor, id, point.position());
+      ProjectionBackfill backfill;
+      synchronized (build.shard()) {
+        if (!build.isValid()) {
+          return;
+        }
+        backfill = new ProjectionBackfill(build.state(), donor, id, point.position());
+      }
       while (runStep(build, backfill, point.position())) {
         Thread.sleep(STEP_DELAY);
       }

@@ -4,6 +4,8 @@ import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.spi.KeyId;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Builds a projection of a shard that is in use, from a second shard that was read from the source
@@ -22,7 +24,8 @@ public final class ProjectionBackfill {
   private long nextDonorSlot;
 
   /**
-   * Prepares the backfill of a projection that both shards have.
+   * Prepares the backfill of a projection that both shards have. Projections that differ only in
+   * their field order share {@code projectionId}; each needs a backfill, after the previous one.
    *
    * @param head both shards have been read through it, and the target's fingerprints of the entries
    *     above it are valid
@@ -31,7 +34,12 @@ public final class ProjectionBackfill {
     this.target = target;
     this.donor = donor;
     this.head = head;
-    projection = target.getProjectionIds().indexOf(projectionId);
+    List<Long> ids = target.getProjectionIds();
+    projection =
+        IntStream.range(0, ids.size())
+            .filter(index -> ids.get(index) == projectionId && !target.isProjectionBuilt(index))
+            .findFirst()
+            .orElseThrow();
     donorProjection = donor.getProjectionIds().indexOf(projectionId);
   }
 

@@ -55,6 +55,24 @@ class ContinuousShardTest {
     log.assertContents(shard, 1, 0, HEAD);
   }
 
+  @Property(tries = 10)
+  void backfillsEachProjectionOfSharedId(@ForAll long seed) throws IOException {
+    RandomLog log = new RandomLog(seed, HEAD);
+    ByteArrayOutputStream saved = new ByteArrayOutputStream();
+    SourceShardCodec.writeShard(
+        new CheckpointOutput(saved), log.readShard(OLD_IDS, HEAD), createPoint(HEAD), -1, NOW);
+    SourceShard shard = readShard(saved, List.of(8L, 8L), createPool(1000));
+
+    for (int projection = 0; projection < 2; projection++) {
+      ProjectionBackfill backfill =
+          new ProjectionBackfill(shard, log.readShard(List.of(8L), HEAD), 8, HEAD);
+      assertThat(backfill.runStep()).isFalse();
+      assertThat(backfill.runStep()).isTrue();
+      assertThat(shard.isProjectionBuilt(projection)).isTrue();
+      log.assertContents(shard, projection, 0, HEAD);
+    }
+  }
+
   @Property(tries = 100)
   void leavesVersionsBeforeDonorSnapshotUndecidable(
       @ForAll long seed, @ForAll @LongRange(min = 10, max = 70) long snapshotPosition) {
