@@ -1,10 +1,12 @@
 package dev.catchup.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -60,6 +62,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.catchup..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(PRODUCT_CLASSES);
+  }
+
+  /**
+   * Virtual threads that wait for a class initializer occupy every carrier thread. If that
+   * initializer waits for a lock whose next owner is a virtual thread too, none ever runs again.
+   */
+  @Test
+  void startsNoVirtualThread() {
+    noClasses()
+        .should()
+        .accessTargetWhere(target(nameMatching(".*Virtual.*")))
         .check(PRODUCT_CLASSES);
   }
 

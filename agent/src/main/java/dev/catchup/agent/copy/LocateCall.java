@@ -70,7 +70,8 @@ final class LocateCall {
               .addShards(getLookup(shard));
         }
       }
-      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try (ExecutorService executor =
+          Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
         requestsByName.forEach(
             (name, part) ->
                 executor.execute(

@@ -314,7 +314,10 @@ final class StoreAuditor implements AutoCloseable {
             .build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {
       Thread batchThread =
-          Thread.startVirtualThread(() -> runBatch(batch, header, readTime, deadlineNanos));
+          Thread.ofPlatform()
+              .name("round-batch")
+              .daemon()
+              .start(() -> runBatch(batch, header, readTime, deadlineNanos));
       if (!batch.isFlooded()) {
         awaitedThreads.add(batchThread);
       }

@@ -156,14 +156,17 @@ final class Standby implements AutoCloseable {
     shardsByPeer.forEach(
         (peer, numbers) -> {
           if (busyPeers.add(peer)) {
-            Thread.startVirtualThread(
-                () -> {
-                  try {
-                    pollPeer(peer, numbers);
-                  } finally {
-                    busyPeers.remove(peer);
-                  }
-                });
+            Thread.ofPlatform()
+                .name("standby-poll")
+                .daemon()
+                .start(
+                    () -> {
+                      try {
+                        pollPeer(peer, numbers);
+                      } finally {
+                        busyPeers.remove(peer);
+                      }
+                    });
           }
         });
     return POLL_INTERVAL;

@@ -29,6 +29,7 @@ import dev.catchup.monitor.http.read.VerdictEndpoint;
 import dev.catchup.monitor.http.support.AccessControl;
 import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.JsonErrorHandler;
+import dev.catchup.monitor.http.support.ResponseBudget;
 import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.operator.OperatorContext;
 import dev.catchup.monitor.raft.ReplicatedLog;
@@ -91,6 +92,10 @@ public final class ApiServer implements AutoCloseable {
             .errorHandler(new JsonErrorHandler());
     Optional<NodeCredentials> credentials = operator.transport().findCredentials();
     addPort(builder, node.httpListenAddress().toSocketAddress(), credentials);
+    // The budgets are separate, so that slow clients of the API cannot fail a scrape.
+    long heapByteCount = Runtime.getRuntime().maxMemory();
+    builder.decoratorUnder("/api/", new ResponseBudget(heapByteCount / 3));
+    builder.decorator("/metrics", new ResponseBudget(heapByteCount / 8));
     builder.decorator(new AccessControl(config, credentials.isPresent()));
     addRoutes(
         builder, new ApiContext(node.name(), config, state, log, lagRecorder, nodes, listExecutor));

@@ -14,14 +14,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks one node for its status, on a virtual thread of its own. Thread-safe. */
+/** Asks one node for its status, on a thread of its own. Thread-safe. */
 final class NodePoller implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Node node;
   private final ManagedChannel channel;
   private final Supplier<Duration> interval;
-  private final Thread thread = Thread.ofVirtual().unstarted(this::runPolls);
+  private final Thread thread =
+      Thread.ofPlatform().name("node-poller").daemon().unstarted(this::runPolls);
   private OptionalLong lastCallNanos = OptionalLong.empty();
   private OptionalLong lastAnsweredCallNanos = OptionalLong.empty();
   private @Nullable NodeStatus status;

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** What the operations of this package share. They block, and so run on virtual threads. */
+/** What the operations of this package share. They block, and so run on their own threads. */
 public record OperatorContext(
     Supplier<ClusterConfig> config,
     SharedState state,

@@ -24,7 +24,7 @@ public final class ThrottlePublisher implements AutoCloseable {
 
   private final OperatorContext context;
   private final Thread thread =
-      Thread.ofVirtual().name("throttle-publisher").unstarted(this::runPublications);
+      Thread.ofPlatform().daemon().name("throttle-publisher").unstarted(this::runPublications);
 
   private ThrottlePublisher(OperatorContext context) {
     this.context = context;

@@ -77,14 +77,16 @@ final class RatisRequests {
 
   /** Makes Ratis open a new connection. Closing the old one blocks for seconds if it is dead. */
   void reconnectPeer(String monitorName) {
-    Thread.startVirtualThread(
-        () ->
-            server
-                .getServerRpc()
-                .handleException(
-                    RaftPeerId.valueOf(monitorName),
-                    new IOException("the connection is silent"),
-                    true));
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () ->
+                server
+                    .getServerRpc()
+                    .handleException(
+                        RaftPeerId.valueOf(monitorName),
+                        new IOException("the connection is silent"),
+                        true));
   }
 
   /** Throws if an election has already begun, because the monitor would have voted for itself. */
@@ -132,7 +134,7 @@ final class RatisRequests {
   /** The asynchronous forms of these calls block too, and forever if the server stops meanwhile. */
   private static CompletableFuture<Void> callInBackground(Callable<RaftClientReply> call) {
     return CompletableFuture.supplyAsync(
-            () -> JavaUtils.callAsUnchecked(call), Thread::startVirtualThread)
+            () -> JavaUtils.callAsUnchecked(call), Thread.ofPlatform().daemon()::start)
         .thenAccept(
             reply -> {
               if (!reply.isSuccess()) {

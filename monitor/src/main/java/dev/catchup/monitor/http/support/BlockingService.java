@@ -11,7 +11,7 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a handler that may block on a virtual thread, for a bounded number of requests at once. */
+/** Runs a handler that may block on its own thread, for a bounded number of requests at once. */
 public final class BlockingService implements HttpService {
   /** Must bound its own duration, and is interrupted when the client goes away. */
   public interface Handler {
@@ -62,7 +62,11 @@ public final class BlockingService implements HttpService {
     }
     context.clearRequestTimeout();
     CompletableFuture<HttpResponse> response = new CompletableFuture<>();
-    Thread thread = Thread.startVirtualThread(() -> runHandler(context, request, response));
+    Thread thread =
+        Thread.ofPlatform()
+            .name("api-operation")
+            .daemon()
+            .start(() -> runHandler(context, request, response));
     var _ = context.whenRequestCancelled().thenRun(thread::interrupt);
     return response;
   }

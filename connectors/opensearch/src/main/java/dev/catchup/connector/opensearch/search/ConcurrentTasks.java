@@ -30,7 +30,8 @@ public final class ConcurrentTasks {
       return;
     }
     Queue<Future<R>> results = new ArrayDeque<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
       try {
         for (T input : inputs) {
           if (results.size() == maxTaskCount) {

@@ -76,7 +76,7 @@ public final class ReplicationSlot implements AutoCloseable {
     isDurable = durableName != null;
     name = durableName != null ? durableName : SlotCatalog.createTemporaryName(queryConnection);
     FutureTask<Long> task = new FutureTask<>(this::executeCreateCommand);
-    creationThread = Thread.startVirtualThread(task);
+    creationThread = Thread.ofPlatform().daemon().start(task);
     String cause = "no answer within " + CREATION_TIMEOUT_SECONDS + " s";
     for (int second = 0; second < CREATION_TIMEOUT_SECONDS; second++) {
       try {
