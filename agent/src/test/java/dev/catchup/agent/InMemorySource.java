@@ -30,6 +30,7 @@ public final class InMemorySource implements Source {
   final AtomicInteger deliveredCount = new AtomicInteger();
   public final AtomicLong readCount = new AtomicLong();
   public volatile boolean isUnreachable;
+  public final Set<String> stalledReaderNames = ConcurrentHashMap.newKeySet();
   volatile boolean canSuspendShards;
 
   /** Returns the position of the new entry; a null {@code document} is a delete. */
@@ -54,6 +55,9 @@ public final class InMemorySource implements Source {
         readCount.incrementAndGet();
         if (isUnreachable) {
           throw new IOException("connection refused");
+        }
+        if (stalledReaderNames.stream().anyMatch(readerName::contains)) {
+          return;
         }
         for (int shard : activeShards) {
           if (nextPositions.putIfAbsent(shard, 0) == null) {

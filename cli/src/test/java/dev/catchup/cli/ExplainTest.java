@@ -136,6 +136,45 @@ class ExplainTest extends ClusterTestBase {
   }
 
   @Test
+  void neverCallsTruncatedAnswerCaughtUp() throws IOException {
+    cluster.shardCount = 102;
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      cluster.replicateWrite(shard, "intact", DOCUMENT);
+      cluster.replicateWrite(shard, "lost", ARCHIVED_DOCUMENT);
+    }
+    cluster.skipWrite(101, "lost");
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.waitForCommand(result -> result.exitCode() == 0, "status", "--view=listing");
+
+    assertThat(cluster.runCommand("explain", "--key=lost").exitCode()).isEqualTo(2);
+    assertThat(cluster.runCommand("explain", "--key=intact", "--view=listing"))
+        .matches(result -> result.exitCode() == 3 && result.output().contains("Further records"));
+  }
+
+  @Test
+  void reportsPendingWriteThatOnlyTheAuditingAgentHasRead() throws IOException {
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+    String[] statusCommand = {"status", "--view=replica", "--shard=0", "--json"};
+    String agentName =
+        parseJson(cluster.runCommand(statusCommand).output())
+            .at("/verdicts/0/source/agent")
+            .asString();
+    cluster.source.stalledReaderNames.add(agentName.equals("source-0") ? "source-1" : "source-0");
+    cluster.source.appendEntry(0, "first-0", ARCHIVED_DOCUMENT);
+    cluster.waitForCommand(
+        result -> parseJson(result.output()).at("/verdicts/0/lag_entries").asInt(0) == 1,
+        statusCommand);
+
+    // Either agent may answer a search first.
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertThat(cluster.runCommand("explain", "--key=first-0", "--view=replica").exitCode())
+          .isNotZero();
+    }
+  }
+
+  @Test
   void tellsUnconfirmedGapFromFinding() throws IOException {
     cluster.watermarkMode = WatermarkMode.MAX_APPLIED;
     cluster.startNodes();

@@ -127,6 +127,11 @@ class FindingCommandsTest extends ClusterTestBase {
     cluster.replica.isScrubStalled = false;
     cluster.replica.putRecord(0, "skipped", DOCUMENT, position);
     assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isZero();
+    assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).as("closed").isZero();
+
+    cluster.replica.putRecord(0, "skipped", "{}", position);
+    cluster.waitForCommand(answer -> answer.exitCode() == 2, "explain", "--key=skipped");
+    assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isEqualTo(2);
   }
 
   @Test

@@ -27,6 +27,23 @@ class WebUiScreensTest extends ClusterTestBase {
   @AutoClose private final Browser browser = new Browser();
 
   @Test
+  void marksRecordOutdatedWithinMaxVerdictAge() throws Exception {
+    startAndOpenPage("#/record?key=first-0");
+    browser.waitForText("main section", "Present and correct");
+
+    Object bannerCount =
+        browser.driver.executeScript(
+            """
+            const laterMillis = performance.now() + 10_000;
+            performance.now = () => laterMillis;
+            document.dispatchEvent(new Event('visibilitychange'));
+            return document.querySelectorAll('#connection').length;
+            """);
+
+    assertThat(bannerCount).isEqualTo(1L);
+  }
+
+  @Test
   void keepsNotesDraftsFocusAndSelectionAndFitsEveryScreen() throws Exception {
     for (int index = 0; index < 180; index++) {
       cluster.replicateWrite(0, "key-" + index, DOCUMENT);

@@ -620,9 +620,10 @@ components:
         views: {type: array, items: {$ref: '#/components/schemas/ViewExplanation'}}
     Explanation:
       type: object
-      required: [status, records]
+      required: [status, truncated, records]
       properties:
         status: {$ref: '#/components/schemas/Status'}
+        truncated: {type: boolean}
         records: {type: array, items: {$ref: '#/components/schemas/RecordExplanation'}}
     WaitResult:
       type: object

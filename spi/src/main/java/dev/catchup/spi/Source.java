@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Collectors;
 
 /** A configured source store. Thread-safe. */
 public interface Source extends Checkable {
@@ -93,6 +94,17 @@ public interface Source extends Checkable {
    */
   default byte[] normalizeKey(String typedKey) throws IOException {
     return typedKey.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Like {@link #normalizeKey(String)}, for a source whose shards may have different key types.
+   *
+   * @return the key in each of {@code shards} that can have it
+   */
+  default Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
+      throws IOException {
+    byte[] key = normalizeKey(typedKey);
+    return shards.stream().collect(Collectors.toMap(shard -> shard, _ -> key));
   }
 
   /**

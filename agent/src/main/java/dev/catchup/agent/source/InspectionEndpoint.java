@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.explain.KeyInspection;
+import dev.catchup.core.explain.RecordLocator;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.OperatorCodec;
@@ -42,10 +43,7 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
 
   @Override
   public void inspectKey(InspectKeyRequest request, StreamObserver<KeyInspectionProto> observer) {
-    UnaryCalls.completeCall(
-        observer,
-        () ->
-            OperatorCodec.encodeInspection(inspectKey(request.getSession(), request.getRecord())));
+    UnaryCalls.completeCall(observer, () -> OperatorCodec.encodeInspection(inspectKey(request)));
   }
 
   @Override
@@ -69,8 +67,10 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
     return response.build();
   }
 
-  private KeyInspection inspectKey(SessionProto session, SourceRecordProto record)
+  private KeyInspection inspectKey(InspectKeyRequest request)
       throws StatusException, InterruptedException {
+    SessionProto session = request.getSession();
+    SourceRecordProto record = request.getRecord();
     FollowedShard shard = getShard(session.getShard());
     long deadlineNanos = System.nanoTime() + NARROWING_TIMEOUT_NANOS;
     synchronized (shard) {
@@ -83,8 +83,14 @@ public final class InspectionEndpoint extends InspectionServiceGrpc.InspectionSe
             new Problem(
                 Reason.REBUILDING, "the source agents follow different histories of the shard"));
       }
-      return audit.inspectKey(
-          OperatorCodec.decodeKeyId(record.getKey()), record.getPosition(), System.nanoTime());
+      KeyId key = OperatorCodec.decodeKeyId(record.getKey());
+      long position = record.getPosition();
+      if (request.getIsByKey()) {
+        // The agent that located the record may have read less than this one.
+        RecordLocator locator = new RecordLocator(session.getShard(), shard.getState());
+        position = Math.max(position, locator.locateKey(key).position());
+      }
+      return audit.inspectKey(key, position, System.nanoTime());
     }
   }
 

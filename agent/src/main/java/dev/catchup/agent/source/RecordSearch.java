@@ -23,8 +23,6 @@ final class RecordSearch {
   private final @Nullable KeyId key;
   private final LocateResponse.Builder response = LocateResponse.newBuilder();
 
-  private boolean includesGaps;
-
   RecordSearch(SourceReplica replica, LocateRequest request) {
     this.replica = replica;
     this.request = request;
@@ -34,17 +32,6 @@ final class RecordSearch {
   LocateResponse searchShards() {
     Set<Integer> numbers =
         request.hasShard() ? Set.of(request.getShard()) : replica.getDefinition().shards();
-    searchShards(numbers);
-    // Looking through every session's gaps costs far more than the index, so it comes second.
-    if (key != null && response.getRecordsCount() == 0) {
-      includesGaps = true;
-      response.clear();
-      searchShards(numbers);
-    }
-    return response.build();
-  }
-
-  private void searchShards(Set<Integer> numbers) {
     for (int number : numbers) {
       FollowedShard shard = replica.findShard(number);
       if (shard != null) {
@@ -53,6 +40,7 @@ final class RecordSearch {
         }
       }
     }
+    return response.build();
   }
 
   private void searchShard(int number, FollowedShard shard) {
@@ -76,7 +64,7 @@ final class RecordSearch {
           new Problem(
               Reason.HISTORY_UNAVAILABLE,
               "the start of a shard's log was trimmed before it was read");
-      response.setProblem(ReportCodec.encodeProblem(trimmed));
+      response.setProblem(ReportCodec.encodeProblem(trimmed)).addTrimmedShards(number);
       return;
     }
     records.forEach(record -> response.addRecords(OperatorCodec.encodeSourceRecord(record)));
@@ -91,7 +79,7 @@ final class RecordSearch {
     boolean isFound =
         record.state() != SourceState.NEVER_COMMITTED
             || (request.hasShard() && shard.getState().getFirstPosition() == 0)
-            || (includesGaps && shard.streamSessions().anyMatch(session -> session.hasGap(id)));
+            || shard.streamSessions().anyMatch(session -> session.hasGap(id));
     return isFound ? List.of(record) : List.of();
   }
 

@@ -14,6 +14,7 @@ import dev.catchup.projection.DocumentProjector;
 import dev.catchup.projection.Projection;
 import dev.catchup.projection.value.InvalidValueException;
 import dev.catchup.protocol.FieldsCodec;
+import dev.catchup.protocol.v1.KeyForm;
 import dev.catchup.protocol.v1.NormalizeKeyRequest;
 import dev.catchup.protocol.v1.NormalizeKeyResponse;
 import dev.catchup.protocol.v1.ReadFieldsRequest;
@@ -30,10 +31,12 @@ import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -101,8 +104,17 @@ public final class SourceRecordEndpoint
         () -> {
           NormalizeKeyResponse.Builder response = NormalizeKeyResponse.newBuilder();
           try {
-            byte[] key = limitCall(source -> source.normalizeKey(request.getTypedKey()));
-            return response.setKey(ByteString.copyFrom(key)).build();
+            Set<Integer> shards = Set.copyOf(request.getShardsList());
+            Map<ByteString, KeyForm.Builder> forms = new HashMap<>();
+            limitCall(source -> source.normalizeKey(shards, request.getTypedKey()))
+                .forEach(
+                    (shard, key) ->
+                        forms
+                            .computeIfAbsent(
+                                ByteString.copyFrom(key),
+                                bytes -> response.addFormsBuilder().setKey(bytes))
+                            .addShards(shard));
+            return response.build();
           } catch (InvalidKeyException e) {
             return response.setRejection(String.valueOf(e.getMessage())).build();
           } catch (IOException e) {

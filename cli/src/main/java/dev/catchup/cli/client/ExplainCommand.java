@@ -60,7 +60,13 @@ public final class ExplainCommand implements Callable<Integer> {
     options.printResponse(
         writer,
         response,
-        () -> response.path("records").forEach(record -> printRecord(writer, record)));
+        () -> {
+          response.path("records").forEach(record -> printRecord(writer, record));
+          if (response.path("truncated").asBoolean(false)) {
+            TerminalText.printLine(
+                writer, "Further records match, and were not checked. Give --shard and --key.");
+          }
+        });
     return VerdictText.getStatus(response).getExitCode();
   }
 

@@ -1,7 +1,5 @@
 package dev.catchup.config.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.catchup.config.SourceServer;
 import dev.catchup.spi.AlternativeDocument;
 import dev.catchup.spi.InvalidKeyException;
@@ -10,10 +8,12 @@ import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Passes each call to the servers that it concerns. Agents open their readers on those directly.
@@ -44,24 +44,26 @@ public record MultiServerSource(List<SourceServer> servers) implements Source {
         .readAlternativeDocuments(shard, position, hasJsonColumns);
   }
 
-  /** Asks the servers in turn, until one accepts the key. */
   @Override
-  public byte[] normalizeKey(String typedKey) throws IOException {
+  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
+      throws IOException {
+    Map<Integer, byte[]> keys = new HashMap<>();
     InvalidKeyException refusal = null;
-    IOException failure = null;
     for (SourceServer server : servers) {
+      Set<Integer> ownShards =
+          shards.stream().filter(server.shards()::contains).collect(Collectors.toSet());
       try {
-        return server.source().normalizeKey(typedKey);
+        if (!ownShards.isEmpty()) {
+          keys.putAll(server.source().normalizeKey(ownShards, typedKey));
+        }
       } catch (InvalidKeyException e) {
         refusal = e;
-      } catch (IOException e) {
-        failure = e;
       }
     }
-    if (failure != null) {
-      throw failure;
+    if (keys.isEmpty() && refusal != null) {
+      throw refusal;
     }
-    throw requireNonNull(refusal);
+    return keys;
   }
 
   @Override

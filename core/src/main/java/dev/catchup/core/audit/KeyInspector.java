@@ -51,7 +51,9 @@ record KeyInspector(
     }
     // The position may come from another source agent, which has read further than this one.
     long validUntil = Math.min(state.validUntil, Math.max(head, latest.position()));
-    return validUntil < position
+    // A key whose delete has left the history has no position, and must be absent at the head.
+    long requiredPosition = latest.isWritten() ? position : Math.max(position, head);
+    return validUntil < requiredPosition
         ? new KeyInspection(RecordState.BEHIND, measureLagMillis(validUntil, nowNanos), null, null)
         : new KeyInspection(classifyCorrectKey(state, latest), -1, null, null);
   }

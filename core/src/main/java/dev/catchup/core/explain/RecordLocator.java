@@ -19,16 +19,17 @@ public record RecordLocator(int shard, SourceShard source) {
   }
 
   /**
-   * Describes the keys that were written at {@code position}; never returns an empty list.
+   * Describes the keys that were written at {@code position}; never returns an empty list. One
+   * record beyond {@link #MAX_RECORD_COUNT} shows that the list is truncated.
    *
-   * @param gapKeys the keys that have a gap at {@code position}, consumed only if the source knows
-   *     of no write there
+   * @param gapKeys the keys that have a gap at {@code position}, which are listed first
    */
   public List<SourceRecord> locatePosition(long position, long head, Stream<KeyId> gapKeys) {
-    List<KeyId> keys = source.listKeysAt(position, MAX_RECORD_COUNT);
-    if (keys.isEmpty()) {
-      keys = gapKeys.distinct().limit(MAX_RECORD_COUNT).toList();
-    }
+    List<KeyId> keys =
+        Stream.concat(gapKeys, source.listKeysAt(position, MAX_RECORD_COUNT + 1).stream())
+            .distinct()
+            .limit(MAX_RECORD_COUNT + 1)
+            .toList();
     if (!keys.isEmpty()) {
       return keys.stream().map(key -> describeKey(key, position)).toList();
     }

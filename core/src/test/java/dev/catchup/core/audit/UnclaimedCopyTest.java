@@ -4,11 +4,14 @@ import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.catchup.core.explain.RecordLocator;
+import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.time.Duration;
@@ -232,6 +235,25 @@ class UnclaimedCopyTest {
     assertThat(result.gaps().groups()).isEmpty();
     assertThat(result.problem()).isNull();
     assertThat(result.progress().lag().millis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void neverCallsKeyCorrectAfterItsSkippedDeleteLeftTheHistory() {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 5, null);
+    for (int key = 100; key < 120; key++) {
+      fixture.commitEntry(1_000 + key, key, key);
+      fixture.putRecord(key, Positions.NONE, key);
+      fixture.runRound();
+    }
+    fixture.source.trimHistory(fixture.nowNanos + 1, 1_100);
+    fixture.runRound();
+    KeyId key = AuditFixture.hashKey(5);
+    long position = new RecordLocator(0, fixture.source).locateKey(key).position();
+
+    assertThat(position).isEqualTo(Positions.NONE);
+    assertThat(fixture.session.inspectKey(key, position, fixture.nowNanos).state())
+        .isIn(RecordState.BEHIND, RecordState.UNKNOWN);
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
+import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ReportCodec;
@@ -30,6 +31,7 @@ import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,7 +40,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Explains one record: finds it in the source, then asks each verdict's source agent about it. */
@@ -62,17 +66,15 @@ final class Explainer {
     this.noQuorumSinceNanos = noQuorumSinceNanos;
   }
 
-  /** Returns one explanation for each record that {@code target} names, and at least one. */
+  /**
+   * Returns one explanation for each record that {@code target} names, up to {@link
+   * RecordLocator#MAX_RECORD_COUNT}, and at least one. One more stands for any unsearched shards.
+   */
   List<Explanation> explainRecords(LocateRequest target, SourceSearch search)
       throws InterruptedException {
     List<SourceRecord> records = search.listRecords();
     if (records.isEmpty() && search.findUnsearchedShard() >= 0) {
-      return List.of(
-          new Explanation(
-              null,
-              search.getProblem(),
-              -1,
-              views.stream().map(view -> explainFailedSearch(view, search)).toList()));
+      return List.of(explainUnsearchedShard(search.findUnsearchedShard(), search));
     }
     if (records.isEmpty()) {
       records = listRecordsOfFindings(KeyNames.formatKey(target.getKey().toByteArray()));
@@ -85,7 +87,19 @@ final class Explainer {
               search.getHeadAgeMillis(),
               views.stream().map(view -> explainAbsence(view, target, search)).toList()));
     }
-    List<List<PendingView>> pending = records.stream().map(this::startInspections).toList();
+    List<Explanation> explanations =
+        new ArrayList<>(
+            inspectRecords(selectRecords(records), target.hasKey(), search.getHeadAgeMillis()));
+    if (search.findUnavailableShard() >= 0) {
+      explanations.add(explainUnsearchedShard(search.findUnavailableShard(), search));
+    }
+    return explanations;
+  }
+
+  List<Explanation> inspectRecords(List<SourceRecord> records, boolean isByKey, long headAgeMillis)
+      throws InterruptedException {
+    List<List<PendingView>> pending =
+        records.stream().map(record -> startInspections(record, isByKey)).toList();
     List<Explanation> explanations = new ArrayList<>();
     for (int index = 0; index < records.size(); index++) {
       SourceRecord record = records.get(index);
@@ -97,9 +111,38 @@ final class Explainer {
         answers.add(
             new Explanation.View(view.verdict().viewShard().view(), view.verdict(), answer));
       }
-      explanations.add(new Explanation(record, null, search.getHeadAgeMillis(), answers));
+      explanations.add(new Explanation(record, null, headAgeMillis, answers));
     }
     return explanations;
+  }
+
+  /** Beyond the limit, prefers the records of the shards with the worst verdicts. */
+  private List<SourceRecord> selectRecords(List<SourceRecord> records) {
+    if (records.size() <= RecordLocator.MAX_RECORD_COUNT) {
+      return records;
+    }
+    return records.stream()
+        .collect(Collectors.groupingBy(this::findWorstStatus, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .limit(RecordLocator.MAX_RECORD_COUNT)
+        .toList();
+  }
+
+  private Status findWorstStatus(SourceRecord record) {
+    return streamVerdicts(record)
+        .map(Verdict::status)
+        .min(Comparator.naturalOrder())
+        .orElse(Status.CAUGHT_UP);
+  }
+
+  private Explanation explainUnsearchedShard(int shard, SourceSearch search) {
+    return new Explanation(
+        null,
+        search.getProblem(),
+        -1,
+        views.stream().map(view -> explainFailedSearch(view, shard, search)).toList());
   }
 
   /** A finding outlives the audit session that knew a key which only a copy holds. */
@@ -109,18 +152,20 @@ final class Explainer {
       GapKey key = finding.group().firstKey();
       int shard = finding.viewShard().shard();
       if (keyName.equals(key.name())) {
-        recordsByShard.put(
-            shard,
-            new SourceRecord(
-                shard,
-                finding.historyId(),
-                new RecordKey(key.id(), null),
-                Positions.NONE,
-                Positions.NONE,
-                SourceState.NEVER_COMMITTED));
+        recordsByShard.put(shard, describeFirstKey(finding, finding.historyId()));
       }
     }
     return recordsByShard.values().stream().limit(RecordLocator.MAX_RECORD_COUNT).toList();
+  }
+
+  static SourceRecord describeFirstKey(Finding finding, String historyId) {
+    return new SourceRecord(
+        finding.viewShard().shard(),
+        historyId,
+        new RecordKey(finding.group().firstKey().id(), null),
+        Positions.NONE,
+        Positions.NONE,
+        SourceState.NEVER_COMMITTED);
   }
 
   /**
@@ -165,10 +210,10 @@ final class Explainer {
   /**
    * The verdict of a shard that could not be searched may know for how long the link has failed.
    */
-  private Explanation.View explainFailedSearch(String view, SourceSearch search) {
+  private Explanation.View explainFailedSearch(String view, int shard, SourceSearch search) {
     ViewAnswer answer =
         context
-            .findVerdict(new ViewShard(view, search.findUnsearchedShard()), noQuorumSinceNanos)
+            .findVerdict(new ViewShard(view, shard), noQuorumSinceNanos)
             .filter(verdict -> !verdict.hasCurrentEvidence())
             .map(ViewAnswer::createUnknown)
             .orElseGet(
@@ -177,18 +222,23 @@ final class Explainer {
   }
 
   /** Leaves out the views that are not expected to have the record's shard. */
-  private List<PendingView> startInspections(SourceRecord record) {
+  private Stream<Verdict> streamVerdicts(SourceRecord record) {
     return views.stream()
         .flatMap(
             view ->
                 context
                     .findVerdict(new ViewShard(view, record.shard()), noQuorumSinceNanos)
-                    .stream())
-        .map(verdict -> new PendingView(verdict, startInspection(record, verdict)))
+                    .stream());
+  }
+
+  private List<PendingView> startInspections(SourceRecord record, boolean isByKey) {
+    return streamVerdicts(record)
+        .map(verdict -> new PendingView(verdict, startInspection(record, verdict, isByKey)))
         .toList();
   }
 
-  private @Nullable PendingInspection startInspection(SourceRecord record, Verdict verdict) {
+  private @Nullable PendingInspection startInspection(
+      SourceRecord record, Verdict verdict, boolean isByKey) {
     Measurement measurement = verdict.measurement();
     if (record.key() == null || measurement == null || !verdict.hasCurrentEvidence()) {
       return null;
@@ -197,6 +247,7 @@ final class Explainer {
         InspectKeyRequest.newBuilder()
             .setSession(OperatorContext.createSession(verdict))
             .setRecord(OperatorCodec.encodeSourceRecord(record))
+            .setIsByKey(isByKey)
             .build();
     FindGapRequest gapRequest =
         FindGapRequest.newBuilder()

@@ -1,14 +1,19 @@
 package dev.catchup.monitor.operator;
 
+import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +34,19 @@ public record Rechecker(OperatorContext context) {
   /** The second round gives the leader time to commit a closure that the first one supports. */
   private static final int ROUND_COUNT = 2;
 
+  private static final Result REPAIRED =
+      new Result(
+          Outcome.REPAIRED,
+          "A read of the copy showed the records correct, and the finding is closed.");
+
   public Result recheckFinding(Finding finding, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Verdict verdict =
         context.findVerdict(finding.viewShard(), context.awaitReadBarrier()).orElse(null);
-    if (verdict == null || !isOpen(finding, verdict) || isPaused(verdict)) {
-      return describeVerdict(finding, verdict, false);
+    if (verdict == null || isPaused(verdict)) {
+      return describeVerdict(finding, verdict, false, false);
     }
+    boolean wasOpen = isOpen(finding, verdict);
     ScrubRequest request =
         ScrubRequest.newBuilder()
             .setView(finding.viewShard().view())
@@ -69,10 +80,12 @@ public record Rechecker(OperatorContext context) {
               .orElse(null);
       isAudited |= verdict != null && isNewer.test(verdict);
     }
-    return describeVerdict(finding, verdict, isAudited);
+    return describeVerdict(finding, verdict, isAudited, wasOpen);
   }
 
-  private Result describeVerdict(Finding finding, @Nullable Verdict verdict, boolean isAudited) {
+  private Result describeVerdict(
+      Finding finding, @Nullable Verdict verdict, boolean isAudited, boolean wasOpen)
+      throws InterruptedException {
     FindingEntry entry =
         context.state().read(state -> FindingEntry.findById(state, finding.id())).orElse(null);
     if (entry == null || verdict == null) {
@@ -80,10 +93,12 @@ public record Rechecker(OperatorContext context) {
     }
     if (entry.closure() != null) {
       return switch (entry.closure().resolution()) {
-        case REPAIRED ->
-            new Result(
-                Outcome.REPAIRED,
-                "A read of the copy showed the records correct, and the finding is closed.");
+        case REPAIRED -> {
+          if (wasOpen) {
+            yield REPAIRED;
+          }
+          yield isAudited ? recheckClosedFinding(finding, verdict) : describeFailure(verdict);
+        }
         case MERGED ->
             new Result(
                 Outcome.UNKNOWN,
@@ -99,8 +114,48 @@ public record Rechecker(OperatorContext context) {
               + entry.finding().group().recordCount()
               + ".");
     }
+    return describeFailure(verdict);
+  }
+
+  /** An earlier closure says nothing about the present, since the records may be lost again. */
+  private Result recheckClosedFinding(Finding finding, Verdict verdict)
+      throws InterruptedException {
+    if (!verdict.canProveKeys() || verdict.measurement() == null) {
+      return describeFailure(verdict);
+    }
+    GapGroup closed = finding.group();
+    SourceRecord record = Explainer.describeFirstKey(finding, verdict.measurement().historyId());
+    List<Explanation.View> views =
+        new Explainer(context, List.of(finding.viewShard().view()), context.awaitReadBarrier())
+            .inspectRecords(List.of(record), true, 0)
+            .getFirst()
+            .views();
+    for (Explanation.View view : views) {
+      if (view.answer().status() == Status.MISSING || view.answer().problem() != null) {
+        return new Result(
+            view.answer().status() == Status.MISSING ? Outcome.STILL_MISSING : Outcome.UNKNOWN,
+            "The finding had closed. Its first key is now: " + ExplanationText.describeView(view));
+      }
+    }
+    boolean hasGapInRange =
+        Stream.concat(
+                verdict.findings().stream().map(Finding::group), verdict.otherGroups().stream())
+            .anyMatch(
+                group ->
+                    group.fromPosition() <= closed.toPosition()
+                        && group.toPosition() >= closed.fromPosition());
+    return closed.recordCount() > 1 && hasGapInRange
+        ? new Result(
+            Outcome.UNKNOWN,
+            "The finding had closed, but its position range has incorrect records; list the open findings.")
+        : REPAIRED;
+  }
+
+  private static Result describeFailure(Verdict verdict) {
     String cause =
-        verdict.problem() == null ? "the timeout has expired" : verdict.problem().detail();
+        verdict.evidenceProblem() == null
+            ? "the timeout has expired"
+            : verdict.evidenceProblem().problem().detail();
     return new Result(Outcome.UNKNOWN, "There is no new audit result: " + cause + ".");
   }
 

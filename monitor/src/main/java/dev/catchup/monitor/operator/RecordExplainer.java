@@ -1,12 +1,15 @@
 package dev.catchup.monitor.operator;
 
 import com.google.protobuf.ByteString;
+import dev.catchup.core.explain.RecordLocator;
 import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.explain.ViewAnswer;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.protocol.v1.KeyForm;
 import dev.catchup.protocol.v1.LocateRequest;
 import dev.catchup.protocol.v1.NormalizeKeyRequest;
 import dev.catchup.protocol.v1.NormalizeKeyResponse;
@@ -19,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The steps of an explanation that read the stores: it retries a key in the form that the source
@@ -26,7 +31,32 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RecordExplainer {
   /** The answer about a request; {@code target} has the key as the source spells it. */
-  public record Result(LocateRequest target, List<Explanation> explanations) {}
+  public record Result(LocateRequest target, List<Explanation> explanations, boolean isTruncated) {
+    /** A record that was left out may be lost, so only MISSING holds for a truncated result. */
+    public Status getStatus() {
+      Status status = Explanation.findWorstStatus(explanations);
+      return isTruncated && status != Status.MISSING ? Status.UNKNOWN : status;
+    }
+
+    private boolean isKnownToAnyStore() {
+      return explanations.stream().anyMatch(Explanation::isKnownToAnyStore);
+    }
+
+    private boolean isAbsent() {
+      return !isKnownToAnyStore() && explanations.stream().allMatch(each -> each.problem() == null);
+    }
+
+    /** Adds the result for another spelling of the key. */
+    private Result mergeResult(Result other) {
+      if (isAbsent() || other.isAbsent()) {
+        return isAbsent() ? other : this;
+      }
+      return new Result(
+          other.target,
+          Stream.concat(other.explanations.stream(), explanations.stream()).toList(),
+          isTruncated || other.isTruncated);
+    }
+  }
 
   private static final Duration NORMALIZATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -60,26 +90,45 @@ public final class RecordExplainer {
    */
   public Result explainRecords(LocateRequest target, boolean isTypedKey, boolean readsFields)
       throws InterruptedException {
-    SourceSearch search = SourceSearch.searchSource(context, target);
-    List<Explanation> explanations = explainer.explainRecords(target, search);
-    if (isTypedKey && explanations.stream().noneMatch(Explanation::isKnownToAnyStore)) {
-      Optional<ByteString> key = normalizeKey(target.getKey(), search);
-      if (key.isPresent() && !key.get().equals(target.getKey())) {
-        return explainRecords(target.toBuilder().setKey(key.get()).build(), false, readsFields);
+    List<Integer> shards =
+        target.hasShard()
+            ? List.of(target.getShard())
+            : IntStream.range(0, context.config().get().source().shardCount()).boxed().toList();
+    SourceSearch search = SourceSearch.searchSource(context, target, shards);
+    Result result = explainSearch(target, search, readsFields);
+    if (!isTypedKey || result.isKnownToAnyStore()) {
+      return result;
+    }
+    List<KeyForm> forms = normalizeKey(target.getKey(), shards, search);
+    List<Result> results = new ArrayList<>();
+    if (forms.stream().anyMatch(form -> !form.getKey().equals(target.getKey()))) {
+      for (KeyForm form : forms) {
+        LocateRequest request = target.toBuilder().setKey(form.getKey()).build();
+        SourceSearch formSearch = SourceSearch.searchSource(context, request, form.getShardsList());
+        results.add(explainSearch(request, formSearch, readsFields));
       }
     }
-    return new Result(target, readsFields ? addFields(explanations, search) : explanations);
+    return results.stream().reduce(Result::mergeResult).orElse(result);
   }
 
-  /** Returns empty if no source agent can tell. */
-  private Optional<ByteString> normalizeKey(ByteString typedKey, SourceSearch search)
+  private Result explainSearch(LocateRequest target, SourceSearch search, boolean readsFields)
+      throws InterruptedException {
+    List<Explanation> explanations = explainer.explainRecords(target, search);
+    return new Result(
+        target,
+        readsFields ? addFields(explanations, search) : explanations,
+        search.listRecords().size() > RecordLocator.MAX_RECORD_COUNT);
+  }
+
+  /** Returns an empty list if no source agent can tell. */
+  private List<KeyForm> normalizeKey(ByteString typedKey, List<Integer> shards, SourceSearch search)
       throws InterruptedException {
     Optional<String> agent = search.findRespondingAgent();
     if (agent.isEmpty()) {
-      return Optional.empty();
+      return List.of();
     }
     NormalizeKeyRequest request =
-        NormalizeKeyRequest.newBuilder().setTypedKeyBytes(typedKey).build();
+        NormalizeKeyRequest.newBuilder().setTypedKeyBytes(typedKey).addAllShards(shards).build();
     NormalizeKeyResponse response;
     try {
       response =
@@ -92,12 +141,12 @@ public final class RecordExplainer {
                       NORMALIZATION_TIMEOUT,
                       (stub, observer) -> stub.normalizeKey(request, observer)));
     } catch (AgentClient.CallException e) {
-      return Optional.empty();
+      return List.of();
     }
     if (response.hasRejection()) {
       throw new InvalidKeyException(response.getRejection());
     }
-    return Optional.of(response.getKey());
+    return response.getFormsList();
   }
 
   private List<Explanation> addFields(List<Explanation> explanations, SourceSearch search) {

@@ -2,7 +2,6 @@ package dev.catchup.monitor.operator;
 
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
-import dev.catchup.core.explain.RecordLocator;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.report.Problem;
@@ -41,7 +40,9 @@ final class SourceSearch {
           Comparator.comparing((SourceRecord record) -> record.key() != null)
               .thenComparingLong(SourceRecord::latestPosition));
 
+  private final BitSet selectedShards = new BitSet();
   private final BitSet unsearchedShards = new BitSet();
+  private final BitSet trimmedShards = new BitSet();
   private final Map<String, BitSet> searchedShardsByAgent = new HashMap<>();
   private final SortedMap<Integer, List<SourceRecord>> recordsByShard = new TreeMap<>();
   private Problem problem =
@@ -51,17 +52,15 @@ final class SourceSearch {
 
   private SourceSearch() {}
 
-  static SourceSearch searchSource(OperatorContext context, LocateRequest target)
+  static SourceSearch searchSource(
+      OperatorContext context, LocateRequest target, List<Integer> shards)
       throws InterruptedException {
     ClusterConfig config = context.config().get();
     LocateRequest request =
         target.toBuilder().setMaxHeadAgeMillis(config.audit().maxVerdictAge().toMillis()).build();
     SourceSearch search = new SourceSearch();
-    if (request.hasShard()) {
-      search.unsearchedShards.set(request.getShard());
-    } else {
-      search.unsearchedShards.set(0, config.source().shardCount());
-    }
+    shards.forEach(search.selectedShards::set);
+    search.unsearchedShards.or(search.selectedShards);
     List<AgentConfig> agents = config.listSourceAgents();
     BlockingQueue<Runnable> replies = new ArrayBlockingQueue<>(Math.max(1, agents.size()));
     for (AgentConfig agent : agents) {
@@ -84,15 +83,20 @@ final class SourceSearch {
   }
 
   List<SourceRecord> listRecords() {
-    return recordsByShard.values().stream()
-        .flatMap(List::stream)
-        .limit(RecordLocator.MAX_RECORD_COUNT)
-        .toList();
+    return recordsByShard.values().stream().flatMap(List::stream).toList();
   }
 
   /** Returns the lowest shard that no agent has searched at a fresh head, or -1. */
   int findUnsearchedShard() {
     return unsearchedShards.nextSetBit(0);
+  }
+
+  /** Like {@link #findUnsearchedShard}, but accepts a search of a log's retained part. */
+  int findUnavailableShard() {
+    return unsearchedShards.stream()
+        .filter(shard -> !trimmedShards.get(shard))
+        .findFirst()
+        .orElse(-1);
   }
 
   boolean hasSearched(String agentName, int shard) {
@@ -153,9 +157,11 @@ final class SourceSearch {
     response.getSearchedShardsList().forEach(searchedShards::set);
     searchedShardsByAgent.put(agent.name(), searchedShards);
     unsearchedShards.andNot(searchedShards);
+    response.getTrimmedShardsList().forEach(trimmedShards::set);
     headAgeMillis = Math.max(headAgeMillis, response.getHeadAgeMillis());
     response.getRecordsList().stream()
         .map(OperatorCodec::decodeSourceRecord)
+        .filter(record -> selectedShards.get(record.shard()))
         .collect(Collectors.groupingBy(SourceRecord::shard))
         .forEach(
             (shard, records) ->

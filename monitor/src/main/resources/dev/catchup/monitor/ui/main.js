@@ -18,10 +18,10 @@ import {parseRoute} from './route.js';
 import {drawScreen, startDrawing} from './screen.js';
 
 const REFRESH_MILLIS = 2000;
-const DEFAULT_MAX_DATA_AGE_MILLIS = 6500;
+const MAX_DATA_AGE_MILLIS = 6500;
 
 // A page has getTitle(context), loadData(parameters, previousData), renderData(data, context), and
-// optionally filters and maxDataAgeMillis. The context has parameters, data, cluster and isOutdated.
+// optionally filters. The context has parameters, data, cluster and isOutdated.
 // While isOutdated, a page must state nothing as current.
 const PAGES = new Map([
   ['', viewsPage],
@@ -81,7 +81,7 @@ function renderScreen() {
   const {path, page, parameters, data, refusal} = visit;
   // The age also catches a request that hangs, and a tab whose timers were suspended.
   const ageMillis = performance.now() - visit.dataTime;
-  const outage = visit.outage ?? (ageMillis > (page.maxDataAgeMillis ?? DEFAULT_MAX_DATA_AGE_MILLIS) ? 'the monitor does not answer' : null);
+  const outage = visit.outage ?? (ageMillis > MAX_DATA_AGE_MILLIS ? 'the monitor does not answer' : null);
   const context = {parameters, data, cluster, isOutdated: outage !== null};
   const needsToken = refusal?.statusCode === 401;
   const title = needsToken ? 'Sign in' : page.getTitle(context);

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -372,13 +373,13 @@ class PostgresSourceTest extends TableSourceContract {
     Source source = getSource();
     server.executeSql("INSERT INTO t VALUES " + row);
 
-    byte[] key = source.normalizeKey(typedKey);
+    byte[] key = source.normalizeKey(Set.of(0), typedKey).get(0);
 
     assertThat(key).asString(UTF_8).isEqualTo(expectedKey);
     assertThat(readAndClose(Map.of()).entries)
         .containsExactly(
             expectedKey + "=" + new String(source.readDocument(0, key, 0).orElseThrow(), UTF_8));
-    assertThatThrownBy(() -> source.normalizeKey(invalidKey))
+    assertThatThrownBy(() -> source.normalizeKey(Set.of(0), invalidKey))
         .isInstanceOf(InvalidKeyException.class)
         .hasMessageContaining("has the form <");
     Map<String, String> keyColumns = source.splitKeys(List.of(expectedKey)).getFirst();
@@ -402,7 +403,8 @@ class PostgresSourceTest extends TableSourceContract {
 
     assertThat(readChanges("UPDATE " + table + " SET \"*\" = 1"))
         .containsExactly("%={\"k?\":\"%\",\"a\\\"%d; --\":\"" + LARGE_TEXT + "\",\"*\":1}");
-    assertThat(getSource().readDocument(0, getSource().normalizeKey("%"), 0)).isPresent();
+    assertThat(getSource().readDocument(0, getSource().normalizeKey(Set.of(0), "%").get(0), 0))
+        .isPresent();
     assertThat(getSource().readDocument(0, "_".getBytes(UTF_8), 0)).isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -74,6 +75,17 @@ class ShardedSourceTest {
   void dropSlot() throws Exception {
     await().until(() -> server.countConnectorResources() == 0);
     source.dropDurableReader(READER_NAME);
+  }
+
+  @Test
+  void normalizesKeyWithTypeOfEachShard() throws Exception {
+    server.executeSql("ALTER TABLE s1.t ALTER k TYPE text");
+
+    Map<Integer, byte[]> keys = source.normalizeKey(SHARDS, "007");
+
+    assertThat(keys.get(0)).asString(UTF_8).isEqualTo("7");
+    assertThat(keys.get(1)).asString(UTF_8).isEqualTo("007");
+    assertThat(source.normalizeKey(SHARDS, "seven")).containsOnlyKeys(1);
   }
 
   @Test

@@ -56,7 +56,8 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
     return Json.createResponse(
         HttpStatus.OK,
         json -> {
-          json.writeStringProperty("status", Explanation.findWorstStatus(explanations).name());
+          json.writeStringProperty("status", result.getStatus().name());
+          json.writeBooleanProperty("truncated", result.isTruncated());
           Json.writeObjects(
               json,
               "records",
@@ -104,7 +105,7 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
       JsonGenerator json, LocateRequest target, Explanation explanation) {
     SourceRecord record = explanation.record();
     byte[] sourceKey = record == null || record.key() == null ? null : record.key().getBytes();
-    byte[] key = target.hasKey() ? target.getKey().toByteArray() : sourceKey;
+    byte[] key = sourceKey == null && target.hasKey() ? target.getKey().toByteArray() : sourceKey;
     json.writeStringProperty("key", key == null ? null : KeyNames.formatKey(key));
     Json.writeCount(json, "shard", record == null ? -1 : record.shard());
     Json.writePosition(json, "position", record == null ? Positions.NONE : record.position());

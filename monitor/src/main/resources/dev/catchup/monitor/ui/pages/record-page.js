@@ -10,7 +10,6 @@ const DIFFERENCES = {value: 'differs', absent: 'is absent from the copy', unexpe
 const QUOTED_TEXT = /^["'`\u2018\u201c](.+)["'`\u2019\u201d]$/s;
 
 export const recordPage = {
-  maxDataAgeMillis: TIMEOUT_MILLIS + 3000,
   getTitle: ({parameters, data, isOutdated}) =>
     `${data && !isOutdated && isAbsent(data) ? 'No such record:' : 'Record'} ${data?.name ?? parameters.key ?? parameters.query ?? ''}`,
   loadData: async ({key, query = ''}) => {
@@ -24,7 +23,9 @@ export const recordPage = {
     const isFound = !unquotedKey || await literal.then(({records}) => records.some((record) => record.position !== null), () => false);
     return isFound ? literal : explainRecord(unquotedKey, {key: unquotedKey});
   },
-  renderData: ({records}, {isOutdated}) => html`${records.map((record) => renderRecord(record, isOutdated))}`,
+  renderData: ({records, truncated}, {isOutdated}) => html`
+    ${truncated ? html`<p>${renderStatus('UNKNOWN')} Further records match, and were not checked.</p>` : nothing}
+    ${records.map((record) => renderRecord(record, isOutdated))}`,
 };
 
 async function explainRecord(name, selection) {

@@ -24,6 +24,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,26 +123,29 @@ public final class PostgresSource implements Source {
                 .map(new JsonEncoder()::encodeRow));
   }
 
-  /** Uses the first table that can have the key. */
   @Override
-  public byte[] normalizeKey(String typedKey) throws IOException {
+  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
+      throws IOException {
     return database.runQueries(
         connection -> {
+          Map<Integer, byte[]> keys = new HashMap<>();
           InvalidKeyException refusal = null;
-          IOException failure = null;
-          for (int shard : tables.keySet()) {
+          for (int shard : shards) {
             try {
-              return RowLookup.normalizeKey(connection, readSchema(connection, shard), typedKey);
+              keys.put(
+                  shard,
+                  RowLookup.normalizeKey(connection, readSchema(connection, shard), typedKey));
             } catch (InvalidKeyException e) {
               refusal = requireNonNullElse(refusal, e);
-            } catch (ConfigurationMismatchException e) {
-              failure = e;
+            } catch (ConfigurationMismatchException _) {
+              // The search of this shard then fails for the same cause, and names it.
+              keys.put(shard, normalizeKey(typedKey));
             }
           }
-          if (failure != null) {
-            throw failure; // That table may have accepted the key.
+          if (keys.isEmpty() && refusal != null) {
+            throw refusal;
           }
-          throw requireNonNull(refusal);
+          return keys;
         });
   }
 
