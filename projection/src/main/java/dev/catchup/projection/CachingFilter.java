@@ -25,7 +25,7 @@ final class CachingFilter {
     this.hasher = hasher;
     filter = new DocumentFilter(expression);
     for (String name : filter.getMembers().names()) {
-      pathsByName.put(name, new MemberPath(List.of(name), hasher));
+      pathsByName.put(name, new MemberPath(List.of(name), hasher, false));
     }
     // A filter tells null from absent, whatever the projection does.
     jsonHasher = new JsonHasher(hasher, Projection.WHOLE_DOCUMENT);

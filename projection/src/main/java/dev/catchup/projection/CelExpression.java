@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -87,10 +88,11 @@ final class CelExpression {
     return identifiers.contains(name);
   }
 
-  Object evaluate(Node document, Map<String, Object> variables) {
+  Object evaluate(
+      Node document, Map<String, Object> variables, ToDoubleFunction<BigDecimal> rounder) {
     Predicate<String> isReferenced = members.isComplete() ? members.names()::contains : _ -> true;
     Map<String, Object> bindings = new HashMap<>(variables);
-    bindings.put(DOCUMENT_VARIABLE, convertMembers(document, isReferenced));
+    bindings.put(DOCUMENT_VARIABLE, convertMembers(document, isReferenced, rounder));
     try {
       return program.eval(bindings);
     } catch (CelEvaluationException e) {
@@ -99,31 +101,32 @@ final class CelExpression {
     }
   }
 
-  private static Map<String, Object> convertMembers(Node object, Predicate<String> isSelected) {
+  private static Map<String, Object> convertMembers(
+      Node object, Predicate<String> isSelected, ToDoubleFunction<BigDecimal> rounder) {
     Map<String, Object> members = new HashMap<>();
     for (Node member = object.firstChild; member != null; member = member.nextSibling) {
       if (isSelected.test(member.name)) {
-        members.put(member.name, convertValue(member));
+        members.put(member.name, convertValue(member, rounder));
       }
     }
     return members;
   }
 
-  private static List<Object> convertElements(Node array) {
+  private static List<Object> convertElements(Node array, ToDoubleFunction<BigDecimal> rounder) {
     List<Object> elements = new ArrayList<>();
     for (Node element = array.firstChild; element != null; element = element.nextSibling) {
-      elements.add(convertValue(element));
+      elements.add(convertValue(element, rounder));
     }
     return elements;
   }
 
-  static Object convertValue(Node node) {
+  static Object convertValue(Node node, ToDoubleFunction<BigDecimal> rounder) {
     return switch (node.kind) {
-      case OBJECT -> convertMembers(node, _ -> true);
-      case ARRAY -> convertElements(node);
+      case OBJECT -> convertMembers(node, _ -> true, rounder);
+      case ARRAY -> convertElements(node, rounder);
       case STRING -> node.getText();
       case LONG -> node.longValue;
-      case DECIMAL -> convertNumber(node.getDecimal());
+      case DECIMAL -> convertNumber(node.getDecimal(), rounder);
       case TRUE -> true;
       case FALSE -> false;
       case NULL -> NullValue.NULL_VALUE;
@@ -131,10 +134,10 @@ final class CelExpression {
   }
 
   /** Selects the CEL type by value, so that 1 and 1.0 pass the same filters. */
-  private static Object convertNumber(BigDecimal value) {
+  private static Object convertNumber(BigDecimal value, ToDoubleFunction<BigDecimal> rounder) {
     if (ValueHasher.fitsLong(value)) {
       return value.longValue();
     }
-    return value.doubleValue();
+    return rounder.applyAsDouble(value);
   }
 }

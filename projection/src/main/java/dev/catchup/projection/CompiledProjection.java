@@ -50,7 +50,7 @@ final class CompiledProjection {
     filter = projection.filter() == null ? null : new CachingFilter(projection.filter(), hasher);
     rowsSegments =
         projection.rows() == null ? List.of() : PathSyntax.splitPath("rows", projection.rows());
-    rowsPath = rowsSegments.isEmpty() ? null : new MemberPath(rowsSegments, hasher);
+    rowsPath = rowsSegments.isEmpty() ? null : new MemberPath(rowsSegments, hasher, false);
     for (FieldDeclaration field : projection.fields()) {
       (projection.isRowField(field) ? rowFields : documentFields)
           .add(
@@ -123,12 +123,15 @@ final class CompiledProjection {
   private ValueFinder createFinder(
       Projection projection, FieldDeclaration field, ValueHasher hasher) {
     if (field.expression() != null) {
-      return new ComputedField(field.expression(), hasher)::computeValues;
+      return new ComputedField(field.expression(), field.computesExactNumbers(), hasher)
+          ::computeValues;
     }
     List<String> names = PathSyntax.splitPath("from", field.from());
     MemberPath path =
         new MemberPath(
-            projection.isRowField(field) ? names.subList(1, names.size()) : names, hasher);
+            projection.isRowField(field) ? names.subList(1, names.size()) : names,
+            hasher,
+            field.hasDottedName());
     namesByPath.put(path, projection.getSourcePath(field));
     return (_, start) -> path.findValues(start);
   }

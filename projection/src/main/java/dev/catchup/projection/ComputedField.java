@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -17,9 +18,11 @@ final class ComputedField {
   private static final String ROW_VARIABLE = "row";
 
   private final CelExpression expression;
+  private final boolean keepsExactNumbers;
   private final JsonDocument result;
 
-  ComputedField(String text, ValueHasher hasher) {
+  ComputedField(String text, boolean keepsExactNumbers, ValueHasher hasher) {
+    this.keepsExactNumbers = keepsExactNumbers;
     expression = compileExpression(text);
     result = new JsonDocument(hasher);
   }
@@ -34,26 +37,33 @@ final class ComputedField {
 
   /** Returns one value, which is valid until the next call. */
   List<Node> computeValues(Node document, Node row) {
+    RoundedNumbers numbers = new RoundedNumbers();
+    ToDoubleFunction<BigDecimal> rounder =
+        keepsExactNumbers ? numbers::roundDecimal : BigDecimal::doubleValue;
     Object value =
         expression.evaluate(
             document,
             expression.usesVariable(ROW_VARIABLE)
-                ? Map.of(ROW_VARIABLE, CelExpression.convertValue(row))
-                : Map.of());
-    byte[] json = JsonMapper.shared().writeValueAsBytes(convertResult(value));
+                ? Map.of(ROW_VARIABLE, CelExpression.convertValue(row, rounder))
+                : Map.of(),
+            rounder);
+    byte[] json = JsonMapper.shared().writeValueAsBytes(convertResult(value, numbers));
     return List.of(result.parseValue(json, 0, json.length));
   }
 
-  private static @Nullable Object convertResult(Object value) {
+  private static @Nullable Object convertResult(Object value, RoundedNumbers numbers) {
     return switch (value) {
       case NullValue _ -> null;
-      case String _, Boolean _, Long _, Double _ -> value;
+      case String _, Boolean _, Long _ -> value;
+      case Double number -> numbers.restoreDecimal(number);
       case Number unsigned -> new BigDecimal(unsigned.toString());
       case Instant time -> time.toString();
-      case List<?> elements -> elements.stream().map(ComputedField::convertResult).toList();
+      case List<?> elements ->
+          elements.stream().map(element -> convertResult(element, numbers)).toList();
       case Map<?, ?> members -> {
         Map<String, @Nullable Object> converted = new HashMap<>();
-        members.forEach((name, member) -> converted.put(name.toString(), convertResult(member)));
+        members.forEach(
+            (name, member) -> converted.put(name.toString(), convertResult(member, numbers)));
         yield converted;
       }
       default ->

@@ -2,6 +2,7 @@ package dev.catchup.projection;
 
 import dev.catchup.projection.JsonDocument.Node;
 import dev.catchup.projection.value.InvalidValueException;
+import java.math.BigDecimal;
 import java.util.Map;
 
 /** A compiled CEL predicate. Thread-safe. */
@@ -21,7 +22,8 @@ final class DocumentFilter {
   }
 
   boolean matchesDocument(Node document, Map<String, Object> variables) {
-    if (expression.evaluate(document, variables) instanceof Boolean isMatch) {
+    if (expression.evaluate(document, variables, BigDecimal::doubleValue)
+        instanceof Boolean isMatch) {
       return isMatch;
     }
     throw new InvalidValueException("filter did not return a boolean");

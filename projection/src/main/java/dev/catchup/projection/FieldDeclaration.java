@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.projection.value.Rounding;
 import dev.catchup.projection.value.TimestampUnit;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.InvalidOptionException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param precision only for timestamps, which are truncated to it; null selects {@code epochUnit},
  *     or nanoseconds
  * @param epochUnit only for timestamps; null rejects timestamps that are numbers
- * @param roundsToNearest whether a timestamp is rounded to {@code precision} instead of truncated
+ * @param rounding how a timestamp is reduced to {@code precision}
  * @param isSinglePrecision whether a double is compared as a 32-bit float
  * @param isOptional whether it is legal that no source record has the field
  * @param expression computes the value in CEL, instead of {@code from}
@@ -32,14 +33,10 @@ public record FieldDeclaration(
     @Nullable String analyzer,
     @Nullable TimestampUnit precision,
     @Nullable TimestampUnit epochUnit,
-    boolean roundsToNearest,
+    Rounding rounding,
     boolean isSinglePrecision,
     boolean isOptional,
     @Nullable String expression) {
-  private enum Rounding {
-    DOWN,
-    NEAREST
-  }
 
   private enum Flag {
     TRUE,
@@ -89,7 +86,7 @@ public record FieldDeclaration(
   }
 
   public FieldDeclaration(String name, FieldType type, String from) {
-    this(name, type, from, null, null, null, false, false, false, null);
+    this(name, type, from, null, null, null, Rounding.DOWN, false, false, null);
   }
 
   /** Parses the attributes of a field as the configuration file spells them. */
@@ -123,10 +120,21 @@ public record FieldDeclaration(
         attributes.get("analyzer"),
         parseConstant(attributes, "precision", TimestampUnit.values()),
         parseConstant(attributes, "epoch_unit", TimestampUnit.values()),
-        rounding == Rounding.NEAREST,
+        rounding == null ? Rounding.DOWN : rounding,
         isFloat,
         parseConstant(attributes, "optional", Flag.values()) == Flag.TRUE,
         attributes.get("expression"));
+  }
+
+  /** Returns whether a copy can store this field under several spellings, and serve them all. */
+  boolean hasDottedName() {
+    return name.contains(".");
+  }
+
+  /** Returns whether its expression must return a document's numbers with all their digits. */
+  boolean computesExactNumbers() {
+    return expression != null
+        && (type == FieldType.INTEGER || type == FieldType.DECIMAL || type == FieldType.JSON);
   }
 
   static String formatConstant(Enum<?> constant) {

@@ -130,7 +130,7 @@ final class JsonHasher {
     Node initialValue = initialValues == null ? null : initialValues.findMember(member.nameHash);
     return initialValue == null
         ? member.kind != Kind.NULL || member.isJsonNull
-        : hashValue(member) != hashValue(initialValue);
+        : hashMember(member, member.name) != hashMember(initialValue, member.name);
   }
 
   private boolean isDistinctJsonNull(Node nullNode) {

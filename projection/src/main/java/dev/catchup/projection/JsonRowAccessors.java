@@ -57,7 +57,9 @@ public final class JsonRowAccessors implements RowAccessors {
 
     PathReader(List<String> names) {
       paths =
-          names.stream().map(name -> new MemberPath(PathSyntax.splitName(name), hasher)).toList();
+          names.stream()
+              .map(name -> new MemberPath(PathSyntax.splitName(name), hasher, true))
+              .toList();
     }
 
     @Override

@@ -11,18 +11,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Leads from a JSON value to its descendants. A dot either separates two names or is part of one,
  * so {@code a.b} finds both <code>{"a": {"b": 1}}</code> and <code>{"a.b": 1}</code>; the longer
- * name wins. A path that crosses an array continues in each element. Confined to one thread.
+ * name wins unless the path finds every spelling. A path that crosses an array continues in each
+ * element. Confined to one thread.
  */
 final class MemberPath {
   /** At {@code [first][count - 1]}, the name that joins {@code count} segments. */
   private final long[][] nameHashes;
 
   private final List<Node> values = new ArrayList<>();
+  private final boolean findsEverySpelling;
   private boolean isBlocked;
   private boolean hasMissedValue;
   private boolean hasFoundValue;
 
-  MemberPath(List<String> segments, ValueHasher hasher) {
+  MemberPath(List<String> segments, ValueHasher hasher, boolean findsEverySpelling) {
+    this.findsEverySpelling = findsEverySpelling;
     nameHashes = new long[segments.size()][];
     for (int first = 0; first < segments.size(); first++) {
       nameHashes[first] = new long[segments.size() - first];
@@ -61,7 +64,9 @@ final class MemberPath {
     } else if (node.kind == Kind.OBJECT) {
       int previousSize = values.size();
       long[] names = nameHashes[segmentIndex];
-      for (int count = names.length; count > 0 && values.size() == previousSize; count--) {
+      for (int count = names.length;
+          count > 0 && (findsEverySpelling || values.size() == previousSize);
+          count--) {
         collectValues(node.findMember(names[count - 1]), segmentIndex + count);
       }
     } else {

@@ -2,6 +2,7 @@ package dev.catchup.projection;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.projection.value.Rounding;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
@@ -46,6 +47,11 @@ public record Projection(
 
   /** Changes whenever the hash of any value changes, so that stored hashes are discarded. */
   private static final int HASH_FORMAT_VERSION = 4;
+
+  /**
+   * Marks only the declarations whose hashes changed, since a trimmed log cannot be hashed again.
+   */
+  private static final int REVISED_FORMAT_VERSION = 5;
 
   public Projection {
     fields = List.copyOf(fields);
@@ -161,12 +167,20 @@ public record Projection(
         fields.stream().sorted(Comparator.comparing(FieldDeclaration::name)).toList()) {
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
-      putAttributes(stream, field.isSinglePrecision(), field.roundsToNearest());
+      putAttributes(stream, field.isSinglePrecision(), field.rounding() != Rounding.DOWN);
+      if (field.rounding() == Rounding.NEAREST
+          || field.computesExactNumbers()
+          || (field.hasDottedName() && field.from().contains("."))) {
+        stream.putInt(REVISED_FORMAT_VERSION);
+      }
       if (field.expression() != null) {
         putAttributes(stream, field.expression());
       }
     }
     ignoredFields.forEach(stream::putString);
+    if (distinguishesJsonNull && ignoredFields.stream().anyMatch(path -> path.contains("."))) {
+      stream.putInt(REVISED_FORMAT_VERSION);
+    }
     if (ttl != null) {
       putAttributes(stream, ttl.fieldName(), ttl.duration());
     }

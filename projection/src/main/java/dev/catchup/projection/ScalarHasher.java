@@ -112,7 +112,7 @@ final class ScalarHasher {
   }
 
   private long hashTimestamp(Instant exactValue) {
-    Instant value = requireNonNull(field.precision()).round(exactValue, field.roundsToNearest());
+    Instant value = requireNonNull(field.precision()).round(exactValue, field.rounding());
     long hash = hasher.hashTimestamp(value);
     return ttlDuration == null
         ? hash

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class StoredJsonHasher implements JsonRowHasher {
   record StoredField(String name, MemberPath path, FieldHasher hasher) {
     static StoredField create(String name, FieldHasher fieldHasher, ValueHasher hasher) {
-      return new StoredField(name, new MemberPath(PathSyntax.splitName(name), hasher), fieldHasher);
+      return new StoredField(
+          name, new MemberPath(PathSyntax.splitName(name), hasher, true), fieldHasher);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.catchup.projection.value;
 
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 
 /** The precision of a timestamp field, or the unit of its epoch numbers. */
 public enum TimestampUnit {
@@ -8,6 +9,8 @@ public enum TimestampUnit {
   MILLIS(1_000_000),
   MICROS(1_000),
   NANOS(1);
+
+  private static final Instant POSTGRESQL_EPOCH = Instant.parse("2000-01-01T00:00:00Z");
 
   private final int nanos;
 
@@ -19,13 +22,25 @@ public enum TimestampUnit {
     return nanos;
   }
 
-  /** Rounds down to this unit or, if {@code isToNearest}, half up. */
-  public Instant round(Instant value, boolean isToNearest) {
+  public Instant round(Instant value, Rounding rounding) {
     int remainder = value.getNano() % nanos;
     boolean isUp =
-        isToNearest
-            && remainder * 2L >= nanos
+        rounding != Rounding.DOWN
+            && (remainder * 2L == nanos
+                ? rounding == Rounding.HALF_UP || isTieRoundedUp(value)
+                : remainder * 2L > nanos)
             && value.getEpochSecond() < Instant.MAX.getEpochSecond();
     return value.plusNanos(isUp ? nanos - remainder : -remainder);
+  }
+
+  /**
+   * PostgreSQL's parser rounds the fraction, as a double, to even microseconds. A column of lower
+   * precision rounds away from the epoch.
+   */
+  private boolean isTieRoundedUp(Instant value) {
+    int fractionNanos = value.get(ChronoField.NANO_OF_SECOND);
+    return this == MICROS
+        ? Math.rint(fractionNanos / 1e9 * 1e6) * nanos > fractionNanos
+        : value.isAfter(POSTGRESQL_EPOCH);
   }
 }

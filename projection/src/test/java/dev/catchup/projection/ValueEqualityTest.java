@@ -1,0 +1,71 @@
+package dev.catchup.projection;
+
+import static dev.catchup.projection.ProjectionResult.hashSource;
+import static dev.catchup.projection.ProjectionResult.hashStored;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.spi.SourceSchema;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ValueEqualityTest {
+  @ParameterizedTest
+  @CsvSource({
+    "nearest, micros,  2027-01-07 09:14:03.0078125, 2027-01-07 09:14:03.007812",
+    "nearest, micros,  2027-01-07 09:14:03.0234375, 2027-01-07 09:14:03.023438",
+    "half_up, micros,  2027-01-07 09:14:03.0078125, 2027-01-07 09:14:03.007813",
+    "nearest, seconds, 1999-06-01 00:00:01.5,       1999-06-01 00:00:01",
+    "half_up, seconds, 1999-06-01 00:00:01.5,       1999-06-01 00:00:02"
+  })
+  void roundsTieAsDeclared(String rounding, String precision, String source, String stored) {
+    Projection projection =
+        createProjection(
+            "v", Map.of("type", "timestamp", "precision", precision, "rounding", rounding));
+
+    assertThat(hashSource(projection, "{\"v\": \"" + source + "\"}"))
+        .isEqualTo(hashStored(projection, "{\"v\": \"" + stored + "\"}").hash());
+  }
+
+  @Test
+  void keepsDigitsOfDecimalThatExpressionSelects() {
+    Projection projection =
+        createProjection(
+            "v", Map.of("type", "decimal", "expression", "doc.v == null ? dyn(0) : doc.v"));
+    String document = "{\"v\": 1234567890123456.01}";
+
+    assertThat(hashSource(projection, document))
+        .isEqualTo(hashStored(projection, document).hash())
+        .isNotEqualTo(hashStored(projection, "{\"v\": 1234567890123456.00}").hash());
+  }
+
+  @Test
+  void comparesEverySpellingOfDottedName() {
+    Projection projection = createProjection("acl.owner", Map.of("type", "string"));
+    String bothSpellings = "{\"acl\": {\"owner\": \"alice\"}, \"acl.owner\": \"bob\"}";
+
+    assertThat(hashStored(projection, bothSpellings).hash())
+        .isEqualTo(hashSource(projection, bothSpellings))
+        .isNotEqualTo(hashSource(projection, "{\"acl\": {\"owner\": \"bob\"}}"));
+  }
+
+  @Test
+  void ignoresNestedPathInColumnWithInitialValue() {
+    Projection projection =
+        new Projection(null, null, List.of(), true, null, true, false, List.of("meta.indexed"));
+    String prefix =
+        "{\""
+            + SourceSchema.INITIAL_VALUES_MEMBER.replace("\0", "\\u0000")
+            + "\": {\"meta\": {\"version\": 1}}, \"meta\": ";
+
+    assertThat(hashSource(projection, prefix + "{\"version\": 1}}"))
+        .isEqualTo(hashSource(projection, prefix + "{\"version\": 1, \"indexed\": true}}"))
+        .isNotEqualTo(hashSource(projection, prefix + "{\"version\": 2}}"));
+  }
+
+  private static Projection createProjection(String name, Map<String, String> attributes) {
+    return new Projection(null, null, List.of(FieldDeclaration.parseAttributes(name, attributes)));
+  }
+}
