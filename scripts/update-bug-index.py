@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""Rewrites the bug index, the README's known issues and the expected failures from the statuses in journal/bugs."""
+
+import re
+from collections import Counter
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+BUG_DIRECTORY = ROOT / "journal/bugs"
+CASE_DIRECTORY = ROOT / "testing/fault-cases"
+SEVERITIES = {
+    "A": "A false healthy answer, or a lost finding or note",
+    "B": "A false `MISSING`",
+    "C": "A late or unclosed finding, or a wrong figure",
+    "D": "A crash, a hang, harm to a store or a leak",
+    "E": "Other broken promises",
+}
+
+
+def list_finds():
+    """Yields the ID, severity, description and case names of each find."""
+    for finds_file in sorted(CASE_DIRECTORY.glob("*/FINDS.md")):
+        for section in finds_file.read_text().split("\n## "):
+            if heading := re.match(r"([a-z]+-\d+):? (.*?)(?: \(([A-E])[^()]*\))?\n", section):
+                severity = heading[3] or re.search(r"Severity\W*([A-E])\b", section)[1]
+                case_text = " ".join(re.findall(r"\*\*Cases?\b.*", section))
+                cases = []
+                for name in re.findall(r"`(?:\S*cases.py )?([a-z0-9-]+)`", case_text):
+                    if not name.endswith("-control"):
+                        cases.append(cases[0] + name if name.startswith("-") and cases else name)
+                yield heading[1], severity, heading[2], cases
+    for line in (BUG_DIRECTORY / "without-case.txt").read_text().splitlines():
+        yield *line.split(" ", 2), []
+
+
+def read_entries():
+    """Returns the file name, status and test of each ID that has a journal entry."""
+    entries = {}
+    for bug_file in sorted(BUG_DIRECTORY.glob("*.md")):
+        fields = dict(re.findall(r"^- (IDs|Status|Test): (.*)", bug_file.read_text(), re.MULTILINE))
+        for bug_id in re.findall(r"K\d+|[a-z]+-\d+", fields.get("IDs", "")):
+            if bug_id not in entries or bug_file.stem == bug_id:
+                entries[bug_id] = (bug_file.name, fields["Status"], fields.get("Test", ""))
+    return entries
+
+
+def main():
+    entries = read_entries()
+    rows, failures, status_counts = [], [], Counter()
+    issues = {severity: [] for severity in SEVERITIES}
+    for bug_id, severity, description, cases in list_finds():
+        file_name, status, test = entries.get(bug_id, (None, "open, no fix tried", ""))
+        status_counts[status] += 1
+        link = f"[{bug_id}]({file_name})" if file_name else bug_id
+        rows.append(f"| {link} | {severity} | {status} | {test} |\n")
+        if not status.startswith(("fixed", "not a bug")):
+            issues[severity].append(f"- {description[0].upper()}{description[1:]} ({bug_id}).\n")
+            failures += [f"{bug_id.split('-')[0]}\t{case}\t{bug_id}\n" for case in cases]
+    (BUG_DIRECTORY / "README.md").write_text(
+        "# Bugs\n\n`scripts/update-bug-index.py` writes this table from the entries here, `without-case.txt` and"
+        " `testing/fault-cases/*/FINDS.md`.\n\n| ID | Severity | Status | Test |\n|---|---|---|---|\n" + "".join(rows))
+    (CASE_DIRECTORY / "expected-failures.tsv").write_text("".join(failures))
+    readme_file = ROOT / "README.md"
+    introduction = re.match(r".*\n## Known issues\n\n.*?\n(?=\n|\Z)", readme_file.read_text(), re.DOTALL)[0]
+    readme_file.write_text(introduction + "".join(
+        f"\n### {SEVERITIES[severity]}\n\n" + "".join(lines) for severity, lines in issues.items() if lines))
+    print(dict(status_counts))
+
+
+if __name__ == "__main__":
+    main()
