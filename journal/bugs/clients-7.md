@@ -8,6 +8,6 @@ Found by a model-run test of 73584b5f. The intact row was `MISSING`, and the wro
 
 **Cause.** CEL has no decimal type.
 
-**Fix.** A double in the result that stands for an input is replaced by that input. If it stands for several, the document is undecodable. Arithmetic and comparisons remain those of CEL, on doubles.
+**Fix.** A double in the result that is an input is replaced by that input's decimal (see also review-1). Arithmetic and comparisons remain those of CEL, on doubles.
 
 **Cost.** Projections with such a declaration get a new fingerprint, and are built again. On a trimmed log their older keys become undecidable.

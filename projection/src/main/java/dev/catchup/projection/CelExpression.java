@@ -24,8 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -42,6 +42,7 @@ final class CelExpression {
   private final CelRuntime.Program program;
   private final FilterMembers members;
   private final Set<String> identifiers;
+  private final boolean convertsToDouble;
 
   /** Compiles the value of {@code optionName}, which may also use {@code variableNames}. */
   CelExpression(String optionName, String text, boolean isPredicate, String... variableNames) {
@@ -72,6 +73,11 @@ final class CelExpression {
               .allNodes()
               .map(node -> node.expr().identOrDefault().name())
               .collect(Collectors.toUnmodifiableSet());
+      convertsToDouble =
+          CelNavigableAst.fromAst(tree)
+              .getRoot()
+              .allNodes()
+              .anyMatch(node -> node.expr().callOrDefault().function().equals("double"));
     } catch (CelException e) {
       throw new InvalidOptionException(
           optionName,
@@ -88,8 +94,12 @@ final class CelExpression {
     return identifiers.contains(name);
   }
 
+  boolean convertsToDouble() {
+    return convertsToDouble;
+  }
+
   Object evaluate(
-      Node document, Map<String, Object> variables, ToDoubleFunction<BigDecimal> rounder) {
+      Node document, Map<String, Object> variables, Function<BigDecimal, Double> rounder) {
     Predicate<String> isReferenced = members.isComplete() ? members.names()::contains : _ -> true;
     Map<String, Object> bindings = new HashMap<>(variables);
     bindings.put(DOCUMENT_VARIABLE, convertMembers(document, isReferenced, rounder));
@@ -102,7 +112,7 @@ final class CelExpression {
   }
 
   private static Map<String, Object> convertMembers(
-      Node object, Predicate<String> isSelected, ToDoubleFunction<BigDecimal> rounder) {
+      Node object, Predicate<String> isSelected, Function<BigDecimal, Double> rounder) {
     Map<String, Object> members = new HashMap<>();
     for (Node member = object.firstChild; member != null; member = member.nextSibling) {
       if (isSelected.test(member.name)) {
@@ -112,7 +122,7 @@ final class CelExpression {
     return members;
   }
 
-  private static List<Object> convertElements(Node array, ToDoubleFunction<BigDecimal> rounder) {
+  private static List<Object> convertElements(Node array, Function<BigDecimal, Double> rounder) {
     List<Object> elements = new ArrayList<>();
     for (Node element = array.firstChild; element != null; element = element.nextSibling) {
       elements.add(convertValue(element, rounder));
@@ -120,7 +130,7 @@ final class CelExpression {
     return elements;
   }
 
-  static Object convertValue(Node node, ToDoubleFunction<BigDecimal> rounder) {
+  static Object convertValue(Node node, Function<BigDecimal, Double> rounder) {
     return switch (node.kind) {
       case OBJECT -> convertMembers(node, _ -> true, rounder);
       case ARRAY -> convertElements(node, rounder);
@@ -134,10 +144,10 @@ final class CelExpression {
   }
 
   /** Selects the CEL type by value, so that 1 and 1.0 pass the same filters. */
-  private static Object convertNumber(BigDecimal value, ToDoubleFunction<BigDecimal> rounder) {
+  private static Object convertNumber(BigDecimal value, Function<BigDecimal, Double> rounder) {
     if (ValueHasher.fitsLong(value)) {
       return value.longValue();
     }
-    return rounder.applyAsDouble(value);
+    return rounder.apply(value);
   }
 }

@@ -9,7 +9,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -38,8 +38,10 @@ final class ComputedField {
   /** Returns one value, which is valid until the next call. */
   List<Node> computeValues(Node document, Node row) {
     RoundedNumbers numbers = new RoundedNumbers();
-    ToDoubleFunction<BigDecimal> rounder =
-        keepsExactNumbers ? numbers::roundDecimal : BigDecimal::doubleValue;
+    Function<BigDecimal, Double> rounder =
+        keepsExactNumbers && !expression.convertsToDouble()
+            ? numbers::roundDecimal
+            : BigDecimal::doubleValue;
     Object value =
         expression.evaluate(
             document,

@@ -1,32 +1,24 @@
 package dev.catchup.projection;
 
-import dev.catchup.projection.value.InvalidValueException;
 import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.IdentityHashMap;
 
-/** The decimals that one evaluation received as doubles, since CEL has no decimal type. */
+/**
+ * The decimals that one evaluation received as doubles, since CEL has no decimal type. CEL passes a
+ * selected value on as the same object, so identity tells it from equal and from computed ones.
+ */
 final class RoundedNumbers {
-  private final Map<Double, SortedSet<BigDecimal>> decimalsByDouble = new HashMap<>();
+  private final IdentityHashMap<Object, BigDecimal> decimalsByDouble = new IdentityHashMap<>();
 
-  double roundDecimal(BigDecimal value) {
-    double rounded = value.doubleValue();
-    decimalsByDouble.computeIfAbsent(rounded, _ -> new TreeSet<>()).add(value);
+  Double roundDecimal(BigDecimal value) {
+    Double rounded = value.doubleValue();
+    decimalsByDouble.put(rounded, value);
     return rounded;
   }
 
   /** Returns the decimal that {@code value} stands for, or {@code value} if it was computed. */
   Number restoreDecimal(Double value) {
-    SortedSet<BigDecimal> decimals = decimalsByDouble.get(value);
-    if (decimals == null) {
-      return value;
-    }
-    if (decimals.size() > 1) {
-      throw new InvalidValueException(
-          "expression reads different numbers that are equal as doubles");
-    }
-    return decimals.getFirst();
+    BigDecimal decimal = decimalsByDouble.get(value);
+    return decimal == null ? value : decimal;
   }
 }

@@ -68,4 +68,23 @@ class ValueEqualityTest {
   private static Projection createProjection(String name, Map<String, String> attributes) {
     return new Projection(null, null, List.of(FieldDeclaration.parseAttributes(name, attributes)));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          double(doc.v)                 | 1234567890123456.01 | 1234567890123456
+          double(doc.v.price)           | {"price": 0.10000000000000000001} | 0.1
+          doc.v.price                   | {"price": 19.99, "raw": 19.989999999999998} | 19.99
+          doc.v.raw                     | {"price": 19.99, "raw": 19.989999999999998} | 19.989999999999998
+          doc.v.map(x, x.a)[1]          | [{"a": 0.1}, {"a": 0.10000000000000000001}] | 0.10000000000000000001
+          """)
+  void restoresOnlyDecimalThatExpressionSelects(String expression, String source, String stored) {
+    Projection projection =
+        createProjection("v", Map.of("type", "decimal", "expression", expression));
+
+    assertThat(hashSource(projection, "{\"v\": " + source + "}"))
+        .isEqualTo(hashStored(projection, "{\"v\": " + stored + "}").hash());
+  }
 }

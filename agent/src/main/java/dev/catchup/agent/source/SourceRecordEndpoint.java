@@ -105,6 +105,10 @@ public final class SourceRecordEndpoint
           NormalizeKeyResponse.Builder response = NormalizeKeyResponse.newBuilder();
           try {
             Set<Integer> shards = Set.copyOf(request.getShardsList());
+            if (shards.isEmpty()) {
+              byte[] key = limitCall(source -> source.normalizeKey(request.getTypedKey()));
+              return response.setKey(ByteString.copyFrom(key)).build();
+            }
             Map<ByteString, KeyForm.Builder> forms = new HashMap<>();
             limitCall(source -> source.normalizeKey(shards, request.getTypedKey()))
                 .forEach(

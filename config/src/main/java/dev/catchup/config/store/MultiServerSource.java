@@ -7,6 +7,7 @@ import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,14 @@ public record MultiServerSource(List<SourceServer> servers) implements Source {
   }
 
   @Override
+  public byte[] normalizeKey(String typedKey) throws IOException {
+    return servers.getFirst().source().normalizeKey(typedKey);
+  }
+
+  /**
+   * A server that fails leaves its shards with the key as typed, and does not affect the others.
+   */
+  @Override
   public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
       throws IOException {
     Map<Integer, byte[]> keys = new HashMap<>();
@@ -58,6 +67,8 @@ public record MultiServerSource(List<SourceServer> servers) implements Source {
         }
       } catch (InvalidKeyException e) {
         refusal = e;
+      } catch (IOException e) {
+        ownShards.forEach(shard -> keys.put(shard, typedKey.getBytes(StandardCharsets.UTF_8)));
       }
     }
     if (keys.isEmpty() && refusal != null) {

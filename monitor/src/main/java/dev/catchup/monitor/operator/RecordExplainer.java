@@ -146,7 +146,14 @@ public final class RecordExplainer {
     if (response.hasRejection()) {
       throw new InvalidKeyException(response.getRejection());
     }
-    return response.getFormsList();
+    return listKeyForms(response, shards);
+  }
+
+  /** An agent that is not yet upgraded answers with one key for all {@code shards}. */
+  static List<KeyForm> listKeyForms(NormalizeKeyResponse response, List<Integer> shards) {
+    return response.hasKey()
+        ? List.of(KeyForm.newBuilder().setKey(response.getKey()).addAllShards(shards).build())
+        : response.getFormsList();
   }
 
   private List<Explanation> addFields(List<Explanation> explanations, SourceSearch search) {
