@@ -5,14 +5,30 @@
 # Usage: repair.sh DATABASE INDEX_URL   (a psql connection string; needs catchup, curl, jq and psql on PATH)
 set -euo pipefail
 
+readonly database=$1 index_url=$2
+
 # The export fails if it is incomplete, which ends the script before it changes anything.
-keys=$(catchup findings export --view search)
+# Base64 makes any key safe in an SQL literal, and standard input has no limit on its size.
+document_ids=$(catchup findings export --view search | jq --slurp --raw-output 'map(.key) | unique | @base64')
+
+# Arguments: a statement that reads `exported`, whose row_id is null unless document_id is the text of a bigint.
+run_statement() {
+  psql -XAtq -v ON_ERROR_STOP=1 "$database" <<<"SET row_security = off; SET client_encoding = UTF8;
+    WITH exported AS (
+      SELECT document_id, CASE WHEN document_id !~ '^(0|-?[1-9][0-9]*)$' THEN NULL
+        WHEN document_id::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN document_id::bigint END AS row_id
+      FROM json_array_elements_text(convert_from(decode('$document_ids', 'base64'), 'UTF8')::json) document_id)
+    $1"
+}
 
 # The deletes come first, so that the update below restores a row that was inserted meanwhile.
-jq --raw-output 'select(.kind == "unexpected") | .key | @uri' <<<"$keys" | while read -r id; do
-  curl --silent --show-error --fail --request DELETE "$2/_doc/$id" >/dev/null
-done
+# They use _bulk, because an ID such as ".." changes the meaning of a URL.
+actions=$(run_statement "SELECT json_build_object('delete', json_build_object('_id', document_id))
+  FROM exported WHERE NOT EXISTS (SELECT FROM orders WHERE id = exported.row_id)")
+if [[ -n $actions ]]; then
+  curl --silent --show-error --fail --header 'Content-Type: application/x-ndjson' --data-binary @- "$index_url/_bulk" <<<"$actions" |
+    jq '.items[].delete | select(.error) | error("cannot delete \(._id): \(.error.reason)")'
+fi
 
 # An update that changes nothing still makes Debezium send the whole row.
-psql -Xq -v ON_ERROR_STOP=1 -v ids="$(jq --slurp --compact-output 'map(.key_columns.id)' <<<"$keys")" "$1" \
-  <<<"UPDATE orders SET amount = amount WHERE id IN (SELECT jsonb_array_elements_text(:'ids')::bigint)"
+run_statement 'UPDATE orders SET amount = amount WHERE id IN (SELECT row_id FROM exported)'

@@ -6,14 +6,17 @@
 set -euo pipefail
 
 # The export fails if it is incomplete, which ends the script before it changes anything.
-ids=$(catchup findings export --view subscriber | jq --slurp --compact-output 'map(.key_columns.id)')
+# Base64 makes any key safe in an SQL literal, and standard input has no limit on its size.
+ids=$(catchup findings export --view subscriber | jq --slurp --raw-output 'map(.key_columns.id) | @base64')
+selection="id IN (SELECT json_array_elements_text(convert_from(decode('$ids', 'base64'), 'UTF8')::json)::bigint)"
 
 {
-  echo "SELECT jsonb_array_elements_text(:'ids')::bigint AS id INTO TEMPORARY repaired_ids;"
-  echo 'DELETE FROM orders USING repaired_ids WHERE orders.id = repaired_ids.id;'
-  echo 'COPY orders FROM STDIN;'
-  psql -Xq -v ON_ERROR_STOP=1 -v ids="$ids" "$1" <<<"COPY (SELECT * FROM orders
-    WHERE id IN (SELECT jsonb_array_elements_text(:'ids')::bigint)) TO STDOUT"
+  # As in the subscription's worker, foreign-key actions and ordinary triggers do not run.
+  echo 'SET LOCAL session_replication_role = replica;'
+  echo "DELETE FROM orders WHERE $selection;"
+  echo 'COPY orders FROM STDIN (HEADER MATCH);'
+  psql -Xq -v ON_ERROR_STOP=1 "$1" <<<"SET row_security = off; SET datestyle = ISO;
+    COPY (SELECT * FROM orders WHERE $selection) TO STDOUT (HEADER)"
   # This is not reached if the primary fails, so the transaction is rolled back.
   printf '%s\n' '\.' 'COMMIT;'
-} | psql -Xq -v ON_ERROR_STOP=1 -v ids="$ids" -c BEGIN -f - "$2"
+} | psql -Xq -v ON_ERROR_STOP=1 -c BEGIN -f - "$2"

@@ -63,6 +63,8 @@ PRIMARY_URL="jdbc:postgresql://127.0.0.1:$primary_port/postgres?user=postgres" \
 wait_for_both_copies CAUGHT_UP
 delay_copies
 damage_subscriber
+echo "Removing the cause: dropping the trigger that skips changes."
+execute_sql "$subscriber_port" 'DROP TRIGGER skip_change ON orders'
 repair_view subscriber "postgresql://postgres@127.0.0.1:"{"$primary_port","$subscriber_port"}
 if [[ $mode != --check ]]; then
   echo "Ports: primary $primary_port, subscriber $subscriber_port, standby $standby_port (user postgres)."

@@ -6,20 +6,41 @@
 #                                           jq and psql on PATH)
 set -euo pipefail
 
+readonly index_url=$1 databases=("${@:2}")
+
 # The export fails if it is incomplete, which ends the script before it changes anything.
-keys=$(catchup findings export --view search)
+# A document whose ID does not fit key_template has a stored_id.
+records=$(catchup findings export --view search | jq --compact-output '{shard, kind, id: (.stored_id // "doc-\(.key)")}')
+# Only digits and signs reach the SQL text, which goes through standard input because it can be large.
+row_ids=$(jq --slurp --raw-output 'map(.id | capture("\\Adoc-(?<id>0|-?[1-9][0-9]*)\\z").id) | join(",")' <<<"$records")
+
+# Arguments: a statement to run for every shard, with %s for the shard and then %L for the array of row IDs.
+run_on_shards() {
+  local database
+  for database in "${databases[@]}"; do
+    psql -XAtq -v ON_ERROR_STOP=1 -v statement="$1" "$database" <<<"SET row_security = off;
+      SELECT format(:'statement', substr(nspname, 7), ARRAY(SELECT id FROM unnest('{$row_ids}'::numeric[]) id
+        WHERE id BETWEEN -9223372036854775808 AND 9223372036854775807))
+      FROM pg_namespace WHERE nspname ~ '^shard_[0-9]+$' \gexec" || return
+  done
+}
+
+shards=$(run_on_shards 'SELECT %s' | jq --slurp --compact-output .)
+existing_ids=$(run_on_shards "SELECT to_json('doc-' || id) FROM shard_%s.documents WHERE id = ANY (%L)")
 
 # The deletes come first, so that the updates below restore a row that was inserted meanwhile.
-jq --raw-output 'select(.kind == "unexpected") | .key | @uri' <<<"$keys" | while read -r id; do
-  curl --silent --show-error --fail --request DELETE "$1/_doc/doc-$id" >/dev/null
-done
+# They use _bulk, which accepts any ID. For a shard of no DATABASE, only the export shows that a row is absent.
+actions=$(jq --null-input --compact-output --argjson shards "$shards" --slurpfile existing_ids <(echo "$existing_ids") '
+  INDEX($existing_ids[]; .) as $existing | inputs
+  | select($existing[.id] == null and (IN(.shard; $shards[]) or .kind == "unexpected"))
+  | {delete: {_id: .id}}' <<<"$records")
+if [[ -n $actions ]]; then
+  curl --silent --show-error --fail --header 'Content-Type: application/x-ndjson' --data-binary @- "$index_url/_bulk" <<<"$actions" |
+    jq '.items[].delete | select(.error) | error("cannot delete \(._id): \(.error.reason)")'
+fi
 
-# Each server updates the rows of the shards that it has. An update that changes nothing is logged too.
-rows=$(jq --slurp --compact-output 'map({shard, id: .key_columns.id})' <<<"$keys")
-for database in "${@:2}"; do
-  psql -Xq -v ON_ERROR_STOP=1 -v rows="$rows" "$database" <<'SQL'
-SELECT format('UPDATE shard_%s.documents SET revision = revision WHERE id = ANY (%L)', shard, array_agg(id))
-FROM jsonb_to_recordset(:'rows') named(shard int, id bigint)
-WHERE to_regnamespace('shard_' || shard) IS NOT NULL GROUP BY shard \gexec
-SQL
-done
+# An update that changes nothing is logged too.
+run_on_shards 'UPDATE shard_%s.documents SET revision = revision WHERE id = ANY (%L)'
+
+jq --slurp --argjson shards "$shards" '(map(.shard) | unique) - $shards | select(length > 0)
+  | error("the repair is incomplete, because no DATABASE has the shards \(.)")' <<<"$records"

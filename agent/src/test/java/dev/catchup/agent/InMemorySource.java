@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** A log per shard, in which the position of an entry is its index. */
 public final class InMemorySource implements Source {
@@ -32,6 +33,7 @@ public final class InMemorySource implements Source {
   public volatile boolean isUnreachable;
   public final Set<String> stalledReaderNames = ConcurrentHashMap.newKeySet();
   volatile boolean canSuspendShards;
+  volatile BooleanSupplier reportsHead = () -> true;
 
   /** Returns the position of the new entry; a null {@code document} is a delete. */
   public long appendEntry(int shard, String key, String document) {
@@ -118,7 +120,9 @@ public final class InMemorySource implements Source {
           entry.document() == null ? null : entry.document().getBytes(UTF_8),
           entry.timeMillis());
     }
-    sink.markSynchronized(shard, endPosition - 1L, requestedNanos, "");
+    if (reportsHead.getAsBoolean()) {
+      sink.markSynchronized(shard, endPosition - 1L, requestedNanos, "");
+    }
     return endPosition;
   }
 

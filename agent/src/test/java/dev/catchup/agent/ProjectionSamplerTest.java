@@ -14,6 +14,7 @@ import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.Ttl;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ class ProjectionSamplerTest {
 
   private final InMemorySource source = new InMemorySource();
   private final InMemoryCopy copy = new InMemoryCopy();
+  private Duration readTimeout = Duration.ofMinutes(1);
 
   @Test
   void namesOnlyFieldThatDiffers() throws IOException {
@@ -100,6 +102,42 @@ class ProjectionSamplerTest {
   }
 
   @Test
+  void findsDifferenceOnlyOnceSlowSourceReachesHead() throws IOException {
+    copy.storesWatermarks = false;
+    source.appendEntry(0, "correct", DOCUMENT);
+    source.appendEntry(0, "wrong", DOCUMENT);
+    copy.putRecord(0, "correct", DOCUMENT, Positions.NONE);
+    copy.putRecord(0, "wrong", OTHER_OWNER, Positions.NONE);
+
+    source.reportsHead = () -> false;
+    readTimeout = Duration.ofMillis(200);
+    assertThatIOException().isThrownBy(this::sampleCopy).withMessageContaining("raise --timeout");
+
+    long headNanos = System.nanoTime() + Duration.ofSeconds(6).toNanos();
+    source.reportsHead = () -> System.nanoTime() - headNanos > 0;
+    readTimeout = Duration.ofMinutes(1);
+    assertThat(sampleCopy().recordCountsByDifference())
+        .isEqualTo(Map.of("field 'owner' differs", 1));
+  }
+
+  @Test
+  void acceptsOnlyExpiredRecordAsAbsent() throws IOException {
+    String live = "{\"time\": \"2080-01-01T00:00:00Z\"}";
+    applyWrite("purged", "{\"time\": \"2021-01-01T00:00:00Z\"}", null);
+    applyWrite("lost", live, null);
+    applyWrite("correct", live, live);
+    List<FieldDeclaration> fields =
+        List.of(FieldDeclaration.parseAttributes("time", Map.of("type", "timestamp")));
+    Ttl ttl = new Ttl("time", Duration.ofDays(1), Duration.ofMinutes(1));
+
+    SampleResult result =
+        sampleCopy(new Projection(null, null, fields, false, ttl, false, false, List.of()));
+
+    assertThat(result.recordCount()).isEqualTo(3);
+    assertThat(result.recordCountsByDifference().values()).containsExactly(1);
+  }
+
+  @Test
   void refusesFieldThatNoRecordHas() {
     applyWrite("key", "{\"title\": \"a\"}", "{\"title\": \"a\"}");
 
@@ -136,6 +174,10 @@ class ProjectionSamplerTest {
             List.of(
                 FieldDeclaration.parseAttributes("title", stringType),
                 FieldDeclaration.parseAttributes("owner", stringType)));
+    return sampleCopy(projection);
+  }
+
+  private SampleResult sampleCopy(Projection projection) throws IOException {
     ShardSet shards = ShardSet.ofCount(1);
     Duration minute = Duration.ofMinutes(1);
     ViewConfig view =
@@ -152,6 +194,7 @@ class ProjectionSamplerTest {
         new ClusterConfig(
             "test", 1, AuditConfig.DEFAULT, List.of(), sourceConfig, List.of(view), List.of()),
         new CopyConfig("view", shards, "memory", null, copy, "memory"),
-        0);
+        0,
+        readTimeout);
   }
 }

@@ -19,6 +19,23 @@ import tools.jackson.databind.JsonNode;
 
 class FindingCommandsTest extends ClusterTestBase {
   @Test
+  void exportsStoredIdOfRowWithoutKey() throws Exception {
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+    cluster.replica.putRecord(1, "(row without a key) 99", DOCUMENT, 0);
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0 && countRecords(result) == 1,
+        "findings",
+        "list",
+        "--json");
+
+    JsonNode row = parseJson(exportRows("--view=replica").getFirst());
+
+    assertThat(row.path("stored_id").asString()).isEqualTo("99");
+    assertThat(row.path("key_columns").isNull()).isTrue();
+  }
+
+  @Test
   void exportsSeveralPagesAndClosesAfterRepair() throws IOException {
     int keyCount = 120_000;
     IntStream.range(0, keyCount).forEach(index -> cluster.skipWrite(0, "key-" + index));

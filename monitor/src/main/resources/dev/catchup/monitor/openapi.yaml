@@ -514,6 +514,7 @@ components:
       properties:
         key: {type: [string, 'null']}
         key_hex: {type: [string, 'null']}
+        stored_id: {type: string, description: The copy's own ID of a row without a key; only in an export}
         key_columns:
           description: Only in an export. The text of each column by name; null if the key has no columns
           type: [object, 'null']

@@ -163,10 +163,17 @@ public final class RecordLayout {
     if (isKeyStoredId()) {
       return Optional.of(key);
     }
-    if (key.startsWith(KEYLESS_PREFIX)) {
-      return Optional.of(key.substring(KEYLESS_PREFIX.length()));
-    }
-    return keyMembers.isEmpty() ? Optional.of(formatStoredKey(key, shard)) : Optional.empty();
+    return findKeylessRowId(key)
+        .or(
+            () ->
+                keyMembers.isEmpty() ? Optional.of(formatStoredKey(key, shard)) : Optional.empty());
+  }
+
+  /** Returns the ID in the store if {@code key} is the placeholder for a row without a key. */
+  public static Optional<String> findKeylessRowId(String key) {
+    return key.startsWith(KEYLESS_PREFIX)
+        ? Optional.of(key.substring(KEYLESS_PREFIX.length()))
+        : Optional.empty();
   }
 
   /** Returns the values of {@link #getKeyMembers} in a row of {@code key}, as a composite key. */

@@ -5,8 +5,11 @@ import dev.catchup.agent.sample.SourceSample.Version;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
+import dev.catchup.core.audit.ExpiryRule;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.projection.Ttl;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -32,19 +35,26 @@ import org.jspecify.annotations.Nullable;
 public final class ProjectionSampler {
   private static final Duration MAX_WAIT_DURATION = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final String TIMEOUT_MESSAGE =
+      "the source shard was not read to its end; raise --timeout";
 
   private final SourceSample source;
   private final Map<KeyId, Version> versions;
   private final CopySample stored;
+  private final ExpiryRule expiry;
   private final List<String> notes = new ArrayList<>();
   private boolean isAtHead;
 
-  private ProjectionSampler(SourceSample source) throws IOException {
+  private ProjectionSampler(SourceSample source, @Nullable Ttl ttl) throws IOException {
+    expiry = new ExpiryRule(ttl == null ? null : ttl.clockTolerance());
     this.source = source;
     isAtHead = source.readEntries();
     versions = source.copyVersions();
     if (versions.isEmpty()) {
-      throw new IOException("the source has no record in this shard; try another --shard");
+      throw new IOException(
+          !isAtHead
+              ? TIMEOUT_MESSAGE
+              : "the source has no record in this shard; try another --shard");
     }
     stored = new CopySample(versions.keySet());
   }
@@ -52,17 +62,21 @@ public final class ProjectionSampler {
   /**
    * Scans {@code shard} of the copy once, and reads the records that differ again.
    *
-   * @throws IOException if the source or the copy cannot be read, or no record can be compared
+   * @param readTimeout limits each read of the source up to its head
+   * @throws IOException if the source or the copy cannot be read, no record can be compared, or
+   *     {@code readTimeout} leaves it unknown whether the copy differs
    */
-  public static SampleResult sampleCopy(ClusterConfig cluster, CopyConfig copy, int shard)
-      throws IOException {
+  public static SampleResult sampleCopy(
+      ClusterConfig cluster, CopyConfig copy, int shard, Duration readTimeout) throws IOException {
     ViewConfig view = cluster.findView(copy.view()).orElseThrow();
     Projection projection = view.projection();
     String readerName = "sample-" + UUID.randomUUID();
     try (SourceReader sourceReader =
         cluster.source().source().openReader(readerName, Set.of(shard), Map.of())) {
       ProjectionSampler sampler =
-          new ProjectionSampler(new SourceSample(sourceReader, projection, cluster.hashSeed()));
+          new ProjectionSampler(
+              new SourceSample(sourceReader, projection, cluster.hashSeed(), readTimeout),
+              projection.ttl());
       sampler.checkPaths(cluster.source().shardCount());
       try (CopyReader reader = openCopy(copy, shard, projection, cluster.hashSeed())) {
         sampler.source.findSchema().ifPresent(reader::setSourceSchema);
@@ -112,7 +126,9 @@ public final class ProjectionSampler {
 
   private @Nullable String readChanges(CopyReader reader) throws IOException {
     try {
-      return stored.readChanges(reader);
+      String failure = stored.readChanges(reader);
+      expiry.setTime(System.currentTimeMillis());
+      return failure;
     } catch (IOException e) {
       throw new IOException("the copy: " + e.getMessage(), e);
     }
@@ -138,6 +154,12 @@ public final class ProjectionSampler {
         differences.forEach(text -> counts.merge(text, 1, Integer::sum));
         unclaimedCount += isUnclaimed && !differences.isEmpty() ? 1 : 0;
       }
+    }
+    // Before the head, a record that differs may have a later version, or may be corrupt.
+    if (!isAtHead
+        && counts.isEmpty()
+        && (recordCount == 0 || !versions.keySet().stream().allMatch(this::isEqual))) {
+      throw new IOException(TIMEOUT_MESSAGE);
     }
     if (recordCount == 0) {
       throw new IOException(
@@ -182,10 +204,13 @@ public final class ProjectionSampler {
       return List.of("the projection is undefined: " + rejection);
     }
     fields.addUncomparedNames(version);
+    if (isEqual(key)) {
+      return List.of();
+    }
     int expectedCount = version.rows().getSortedHashes().size();
     int storedCount = stored.listRows(key).size();
     if (expectedCount == storedCount) {
-      return isEqual(key) ? List.of() : fields.describeDifferences(version);
+      return fields.describeDifferences(version);
     }
     if (storedCount == 0) {
       return List.of("the copy has no row; check projection.filter and the options for keys");
@@ -201,7 +226,15 @@ public final class ProjectionSampler {
   }
 
   private boolean isEqual(KeyId key) {
-    return stored.listSortedHashes(key).equals(getVersion(key).rows().getSortedHashes());
+    return expiry.areEquivalent(
+        computeFingerprint(stored.listSortedHashes(key)),
+        computeFingerprint(getVersion(key).rows().getSortedHashes()));
+  }
+
+  private long computeFingerprint(List<Long> rowHashes) {
+    return rowHashes.stream()
+        .mapToLong(hash -> Fingerprints.computeRowTerm(hash, expiry.hasTtl()))
+        .sum();
   }
 
   private boolean isAbsent(KeyId key) {

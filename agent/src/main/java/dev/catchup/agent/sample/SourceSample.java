@@ -36,11 +36,11 @@ final class SourceSample implements SourceSink {
   private static final int MAX_RECORD_COUNT = 5_000;
   private static final long MAX_BYTE_COUNT = 64 << 20;
   private static final int MAX_EARLIER_VERSION_COUNT = 32;
-  private static final Duration READ_DURATION = Duration.ofSeconds(5);
 
   private final SourceReader reader;
   private final DocumentProjector projector;
   private final SourcePaths paths;
+  private final Duration readTimeout;
   private final Map<KeyId, Version> versions = new HashMap<>();
   private long admittedByteCount;
   private boolean isAtHead;
@@ -48,7 +48,8 @@ final class SourceSample implements SourceSink {
   private @Nullable IOException failure;
   private @Nullable SourceSchema schema;
 
-  SourceSample(SourceReader reader, Projection projection, long hashSeed) {
+  SourceSample(SourceReader reader, Projection projection, long hashSeed, Duration readTimeout) {
+    this.readTimeout = readTimeout;
     this.reader = reader;
     projector = new DocumentProjector(List.of(projection), hashSeed);
     paths = new SourcePaths(projection);
@@ -56,7 +57,7 @@ final class SourceSample implements SourceSink {
 
   /** Reads on, for a limited time. Returns whether the versions are those at the head. */
   boolean readEntries() throws IOException {
-    long deadlineNanos = System.nanoTime() + READ_DURATION.toNanos();
+    long deadlineNanos = System.nanoTime() + readTimeout.toNanos();
     isAtHead = false;
     try {
       while (!isAtHead && failure == null && deadlineNanos - System.nanoTime() > 0) {

@@ -90,10 +90,12 @@ final class SampleOptions {
     return ExitCodes.SUCCESS;
   }
 
-  private static int sampleCopy(
-      ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer) throws IOException {
+  private int sampleCopy(ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer)
+      throws IOException {
     printNotes(writer, "  ", copy.copy().checkStore());
-    return printResult(ProjectionSampler.sampleCopy(config, copy, shard), writer);
+    // The other half of the timeout is for the scan of the copy.
+    return printResult(
+        ProjectionSampler.sampleCopy(config, copy, shard, timeout.dividedBy(2)), writer);
   }
 
   static void printNotes(PrintWriter writer, String prefix, Collection<String> notes) {

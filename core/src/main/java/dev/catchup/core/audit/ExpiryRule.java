@@ -9,21 +9,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an expired record equivalent to an absent one. Without a TTL, nothing is expired. */
-final class ExpiryRule {
+public final class ExpiryRule {
   private final @Nullable Duration clockTolerance;
   private int lastExpiredCode = ExpiringHashes.NO_EXPIRY;
 
   /** Creates a rule; {@code clockTolerance} is null for a view without a TTL. */
-  ExpiryRule(@Nullable Duration clockTolerance) {
+  public ExpiryRule(@Nullable Duration clockTolerance) {
     this.clockTolerance = clockTolerance;
   }
 
-  boolean hasTtl() {
+  public boolean hasTtl() {
     return clockTolerance != null;
   }
 
   /** Sets the wall clock, which must have been read after the copy's snapshot was taken. */
-  void setTime(long timeMillis) {
+  public void setTime(long timeMillis) {
     if (clockTolerance != null) {
       long latestMillis = timeMillis + clockTolerance.toMillis();
       lastExpiredCode = ExpiringHashes.encodeTime(TimeUnit.MILLISECONDS.toSeconds(latestMillis));
@@ -31,7 +31,7 @@ final class ExpiryRule {
   }
 
   /** Returns whether a copy may hold one fingerprint in place of the other. */
-  boolean areEquivalent(long heldFingerprint, long sourceFingerprint) {
+  public boolean areEquivalent(long heldFingerprint, long sourceFingerprint) {
     return heldFingerprint == sourceFingerprint
         || (heldFingerprint == ABSENT && isExpired(sourceFingerprint))
         || (sourceFingerprint == ABSENT && isExpired(heldFingerprint));

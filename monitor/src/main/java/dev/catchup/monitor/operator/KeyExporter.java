@@ -18,6 +18,7 @@ import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.RecordKeyProto;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RecordLayout;
 import io.grpc.Channel;
 import io.grpc.stub.AbstractStub;
 import java.time.Duration;
@@ -49,6 +50,11 @@ public final class KeyExporter {
 
     public Optional<String> findKeyHex() {
       return findKeyBytes().map(key -> HexFormat.of().formatHex(key.toByteArray()));
+    }
+
+    /** Returns the copy's own ID of a row from which no key of the source can be derived. */
+    public Optional<String> findStoredId() {
+      return findKeyText().flatMap(RecordLayout::findKeylessRowId);
     }
 
     public GapKind getKind() {

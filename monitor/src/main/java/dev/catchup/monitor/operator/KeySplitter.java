@@ -45,7 +45,7 @@ public final class KeySplitter {
     // Two shards may be tables with different keys.
     Map<Integer, List<KeyExporter.Row>> rowsByShard =
         rows.stream()
-            .filter(row -> row.findKeyText().isPresent())
+            .filter(row -> row.findKeyText().isPresent() && row.findStoredId().isEmpty())
             .collect(Collectors.groupingBy(row -> row.viewShard().shard()));
     for (Map.Entry<Integer, List<KeyExporter.Row>> entry : rowsByShard.entrySet()) {
       for (List<KeyExporter.Row> page : Lists.partition(entry.getValue(), PAGE_SIZE)) {

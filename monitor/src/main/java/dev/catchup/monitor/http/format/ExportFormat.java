@@ -23,6 +23,7 @@ public enum ExportFormat {
           json -> {
             FindingJson.writeKey(json, row);
             writeColumns(json, columns);
+            row.findStoredId().ifPresent(id -> json.writeStringProperty("stored_id", id));
           });
     }
 
