@@ -104,19 +104,19 @@ class DefaultSettingsTest extends RealStoreTestBase {
       agents.gapTimeout = Duration.ofSeconds(3);
       agents.startAgents();
 
-      assertThat(agents.waitForFinding(0).result().gaps().groups())
-          .extracting(GapGroup::fromPosition)
-          .containsExactly(1L);
-      AuditResult result = waitForProblem(agents, 1, Reason.RECORD_OVERDUE);
-      assertThat(result.gaps().groups())
-          .extracting(GapGroup::status)
-          .containsExactly(GapStatus.OVERDUE);
+      for (int shard : List.of(0, 1)) {
+        assertThat(waitForProblem(agents, shard, Reason.RECORD_OVERDUE).gaps().groups())
+            .extracting(GapGroup::status)
+            .containsExactly(GapStatus.OVERDUE);
+      }
       database.flush(flushOptions);
       assertThat(agents.waitForReport(1, isVerifiedTo(2)).result().gaps().groups()).isEmpty();
       database.put("d/1/c".getBytes(UTF_8), document);
-      assertThat(agents.waitForFinding(2).result().gaps().groups())
-          .extracting(GapGroup::fromPosition)
-          .containsExactly(1L);
+      for (int shard : List.of(0, 2)) {
+        assertThat(agents.waitForFinding(shard).result().gaps().groups())
+            .extracting(GapGroup::fromPosition)
+            .containsExactly(1L);
+      }
     }
   }
 

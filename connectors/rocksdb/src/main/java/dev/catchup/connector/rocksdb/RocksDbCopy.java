@@ -1,6 +1,5 @@
 package dev.catchup.connector.rocksdb;
 
-import dev.catchup.connector.rocksdb.follow.ReaderCheckpoint;
 import dev.catchup.connector.rocksdb.key.KeyLayout;
 import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.spi.Copy;
@@ -40,7 +39,7 @@ record RocksDbCopy(
   @Override
   public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
       throws IOException {
-    return new RocksDbReader(this, shards, hasher, ReaderCheckpoint.read(checkpoint));
+    return new RocksDbReader(this, shards, hasher, checkpoint);
   }
 
   KeySpace createKeySpace(Set<Integer> shards) throws IOException {

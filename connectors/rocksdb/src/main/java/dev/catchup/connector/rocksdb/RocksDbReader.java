@@ -3,6 +3,7 @@ package dev.catchup.connector.rocksdb;
 import dev.catchup.connector.rocksdb.follow.EntryListener;
 import dev.catchup.connector.rocksdb.follow.ReaderCheckpoint;
 import dev.catchup.connector.rocksdb.follow.StoreFollower;
+import dev.catchup.connector.rocksdb.follow.UnloggedWritesException;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.scrub.DamageLog;
@@ -12,6 +13,7 @@ import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,23 +38,33 @@ final class RocksDbReader implements CopyReader {
   private final Scrubber scrubber;
 
   RocksDbReader(
-      RocksDbCopy copy,
-      Set<Integer> shards,
-      RowHasher hasher,
-      @Nullable ReaderCheckpoint checkpoint)
+      RocksDbCopy copy, Set<Integer> shards, RowHasher hasher, @Nullable DataInput checkpointInput)
       throws IOException {
     RocksDB.loadLibrary();
     this.copy = copy;
     this.shards = Set.copyOf(shards);
     KeySpace keySpace = copy.createKeySpace(shards);
     decoder = new RowDecoder(copy, keySpace, hasher);
+    ReaderCheckpoint checkpoint =
+        checkpointInput == null ? null : ReaderCheckpoint.read(checkpointInput);
+    if (checkpointInput != null && checkpoint != null) {
+      decoder.restoreWatermarks(checkpointInput);
+    }
     follower = new StoreFollower(copy.directory(), keySpace, damageLog, checkpoint);
     scrubber = new Scrubber(copy.directory(), keySpace, damageLog);
   }
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
-    follower.readChanges(decoder.createListener(sink, follower::extractValue));
+    try {
+      follower.readChanges(decoder.createListener(sink, follower::extractValue));
+    } catch (UnloggedWritesException e) {
+      // A new reader may be unable to tell these writes from those of another column family.
+      for (int shard : shards) {
+        sink.markUnavailable(shard, String.valueOf(e.getMessage()));
+      }
+      return;
+    }
     decoder.reportAbsentWatermarks(sink, shards);
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
@@ -93,6 +105,12 @@ final class RocksDbReader implements CopyReader {
     return copy.usesWal() == null && follower.isWalInUse();
   }
 
+  /** A writer can log a later entry, and then apply an earlier one without the WAL. */
+  @Override
+  public boolean showsWritesInOrder() {
+    return false;
+  }
+
   @Override
   public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
     collectRows(
@@ -113,7 +131,11 @@ final class RocksDbReader implements CopyReader {
 
   @Override
   public void writeCheckpoint(DataOutput output) throws IOException {
-    ReaderCheckpoint.write(follower.createCheckpoint(), output);
+    ReaderCheckpoint checkpoint = follower.createCheckpoint();
+    ReaderCheckpoint.write(checkpoint, output);
+    if (checkpoint != null) {
+      decoder.writeWatermarks(output);
+    }
   }
 
   @Override

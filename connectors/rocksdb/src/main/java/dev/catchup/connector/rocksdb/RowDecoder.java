@@ -1,5 +1,7 @@
 package dev.catchup.connector.rocksdb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.connector.rocksdb.follow.EntryListener;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeyLayout;
@@ -10,6 +12,10 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts storage entries to the rows and watermarks of a {@link CopySink}. */
 final class RowDecoder {
+  private static final byte[] MALFORMED_KEY_PREFIX = "(key outside key_layout) ".getBytes(UTF_8);
+
   private final RocksDbCopy copy;
   private final KeySpace keySpace;
   private final RowHasher hasher;
@@ -33,6 +41,10 @@ final class RowDecoder {
 
   private final Map<Integer, Long> lastWatermarks = new HashMap<>();
   private final BitSet claimingShards = new BitSet();
+
+  /** The shards whose watermark is in a damaged block, and was never read. */
+  private final BitSet unknownWatermarkShards = new BitSet();
+
   private boolean hasDecodedRow;
 
   RowDecoder(RocksDbCopy copy, KeySpace keySpace, RowHasher hasher) {
@@ -55,6 +67,7 @@ final class RowDecoder {
       public void resetShard(int shard) {
         sink.resetShard(shard);
         claimingShards.clear(shard);
+        unknownWatermarkShards.clear(shard);
         if (copy.watermarkLayout() != null) {
           sink.setWatermark(shard, Positions.BEFORE_FIRST);
         }
@@ -90,19 +103,36 @@ final class RowDecoder {
       // Keeps the last claim, so that lost records are reported as missing and not as lag.
       @Override
       public void markWatermarkUnreadable(int shard) {
+        unknownWatermarkShards.set(shard, !lastWatermarks.containsKey(shard));
         sink.setWatermark(shard, lastWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST));
       }
     };
   }
 
   /** Names the watermark key of each shard for which no position has been decoded. */
-  void reportAbsentWatermarks(CopySink sink, Set<Integer> shards) {
+  void reportAbsentWatermarks(CopySink sink, Set<Integer> shards) throws IOException {
     for (int shard : shards) {
-      if (!claimingShards.get(shard)) {
+      if (unknownWatermarkShards.get(shard)) {
+        sink.markUnavailable(shard, "the shard's watermark is in a damaged or lost SST file");
+      } else if (!claimingShards.get(shard)) {
         keySpace
             .findWatermarkKey(shard)
             .ifPresent(key -> sink.markWatermarkAbsent(shard, Bytes.wrap(key).decodeText()));
       }
+    }
+  }
+
+  void writeWatermarks(DataOutput output) throws IOException {
+    output.writeInt(lastWatermarks.size());
+    for (Map.Entry<Integer, Long> entry : lastWatermarks.entrySet()) {
+      output.writeInt(entry.getKey());
+      output.writeLong(entry.getValue());
+    }
+  }
+
+  void restoreWatermarks(DataInput input) throws IOException {
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      lastWatermarks.put(input.readInt(), input.readLong());
     }
   }
 
@@ -130,7 +160,14 @@ final class RowDecoder {
 
   /** A storage key that does not fit the layout stands for a record that nobody committed. */
   private Bytes selectRecordKey(Bytes storageKey, Bytes @Nullable [] parts) {
-    return parts == null ? storageKey : parts[keyPartIndex];
+    if (parts != null) {
+      return parts[keyPartIndex];
+    }
+    return Bytes.wrap(
+        ByteBuffer.allocate(MALFORMED_KEY_PREFIX.length + storageKey.length())
+            .put(MALFORMED_KEY_PREFIX)
+            .put(storageKey.toArray())
+            .array());
   }
 
   private void putRow(CopySink sink, int shard, Bytes storageKey, Bytes value) {
@@ -168,6 +205,7 @@ final class RowDecoder {
     long position = storedPosition.orElse(Positions.BEFORE_FIRST);
     claimingShards.set(shard, storedPosition.isPresent());
     lastWatermarks.put(shard, position);
+    unknownWatermarkShards.clear(shard);
     sink.setWatermark(shard, position);
   }
 }

@@ -101,12 +101,13 @@ class RocksDbConnectorTest extends StoreTestBase {
     store.put("d/0/inbox/a/1/2", value);
     store.put("d/0/misfit", value);
     Row row = new Row(hashKey("a"), 5, hasher.hashString(0, "inbox") + hasher.hashString(1, "t"));
-    Row misfitRow = new Row(hashKey("d/0/misfit"), 5, hasher.hashString(1, "t"));
+    Row misfitRow =
+        new Row(hashKey("(key outside key_layout) d/0/misfit"), 5, hasher.hashString(1, "t"));
     try (CopyFollower follower = follow(Map.of("key_layout", "d/{shard}/{folder}/{key}/{*}"))) {
       assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(row, row, misfitRow);
       List<String> keys = new ArrayList<>();
       follower.getReader().listKeys(0, key -> keys.add(new String(key, UTF_8)));
-      assertThat(keys).containsExactlyInAnyOrder("a", "a", "d/0/misfit");
+      assertThat(keys).containsExactlyInAnyOrder("a", "a", "(key outside key_layout) d/0/misfit");
       RowFields expectedFields =
           new RowFields(
               Map.of("folder", hasher.hashString(0, "inbox"), "title", hasher.hashString(1, "t")),
@@ -291,6 +292,48 @@ class RocksDbConnectorTest extends StoreTestBase {
     store.getDatabase().flushWal(false);
     store.put("d/0/b", "{}");
     assertThat(believesWatermark(Map.of())).isFalse();
+  }
+
+  @Test
+  void distinguishesKeyOutsideLayoutFromRecordKey() throws Exception {
+    openStore();
+    store.put("101", "{}");
+    try (CopyFollower follower = follow(Map.of("key_layout", "{key}.json"))) {
+      assertThat(follower.getSink().getRows(0))
+          .extracting(Row::key)
+          .hasSize(1)
+          .doesNotContain(hashKey("101"));
+    }
+  }
+
+  @Test
+  void neverTakesUnreadableWatermarkForNoClaim() throws Exception {
+    openStore();
+    store.put("d/0/a", "{\"title\":\"damaged\"}");
+    store.put("w/0", "5");
+    store.flush();
+    Map<String, String> options = Map.of("watermark_key", "w/{shard}");
+    try (CopyFollower follower = follow(options)) {
+      follower.resumeReader(follower.suspendReader());
+      TestStore.flipBit(store.listTableFiles().getFirst(), "damaged");
+      follower.completeScrubPass();
+      follower.readChanges();
+      assertThat(follower.getSink().getRows(0)).isEmpty();
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(5);
+    }
+    assertThatThrownBy(() -> follow(options)).hasMessageContaining("watermark is in a damaged");
+  }
+
+  @Test
+  void takesNoStoredPositionAsProofOfEarlierWrites() throws Exception {
+    openStore();
+    store.put("d/0/later", "{\"_position\":2}");
+    store.putWithoutWal("d/0/earlier", "{\"_position\":1}");
+    try (CopyFollower follower = follow(Map.of())) {
+      assertThat(follower.getSink().getRows(0)).extracting(Row::position).containsExactly(2L);
+      assertThat(follower.getReader().mayHideLastWrites()).isTrue();
+      assertThat(follower.getReader().showsWritesInOrder()).isFalse();
+    }
   }
 
   private boolean believesWatermark(Map<String, ?> options) throws IOException {

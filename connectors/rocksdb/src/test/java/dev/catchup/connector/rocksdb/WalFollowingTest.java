@@ -37,8 +37,7 @@ class WalFollowingTest extends StoreTestBase {
     "track_and_verify_wals,true",
     "max_manifest_file_size,600"
   })
-  void followsFlushesCompactionsAndRestartsWithoutScanning(String name, String value)
-      throws Exception {
+  void scansOnlyAfterRecoveryOfUnflushedWrites(String name, String value) throws Exception {
     openStore(Map.of(name, value.replace("TMP", temporaryDirectory.toString())), options -> {});
     putEntries(0, 500, "initial");
     store.flush();
@@ -55,6 +54,11 @@ class WalFollowingTest extends StoreTestBase {
         case 0 -> store.flush();
         case 1 -> store.getDatabase().compactRange();
         default -> {
+          store.stop();
+          store.open();
+          assertMirrorMatchesStore();
+          store.flush();
+          assertMirrorMatchesWithoutScan();
           store.stop();
           store.open();
         }

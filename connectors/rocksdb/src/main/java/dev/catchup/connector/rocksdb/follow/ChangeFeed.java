@@ -1,11 +1,13 @@
 package dev.catchup.connector.rocksdb.follow;
 
+import dev.catchup.connector.rocksdb.log.LogPosition;
 import dev.catchup.connector.rocksdb.log.ManifestTailer;
 import dev.catchup.connector.rocksdb.log.ManifestTailer.FileChange;
 import dev.catchup.connector.rocksdb.log.StoreChangedException;
 import dev.catchup.connector.rocksdb.log.StoreFiles;
 import dev.catchup.connector.rocksdb.log.TableFile;
 import dev.catchup.connector.rocksdb.log.WalBatch;
+import dev.catchup.connector.rocksdb.log.WalFiles;
 import dev.catchup.connector.rocksdb.log.WalTailer;
 import dev.catchup.connector.rocksdb.log.WalTailer.SequenceGap;
 import dev.catchup.connector.rocksdb.log.WriterOptions;
@@ -18,10 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the WAL and the MANIFEST of one continuous history of a database. Operations go to a
@@ -33,26 +34,37 @@ final class ChangeFeed implements Closeable {
   private final String identity;
   private final ManifestTailer manifest;
   private final WalTailer wal;
-  private final NavigableSet<Long> ingestedSequences = new TreeSet<>();
+  private final long minArchivedNumber;
   private final Map<Long, TableFile> lostFiles = new HashMap<>();
   private WriterOptions options;
   private long lastSkippedSequence;
   private boolean hadLoggedWrites;
   private boolean hadLiveFiles;
+  private boolean hadSingleDeletes;
+
+  /** Whether a new MANIFEST has followed unflushed batches since the writer stored its options. */
+  private boolean mayHaveRecovered;
+
+  /** The newest gap that may hide a write in the memtables of the default column family. */
+  private @Nullable SequenceGap unflushedGap;
 
   private ChangeFeed(
       Path directory,
       RescanSchedule schedule,
       ManifestTailer manifest,
-      long walFileNumber,
-      long nextSequence)
+      WriterOptions options,
+      long nextSequence,
+      long minArchivedNumber)
       throws IOException {
     this.directory = directory;
     this.schedule = schedule;
     this.manifest = manifest;
     identity = StoreFiles.readIdentity(directory);
-    options = WriterOptions.readLatest(directory, null);
-    wal = new WalTailer(options.walDirectory(), walFileNumber, nextSequence);
+    this.options = options;
+    this.minArchivedNumber = minArchivedNumber;
+    wal =
+        new WalTailer(
+            options.walDirectory(), manifest.getLogNumber(), nextSequence, minArchivedNumber);
   }
 
   /** Opens a feed that starts at the first unflushed write. */
@@ -60,8 +72,21 @@ final class ChangeFeed implements Closeable {
     ManifestTailer manifest = new ManifestTailer(directory);
     try {
       manifest.readChanges(change -> {});
+      WriterOptions options = WriterOptions.readLatest(directory, null);
+      long lastSequence = manifest.getRetiredSequence();
+      if (manifest.keepsEarlierLogs() && !options.otherFamilies().isEmpty()) {
+        lastSequence =
+            Math.max(
+                lastSequence,
+                WalFiles.findLastSequenceBefore(options.walDirectory(), manifest.getLogNumber()));
+      }
       return new ChangeFeed(
-          directory, schedule, manifest, manifest.getLogNumber(), manifest.getLastSequence() + 1);
+          directory,
+          schedule,
+          manifest,
+          options,
+          lastSequence + 1,
+          WalFiles.findArchiveEnd(options.walDirectory()));
     } catch (IOException e) {
       manifest.close();
       throw e;
@@ -82,10 +107,16 @@ final class ChangeFeed implements Closeable {
         WalTailer.State state = checkpoint.wal();
         var feed =
             new ChangeFeed(
-                directory, schedule, manifest, manifest.getLogNumber(), state.nextSequence());
+                directory,
+                schedule,
+                manifest,
+                WriterOptions.readLatest(directory, null),
+                state.nextSequence(),
+                state.minArchivedNumber());
         opened = feed;
         feed.lastSkippedSequence = state.lastSkippedSequence();
         feed.hadLoggedWrites = state.hasLoggedWrites();
+        feed.hadSingleDeletes = state.hasSingleDeletes();
         if (feed.identity.equals(checkpoint.identity()) && feed.wal.resumeAt(state.position())) {
           return feed;
         }
@@ -101,6 +132,7 @@ final class ChangeFeed implements Closeable {
    * Reads both logs to their ends.
    *
    * @throws StoreChangedException if the files belong to another history
+   * @throws UnloggedWritesException if the files lack writes; the feed stays usable
    */
   void readLogs(WalBatch.Handler handler) throws IOException {
     readLogsOnce(handler);
@@ -113,7 +145,8 @@ final class ChangeFeed implements Closeable {
       }
       gaps = wal.takeGaps();
     }
-    ingestedSequences.clear();
+    requireFlushedGaps();
+    manifest.forgetIngestionsThrough(getLastSequence());
   }
 
   /** Schedules the key range of each live file that disappeared from the disk, or returned. */
@@ -153,6 +186,10 @@ final class ChangeFeed implements Closeable {
     return manifest.hasUnreadEdits();
   }
 
+  LogPosition getManifestPosition() {
+    return manifest.getPosition();
+  }
+
   long getLogNumber() {
     return manifest.getLogNumber();
   }
@@ -190,7 +227,11 @@ final class ChangeFeed implements Closeable {
         .toList();
   }
 
-  ReaderCheckpoint createCheckpoint() {
+  /** Returns null while the files lack writes, which a resumed feed would not notice. */
+  @Nullable ReaderCheckpoint createCheckpoint() {
+    if (unflushedGap != null) {
+      return null;
+    }
     return new ReaderCheckpoint(
         identity,
         manifest.getPosition(),
@@ -198,7 +239,9 @@ final class ChangeFeed implements Closeable {
             wal.getPosition(),
             wal.getNextSequence(),
             lastSkippedSequence,
-            hasLoggedWrites() && !usesOnlyOtherFamilies()),
+            hasLoggedWrites() && !usesOnlyOtherFamilies(),
+            minArchivedNumber,
+            hasSingleDeletes()),
         schedule.getCurrentShards());
   }
 
@@ -219,6 +262,10 @@ final class ChangeFeed implements Closeable {
         || manifest.getLogNumber() > StoreFiles.parseFileNumber(options.fileName());
   }
 
+  private boolean hasSingleDeletes() {
+    return hadSingleDeletes || wal.hasReadSingleDelete();
+  }
+
   private boolean isLost(TableFile file) {
     return lostFiles.containsKey(file.number());
   }
@@ -230,6 +277,7 @@ final class ChangeFeed implements Closeable {
   /** Reads the MANIFEST first, so that the WAL must then reach its last sequence number. */
   private void readLogsOnce(WalBatch.Handler handler) throws IOException {
     long previousManifestNumber = manifest.getPosition().fileNumber();
+    long previousLogNumber = manifest.getLogNumber();
     List<FileChange> changes = new ArrayList<>();
     manifest.readChanges(changes::add);
     WriterOptions previousOptions = options;
@@ -240,9 +288,26 @@ final class ChangeFeed implements Closeable {
     }
     boolean hasFilter = options.hasCompactionFilter() || previousOptions.hasCompactionFilter();
     changes.forEach(change -> classifyChange(change, hasFilter));
-    if (!wal.readBatches(handler)
-        || (manifest.getPosition().fileNumber() != previousManifestNumber && hasLostWalTail())) {
+    boolean hasNewManifest = manifest.getPosition().fileNumber() != previousManifestNumber;
+    if (!wal.readBatches(handler) || (hasNewManifest && hasLostWalTail())) {
       throw new StoreChangedException("the WAL lost writes that it held earlier");
+    }
+    mayHaveRecovered |=
+        hasNewManifest
+            && wal.getPositionsFrom(previousLogNumber).stream().anyMatch(end -> end.offset() > 0);
+    // A writer that starts creates a MANIFEST and then stores its options. No file tells which
+    // batches its recovery has found.
+    if (mayHaveRecovered && !options.fileName().equals(previousOptions.fileName())) {
+      throw new StoreChangedException("the writer restarted with unflushed writes");
+    }
+    if (hasSingleDeletes()) {
+      // A SingleDelete vanishes with one version of its key, and so uncovers any older version.
+      changes.stream()
+          .flatMap(change -> change.deletedFiles().stream())
+          .forEach(file -> schedule.addPacedRangeWithoutDeadline(file.keyRange()));
+      if (manifest.getLogNumber() > previousLogNumber) {
+        schedule.addPacedShardsWithoutDeadline();
+      }
     }
     wal.skipThrough(manifest.getLastSequence());
   }
@@ -265,10 +330,7 @@ final class ChangeFeed implements Closeable {
         }
       }
     } else if (deletedFiles.isEmpty()) {
-      for (TableFile ingestedFile : addedFiles) {
-        ingestedSequences.add(ingestedFile.largestSequence());
-        schedule.invalidateRange(ingestedFile.keyRange());
-      }
+      addedFiles.forEach(ingestedFile -> schedule.invalidateRange(ingestedFile.keyRange()));
     } else if (addedFiles.isEmpty()) {
       deletedFiles.forEach(file -> schedule.invalidateRange(file.keyRange()));
     } else if (hasFilter) {
@@ -276,20 +338,31 @@ final class ChangeFeed implements Closeable {
     }
   }
 
-  private void resolveGap(SequenceGap gap) throws IOException {
-    long first = gap.firstSequence();
-    long last = gap.lastSequence();
-    if (ingestedSequences.subSet(first, last + 1).size() == last - first + 1) {
+  private void resolveGap(SequenceGap gap) {
+    if (manifest.areIngested(gap.firstSequence(), gap.lastSequence())) {
       return;
     }
-    lastSkippedSequence = last;
-    if (last <= manifest.getLastSequence()) {
+    lastSkippedSequence = gap.lastSequence();
+    boolean isRetired = gap.isBetweenFiles() && gap.lastSequence() <= manifest.getRetiredSequence();
+    if (!gap.isDamaged() && !isRetired) {
+      unflushedGap = gap;
+    } else if (gap.lastSequence() <= manifest.getLastSequence()) {
       schedule.invalidateAll();
-    } else if (!gap.isDamaged()) {
-      throw new IOException(
-          ("%s has writes that are in no file until its next flush, as with disableWAL:"
-                  + " sequence numbers %d to %d")
-              .formatted(directory, first, last));
     }
+  }
+
+  private void requireFlushedGaps() throws IOException {
+    SequenceGap gap = unflushedGap;
+    if (gap == null) {
+      return;
+    }
+    schedule.invalidateAll();
+    long firstUnflushed = Math.max(gap.firstSequence(), manifest.getFlushedSequence() + 1);
+    if (firstUnflushed <= gap.lastSequence()
+        && !manifest.areIngested(firstUnflushed, gap.lastSequence())) {
+      wal.releaseFiles(manifest.getLogNumber());
+      throw new UnloggedWritesException(directory, firstUnflushed, gap.lastSequence());
+    }
+    unflushedGap = null;
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ReaderCheckpoint(
     String identity, LogPosition manifestPosition, WalTailer.State wal, BitSet currentShards) {
   private static final int EMPTY = 0;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Returns null for an empty checkpoint or one in another format. */
   public static @Nullable ReaderCheckpoint read(DataInput input) throws IOException {
@@ -28,7 +28,12 @@ public record ReaderCheckpoint(
     LogPosition manifestPosition = LogPosition.read(input);
     var wal =
         new WalTailer.State(
-            LogPosition.read(input), input.readLong(), input.readLong(), input.readBoolean());
+            LogPosition.read(input),
+            input.readLong(),
+            input.readLong(),
+            input.readBoolean(),
+            input.readLong(),
+            input.readBoolean());
     BitSet shards = new BitSet();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       shards.set(input.readInt());
@@ -49,6 +54,8 @@ public record ReaderCheckpoint(
     output.writeLong(checkpoint.wal.nextSequence());
     output.writeLong(checkpoint.wal.lastSkippedSequence());
     output.writeBoolean(checkpoint.wal.hasLoggedWrites());
+    output.writeLong(checkpoint.wal.minArchivedNumber());
+    output.writeBoolean(checkpoint.wal.hasSingleDeletes());
     output.writeInt(checkpoint.currentShards.cardinality());
     for (int shard : checkpoint.currentShards.stream().toArray()) {
       output.writeInt(shard);

@@ -71,6 +71,14 @@ final class RescanSchedule {
     }
   }
 
+  void addPacedRangeWithoutDeadline(KeyRange range) {
+    keySpace.findOverlappingShards(range).stream().forEach(pacedShards::add);
+  }
+
+  void addPacedShardsWithoutDeadline() {
+    keySpace.copyShards().stream().forEach(pacedShards::add);
+  }
+
   /** Returns the shards whose scan after a compaction filter is too late for a verdict. */
   List<Integer> listOverdueShards(long nowNanos) {
     return filteredSinceNanos.entrySet().stream()

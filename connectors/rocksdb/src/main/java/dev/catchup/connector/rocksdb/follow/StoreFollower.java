@@ -147,6 +147,7 @@ public final class StoreFollower implements Closeable {
       return false;
     }
     damageLog.setWalExtents(feed.getUnflushedWalExtents());
+    damageLog.setManifestPosition(feed.getManifestPosition());
     return true;
   }
 

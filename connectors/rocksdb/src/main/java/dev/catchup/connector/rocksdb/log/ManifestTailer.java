@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Follows the MANIFEST, and with it the live SST files of the default column family. */
@@ -37,6 +39,9 @@ public final class ManifestTailer implements Closeable {
 
   private long lastSequence;
   private long flushCount;
+  private long flushedSequence;
+  private long retiredSequence;
+  private final NavigableSet<Long> ingestedSequences = new TreeSet<>();
 
   /** True until the edit that lists all files, which starts each MANIFEST, has been read. */
   private boolean isSnapshotExpected;
@@ -99,6 +104,30 @@ public final class ManifestTailer implements Closeable {
     return lastSequence;
   }
 
+  /** Returns a sequence number through which the default column family has no unflushed write. */
+  public long getFlushedSequence() {
+    return flushedSequence;
+  }
+
+  /** Returns the highest sequence number that needs no live WAL file to account for it. */
+  public long getRetiredSequence() {
+    return Math.max(flushedSequence, retiredSequence);
+  }
+
+  /** Returns whether another column family may keep WAL files before {@link #getLogNumber}. */
+  public boolean keepsEarlierLogs() {
+    return minLogNumberToKeep < logNumber;
+  }
+
+  /** Returns whether ingestions into any column family took all numbers of a closed range. */
+  public boolean areIngested(long first, long last) {
+    return ingestedSequences.subSet(first, last + 1).size() == last - first + 1;
+  }
+
+  public void forgetIngestionsThrough(long sequence) {
+    ingestedSequences.headSet(sequence, true).clear();
+  }
+
   public long getFlushCount() {
     return flushCount;
   }
@@ -140,7 +169,7 @@ public final class ManifestTailer implements Closeable {
   }
 
   private void applyEdit(VersionEdit edit, Consumer<FileChange> consumer) throws IOException {
-    lastSequence = Math.max(lastSequence, edit.lastSequence);
+    advanceSequences(edit);
     minLogNumberToKeep = Math.max(minLogNumberToKeep, edit.minLogNumberToKeep);
     if (edit.columnFamily != 0) {
       return;
@@ -164,6 +193,30 @@ public final class ManifestTailer implements Closeable {
     boolean isFlush = edit.logNumber > logNumber;
     logNumber = Math.max(logNumber, edit.logNumber);
     consumer.accept(new FileChange(addedFiles, deletedFiles, isFlush));
+  }
+
+  /** Must precede the update of the log numbers. */
+  private void advanceSequences(VersionEdit edit) {
+    lastSequence = Math.max(lastSequence, edit.lastSequence);
+    boolean hasLogNumber = edit.logNumber != VersionEdit.ABSENT;
+    if (!hasLogNumber && edit.deletedFileNumbers.isEmpty()) {
+      edit.addedFiles.forEach(added -> ingestedSequences.add(added.largestSequence()));
+    }
+    // Another family's flush counts if it ends no later than the default family's, as in a
+    // recovery.
+    boolean isCoveredFlush =
+        hasLogNumber
+            && !isSnapshotExpected
+            && (edit.columnFamily == 0
+                || (!edit.addedFiles.isEmpty() && edit.logNumber <= getLogNumber()));
+    // Without a flush, the writer releases the default family's WAL only if its memtables are
+    // empty.
+    if (isCoveredFlush || edit.minLogNumberToKeep > getLogNumber()) {
+      flushedSequence = lastSequence;
+    }
+    if (edit.minLogNumberToKeep > minLogNumberToKeep) {
+      retiredSequence = lastSequence;
+    }
   }
 
   private void verifySnapshot(VersionEdit snapshot) throws StoreChangedException {

@@ -52,6 +52,11 @@ public record WalBatch(long sequence, long operationCount, ByteDecoder operation
    * @return whether any was on the default column family
    */
   public boolean decodeOperations(Handler handler) throws IOException {
+    return decodeOperations(handler, () -> {});
+  }
+
+  /** Also runs {@code singleDeleteListener} for each SingleDelete on the default column family. */
+  boolean decodeOperations(Handler handler, Runnable singleDeleteListener) throws IOException {
     boolean usesDefaultFamily = false;
     long nextSequence = sequence;
     while (operations.hasRemaining()) {
@@ -62,6 +67,9 @@ public record WalBatch(long sequence, long operationCount, ByteDecoder operation
         boolean isDefaultFamily = !hasColumnFamily(tag) || operations.readVarint() == 0;
         decodeOperation(tag, nextSequence++, isDefaultFamily ? handler : IGNORING_HANDLER);
         usesDefaultFamily |= isDefaultFamily;
+        if (tag == SINGLE_DELETE) {
+          singleDeleteListener.run();
+        }
       }
     }
     return usesDefaultFamily;

@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb.log;
 
+import dev.catchup.connector.rocksdb.key.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,21 +26,53 @@ public final class WalFiles implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})\\.log");
 
-  /** Bounds the descriptors and the disk space that a stalled reader keeps from the writer. */
+  private static final String ARCHIVE_NAME = "archive";
+
+  /** Bounds the deleted or archived files that a stalled reader keeps open. */
   public static final int MAX_FILE_COUNT = 256;
 
   private final Path directory;
   private final NavigableMap<Long, LogFile> files = new TreeMap<>();
+  private final long minArchivedNumber;
   private long minFileNumber;
+  private boolean isFull;
   private volatile boolean isClosed;
 
-  private WalFiles(Path directory, long minFileNumber) {
+  private WalFiles(Path directory, long minFileNumber, long minArchivedNumber) {
+    this.minArchivedNumber = minArchivedNumber;
     this.directory = directory;
     this.minFileNumber = minFileNumber;
   }
 
-  static WalFiles startWatching(Path directory, long minFileNumber) {
-    WalFiles walFiles = new WalFiles(directory, minFileNumber);
+  /** Returns a number above those of all archived files, which may predate a restore. */
+  public static long findArchiveEnd(Path directory) throws IOException {
+    NavigableMap<Long, Path> paths = listArchivedFiles(directory);
+    return paths.isEmpty() ? 0 : paths.lastKey() + 1;
+  }
+
+  /** Returns the last sequence number in the live files before {@code fileNumber}, or 0. */
+  public static long findLastSequenceBefore(Path directory, long fileNumber) throws IOException {
+    for (Map.Entry<Long, Path> entry :
+        listFiles(directory).headMap(fileNumber, false).reversed().entrySet()) {
+      long lastSequence = 0;
+      try (LogFile file = LogFile.open(entry.getValue(), entry.getKey())) {
+        LogReader reader = new LogReader(file);
+        for (Bytes record = reader.readRecord(); record != null; record = reader.readRecord()) {
+          WalBatch batch = WalBatch.parse(record);
+          lastSequence = batch.sequence() + batch.operationCount() - 1;
+        }
+      } catch (NoSuchFileException e) {
+        throw new StoreChangedException(e.getFile() + " was deleted after it was listed");
+      }
+      if (lastSequence > 0) {
+        return lastSequence;
+      }
+    }
+    return 0;
+  }
+
+  static WalFiles startWatching(Path directory, long minFileNumber, long minArchivedNumber) {
+    WalFiles walFiles = new WalFiles(directory, minFileNumber, minArchivedNumber);
     Thread.ofPlatform().name("rocksdb-wal-watcher").daemon().start(walFiles::watchDirectory);
     return walFiles;
   }
@@ -50,21 +83,24 @@ public final class WalFiles implements Closeable {
       return;
     }
     // A file that is archived after the first listing appears in the second.
-    NavigableMap<Long, Path> paths = listFiles(directory);
-    Path archive = directory.resolve("archive");
-    if (Files.isDirectory(archive)) {
-      paths.putAll(listFiles(archive));
-    }
+    NavigableMap<Long, Path> livePaths = listFiles(directory);
+    NavigableMap<Long, Path> paths =
+        new TreeMap<>(listArchivedFiles(directory).tailMap(minArchivedNumber));
+    paths.putAll(livePaths);
+    long retiredCount =
+        files.keySet().stream().filter(number -> !livePaths.containsKey(number)).count();
     for (Map.Entry<Long, Path> entry : paths.tailMap(minFileNumber).entrySet()) {
-      if (!files.containsKey(entry.getKey()) && files.size() < MAX_FILE_COUNT) {
-        openFile(entry.getKey(), entry.getValue(), archive.resolve(entry.getValue().getFileName()));
+      if (!files.containsKey(entry.getKey()) && retiredCount < MAX_FILE_COUNT) {
+        openFile(entry.getKey(), entry.getValue());
+        retiredCount += livePaths.containsKey(entry.getKey()) ? 0 : 1;
       }
     }
+    isFull = retiredCount >= MAX_FILE_COUNT;
   }
 
   /** Returns whether {@link #openNewFiles} may have left files unopened. */
   synchronized boolean isFull() {
-    return files.size() >= MAX_FILE_COUNT;
+    return isFull;
   }
 
   synchronized List<LogFile> getFilesFrom(long fileNumber) {
@@ -84,7 +120,12 @@ public final class WalFiles implements Closeable {
     closeFilesBefore(Long.MAX_VALUE);
   }
 
-  private void openFile(long number, Path... candidates) throws IOException {
+  private void openFile(long number, Path listedPath) throws IOException {
+    List<Path> candidates =
+        number < minArchivedNumber
+            ? List.of(listedPath)
+            : List.of(
+                listedPath, directory.resolve(ARCHIVE_NAME).resolve(listedPath.getFileName()));
     for (Path path : candidates) {
       try {
         files.put(number, LogFile.open(path, number));
@@ -120,5 +161,10 @@ public final class WalFiles implements Closeable {
       }
     }
     return paths;
+  }
+
+  private static NavigableMap<Long, Path> listArchivedFiles(Path directory) throws IOException {
+    Path archive = directory.resolve(ARCHIVE_NAME);
+    return Files.isDirectory(archive) ? listFiles(archive) : new TreeMap<>();
   }
 }

@@ -16,16 +16,24 @@ public final class WalTailer implements Closeable {
    * A closed range of sequence numbers that no readable batch has.
    *
    * @param isDamaged whether a damaged record precedes the end of the range
+   * @param isBetweenFiles whether a WAL file that was deleted unread may have held the range
    */
-  public record SequenceGap(long firstSequence, long lastSequence, boolean isDamaged) {}
+  public record SequenceGap(
+      long firstSequence, long lastSequence, boolean isDamaged, boolean isBetweenFiles) {}
 
   /**
    * What a tailer needs to continue.
    *
    * @param lastSkippedSequence the end of the newest gap that may hide a write, or 0
+   * @param minArchivedNumber the archived files below this number may belong to another history
    */
   public record State(
-      LogPosition position, long nextSequence, long lastSkippedSequence, boolean hasLoggedWrites) {}
+      LogPosition position,
+      long nextSequence,
+      long lastSkippedSequence,
+      boolean hasLoggedWrites,
+      long minArchivedNumber,
+      boolean hasSingleDeletes) {}
 
   private final WalFiles files;
   private final NavigableMap<Long, LogPosition> readPositions = new TreeMap<>();
@@ -36,12 +44,13 @@ public final class WalTailer implements Closeable {
   private long seenDamageCount;
   private boolean hasPendingDamage;
   private boolean hasReadOperation;
+  private boolean hasReadSingleDelete;
 
   /** False until the first read: unflushed batches can precede an ingested file. */
   private boolean isSequenceKnown;
 
-  public WalTailer(Path directory, long fileNumber, long nextSequence) {
-    files = WalFiles.startWatching(directory, fileNumber);
+  public WalTailer(Path directory, long fileNumber, long nextSequence, long minArchivedNumber) {
+    files = WalFiles.startWatching(directory, fileNumber, minArchivedNumber);
     this.fileNumber = fileNumber;
     this.nextSequence = nextSequence;
   }
@@ -99,8 +108,12 @@ public final class WalTailer implements Closeable {
 
   /** Records a gap if the database has sequence numbers that the log lacks. */
   public void skipThrough(long lastSequence) {
+    skipThrough(lastSequence, true);
+  }
+
+  private void skipThrough(long lastSequence, boolean isBetweenFiles) {
     if (lastSequence >= nextSequence) {
-      gaps.add(new SequenceGap(nextSequence, lastSequence, hasPendingDamage));
+      gaps.add(new SequenceGap(nextSequence, lastSequence, hasPendingDamage, isBetweenFiles));
       nextSequence = lastSequence + 1;
     }
   }
@@ -114,6 +127,10 @@ public final class WalTailer implements Closeable {
   /** Returns whether an operation on the default column family has been read. */
   public boolean hasReadOperation() {
     return hasReadOperation;
+  }
+
+  public boolean hasReadSingleDelete() {
+    return hasReadSingleDelete;
   }
 
   public long getNextSequence() {
@@ -159,6 +176,7 @@ public final class WalTailer implements Closeable {
   }
 
   private boolean readFile(LogFile file, WalBatch.Handler handler) throws IOException {
+    boolean isBetweenFiles = file.number() != fileNumber;
     LogReader fileReader = selectFile(file);
     if (file.isReplaced() || fileReader.isTruncated()) {
       return false;
@@ -175,8 +193,9 @@ public final class WalTailer implements Closeable {
       if (batch.sequence() < nextSequence && isSequenceKnown) {
         return false;
       }
-      skipThrough(batch.sequence() - 1);
-      hasReadOperation |= batch.decodeOperations(handler);
+      skipThrough(batch.sequence() - 1, isBetweenFiles);
+      isBetweenFiles = false;
+      hasReadOperation |= batch.decodeOperations(handler, () -> hasReadSingleDelete = true);
       nextSequence = batch.sequence() + batch.operationCount();
       isSequenceKnown = true;
       hasPendingDamage = false;

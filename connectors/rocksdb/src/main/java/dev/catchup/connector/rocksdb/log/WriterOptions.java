@@ -71,9 +71,15 @@ public record WriterOptions(
             .map(name -> values.getOrDefault(name, UNSET))
             .filter(filter -> !filter.equals(UNSET))
             .toList();
+    Path walDirectory = directory.resolve(values.getOrDefault("wal_dir", ""));
+    if (Files.notExists(walDirectory)) {
+      throw new ConfigurationMismatchException(
+          "the writer has wal_dir %s, but the agent finds no %s; give the writer an absolute path that is also valid for the agent"
+              .formatted(values.get("wal_dir"), walDirectory));
+    }
     return new WriterOptions(
         fileName,
-        directory.resolve(values.getOrDefault("wal_dir", "")),
+        walDirectory,
         !filters.isEmpty(),
         values.getOrDefault("merge_operator", UNSET),
         filters.stream().anyMatch(filter -> filter.contains("TtlCompactionFilter")),

@@ -18,6 +18,16 @@ public final class DamageLog {
   private final Set<WalExtent> changedWalExtents = new HashSet<>();
   private List<WalExtent> walExtents = List.of();
   private @Nullable List<KeyRange> damagedFileRanges;
+  private @Nullable LogPosition manifestPosition;
+
+  /** States how far the reader has read the MANIFEST. */
+  public synchronized void setManifestPosition(LogPosition position) {
+    manifestPosition = position;
+  }
+
+  synchronized @Nullable LogPosition getManifestPosition() {
+    return manifestPosition;
+  }
 
   /** Records key ranges that became unreadable, or readable again. */
   synchronized void addChangedRanges(List<KeyRange> ranges) {

@@ -3,6 +3,7 @@ package dev.catchup.connector.rocksdb.scrub;
 import dev.catchup.connector.rocksdb.key.KeyRange;
 import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.log.LogFile;
+import dev.catchup.connector.rocksdb.log.LogPosition;
 import dev.catchup.connector.rocksdb.log.LogReader;
 import dev.catchup.connector.rocksdb.log.ManifestTailer;
 import dev.catchup.connector.rocksdb.log.TableFile;
@@ -141,7 +142,16 @@ public final class Scrubber {
 
   /** Reads the whole MANIFEST, which also verifies it. */
   private List<TableFile> readLiveFiles() throws IOException {
+    LogPosition position = damageLog.getManifestPosition();
     try (ManifestTailer manifest = new ManifestTailer(directory)) {
+      // Zeros look like the end of the file, which would leave the later SST files unverified.
+      if (position != null
+          && position.fileNumber() == manifest.getPosition().fileNumber()
+          && !manifest.resumeAt(position)) {
+        throw new IOException(
+            "the MANIFEST of %s has lost edits before offset %d"
+                .formatted(directory, position.offset()));
+      }
       manifest.readChanges(change -> {});
       return manifest.getLiveFiles();
     }

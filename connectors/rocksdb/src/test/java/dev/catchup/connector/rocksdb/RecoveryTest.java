@@ -1,0 +1,117 @@
+package dev.catchup.connector.rocksdb;
+
+import static dev.catchup.connector.contract.CopyFollower.waitUntil;
+import static dev.catchup.connector.rocksdb.TestStore.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.connector.rocksdb.log.StoreFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+
+/** Events after which the store differs from what its logs have described. */
+class RecoveryTest extends StoreTestBase {
+  @Test
+  void reflectsWalFileThatRecoveryHasLost() throws Exception {
+    openStore();
+    store.put("d/0/flushed", "x");
+    store.flush();
+    store.put("d/1/lost", "x");
+    mirror.readEntries();
+    store.stop();
+    Files.delete(store.findNewestWal());
+    store.open();
+
+    assertThat(mirror.readEntries()).containsOnlyKeys("d/0/flushed");
+  }
+
+  @Test
+  void ignoresArchivedWalFilesFromBeforeRestore() throws Exception {
+    openStore(options -> options.setWalTtlSeconds(3600));
+    store.put("d/0/kept", "x");
+    store.stop();
+    Path archive = store.directory.resolve("archive");
+    Path backup = temporaryDirectory.resolve("backup");
+    Files.deleteIfExists(archive);
+    TestStore.copyFiles(store.directory, backup);
+    store.open();
+    for (int i = 0; i < 6; i++) {
+      store.put("d/0/lost-" + i, "x");
+      store.flush();
+    }
+    mirror.readEntries();
+    store.stop();
+    Path movedArchive = Files.move(archive, temporaryDirectory.resolve("archive"));
+    TestStore.copyFiles(backup, store.directory);
+    Files.move(movedArchive, archive);
+    store.open();
+
+    assertThat(mirror.readEntries()).containsOnlyKeys("d/0/kept");
+    mirror.resume(mirror.suspend());
+    store.put("d/0/new", "x");
+    assertMirrorMatchesWithoutScan();
+    store.flush();
+    assertMirrorMatchesStore();
+  }
+
+  @Test
+  void reflectsVersionThatSingleDeleteUncovers() throws Exception {
+    openStore();
+    store.put("d/0/a", "first");
+    store.flush();
+    store.put("d/0/a", "second");
+    store.getDatabase().singleDelete(encode("d/0/a"));
+    assertThat(mirror.readEntries()).isEmpty();
+    store.flush();
+
+    waitUntil(() -> assertThat(mirror.readEntries()).containsEntry("d/0/a", "first"));
+  }
+
+  /** The reader that wrote version 2 may have kept rows that the store had lost. */
+  @Test
+  void scansAllShardsAfterCheckpointOfPreviousRelease() throws Exception {
+    openStore();
+    store.put("d/0/a", "x");
+    mirror.readEntries();
+    byte[] checkpoint = mirror.suspend();
+    checkpoint[Integer.BYTES - 1] = 2;
+    mirror.resume(checkpoint);
+
+    assertThat(mirror.readEntries()).containsOnlyKeys("d/0/a");
+    assertThat(mirror.resetShards).hasSize(StoreMirror.SHARD_COUNT);
+  }
+
+  @Test
+  void failsScrubOfZeroedManifest() throws Exception {
+    openStore();
+    store.put("d/0/a", "x");
+    store.flush();
+    mirror.readEntries();
+    Path manifest = store.directory.resolve(StoreFiles.readManifestName(store.directory));
+    Files.write(manifest, new byte[32], StandardOpenOption.WRITE);
+
+    assertThatThrownBy(mirror::completeScrubPass).hasMessageContaining("has lost edits");
+  }
+
+  @Test
+  void readsMoreLiveWalFilesThanItKeepsDeletedOnes() throws Exception {
+    openStore();
+    RocksDB database = store.getDatabase();
+    try (ColumnFamilyHandle family =
+            database.createColumnFamily(new ColumnFamilyDescriptor(encode("other")));
+        FlushOptions flushOptions = new FlushOptions()) {
+      for (int i = 0; i < 260; i++) {
+        store.put("d/0/" + i, "x");
+        database.put(family, encode("key"), encode("value"));
+        database.flush(flushOptions, family);
+      }
+      assertMirrorMatchesStore();
+    }
+  }
+}
