@@ -66,6 +66,15 @@ public interface CopyReader extends Closeable {
     return false;
   }
 
+  /**
+   * Returns whether the last {@link #readChanges} began to follow other storage, such as another
+   * index or a new replica. It may hide writes for which {@link #hasReadWritesBefore} was true,
+   * also in an earlier reader.
+   */
+  default boolean hasSwitchedStorage() {
+    return false;
+  }
+
   /** Returns whether the writes that the store hides follow all those that it shows. */
   default boolean showsWritesInOrder() {
     return true;

@@ -158,7 +158,9 @@ final class IndexCheckpoint {
     return isAppended;
   }
 
+  /** A withheld watermark can be released after the last change of a row. */
   private long countChanges() {
-    return shards.values().stream().mapToLong(AuditedShard::getChangeCount).sum();
+    return sink.getWatermarkChangeCount()
+        + shards.values().stream().mapToLong(AuditedShard::getChangeCount).sum();
   }
 }

@@ -15,16 +15,23 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   private final Collection<AuditedShard> shards;
   private final AuditedShard[] shardsByNumber;
   private final ChangeBatch[] batchesByNumber;
+  private final long[] watermarksByNumber;
+  private long watermarkChangeCount;
 
   IndexingSink(Collection<AuditedShard> shards) {
     this.shards = shards;
     shardsByNumber =
         new AuditedShard[shards.stream().mapToInt(AuditedShard::getNumber).max().orElse(0) + 1];
     batchesByNumber = new ChangeBatch[shardsByNumber.length];
+    watermarksByNumber = new long[shardsByNumber.length];
     for (AuditedShard shard : shards) {
       shardsByNumber[shard.getNumber()] = shard;
       batchesByNumber[shard.getNumber()] = new ChangeBatch();
     }
+  }
+
+  long getWatermarkChangeCount() {
+    return watermarkChangeCount;
   }
 
   /** Must follow each read; until then the indexes may lack its last changes. */
@@ -40,6 +47,8 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
 
   @Override
   public void setWatermark(int shard, long position) {
+    watermarkChangeCount += position == watermarksByNumber[shard] ? 0 : 1;
+    watermarksByNumber[shard] = position;
     shardsByNumber[shard].setWatermark(position);
   }
 

@@ -16,19 +16,31 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A copy whose watermarks come from its {@code watermark_source}, not from its own store. */
-record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) implements Copy {
+/**
+ * A copy whose watermarks come from its {@code watermark_source}, not from its own store.
+ *
+ * @param lastReleased the watermarks that the last closed reader had released, by shard
+ */
+record ExternalWatermarkCopy(
+    Copy copy, WatermarkSource watermarkSource, AtomicReference<Map<Integer, Long>> lastReleased)
+    implements Copy {
   /**
    * How long a new reader waits for its first visible watermark. After that the copy claims nothing
    * until it has one, so that a store which refreshes or flushes rarely is judged by its contents.
    */
   private static final Duration FIRST_WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+
+  ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) {
+    this(copy, watermarkSource, new AtomicReference<>(Map.of()));
+  }
 
   @Override
   public boolean needsLivenessSignal() {
@@ -53,13 +65,20 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
 
   @Override
   public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
-    return new Reader(copy.openReader(shards, hasher), shards);
+    return new Reader(
+        copy.openReader(shards, hasher), shards, Objects.requireNonNull(lastReleased.get()));
   }
 
   @Override
   public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
       throws IOException {
-    return new Reader(copy.resumeReader(shards, hasher, checkpoint), shards);
+    CopyReader storeReader = copy.resumeReader(shards, hasher, checkpoint);
+    try {
+      return new Reader(storeReader, shards, WatermarkCheckpoint.readWatermarks(checkpoint));
+    } catch (IOException e) {
+      storeReader.close();
+      throw e;
+    }
   }
 
   private final class Reader implements CopyReader {
@@ -69,7 +88,8 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
     private WatermarkSource.@Nullable Reader watermarkReader;
     private OptionalLong firstReadNanos = OptionalLong.empty();
 
-    Reader(CopyReader storeReader, Set<Integer> shards) {
+    Reader(CopyReader storeReader, Set<Integer> shards, Map<Integer, Long> releasedWatermarks) {
+      pendingWatermarks.restoreReleased(releasedWatermarks);
       this.storeReader = storeReader;
       this.shards = shards;
     }
@@ -89,6 +109,9 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
       }
       pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
+      if (storeReader.hasSwitchedStorage()) {
+        pendingWatermarks.withdrawReleased();
+      }
       firstReadNanos = OptionalLong.of(firstReadNanos.orElseGet(System::nanoTime));
       boolean isTentative = storeReader.mayHideLastWrites();
       boolean isWaiting =
@@ -150,11 +173,12 @@ record ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) impleme
 
     @Override
     public void writeCheckpoint(DataOutput output) throws IOException {
-      storeReader.writeCheckpoint(output);
+      WatermarkCheckpoint.writeCheckpoint(storeReader, pendingWatermarks.getReleased(), output);
     }
 
     @Override
     public void close() throws IOException {
+      lastReleased.set(pendingWatermarks.getReleased());
       try (storeReader) {
         if (watermarkReader != null) {
           watermarkReader.close();

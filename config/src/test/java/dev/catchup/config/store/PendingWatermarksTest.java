@@ -28,4 +28,17 @@ class PendingWatermarksTest {
     assertThat(pending.releaseWatermarks(nanos -> nanos <= 1)).isEqualTo(Map.of(0, 1L));
     assertThat(pending.releaseWatermarks(nanos -> true)).isEqualTo(Map.of(0, 5000L));
   }
+
+  @Test
+  void withholdsWatermarkAgainAfterRewind() {
+    pending.addWatermarks(1, Map.of(0, 20L));
+    pending.releaseWatermarks(nanos -> true);
+    pending.addWatermarks(2, Map.of(0, 20L));
+    pending.addWatermarks(3, Map.of(0, 10L));
+    pending.addWatermarks(4, Map.of(0, 20L));
+
+    assertThat(pending.releaseWatermarks(nanos -> false)).isEqualTo(Map.of(0, 10L));
+    assertThat(pending.releaseWatermarks(nanos -> nanos <= 2)).isEqualTo(Map.of(0, 10L));
+    assertThat(pending.releaseWatermarks(nanos -> true)).isEqualTo(Map.of(0, 20L));
+  }
 }
