@@ -1,6 +1,7 @@
 package dev.catchup.spi;
 
 import java.io.IOException;
+import java.util.Map;
 
 /**
  * Receives what a {@link CopyReader} reads. A reader uses one of the four pairs of row methods.
@@ -98,4 +99,16 @@ public interface CopySink {
   void addRow(int shard, KeyId key, long position, long rowHash);
 
   void removeRow(int shard, KeyId key, long rowHash);
+
+  /**
+   * States that the shards of a store with {@link ShardStorage#UNLABELED} hash a row in different
+   * ways, called forms, which are numbered from 0. Follows {@link #resetShard} of every shard.
+   */
+  default void setShardForms(Map<Integer, Integer> formsByShard) {}
+
+  /**
+   * States the hash in each form of the row that the next {@link #putRecord} or {@link #putRow}
+   * writes; see {@link #setShardForms}.
+   */
+  default void setNextRowHashes(long[] hashesByForm) {}
 }

@@ -71,6 +71,12 @@ public final class AuditedShard {
   private boolean isClosed;
   private boolean isInRound;
   private boolean isRoundDeferred;
+
+  /**
+   * The table of the last {@link #listUnconfirmedKeys}; a restored one has keys that it omitted.
+   */
+  private @Nullable GapTable listedTable;
+
   private boolean isFlooded;
   private boolean needsSecondRead;
   private long nextRoundNanos;
@@ -201,7 +207,11 @@ public final class AuditedShard {
    */
   synchronized List<KeyId> listUnconfirmedKeys() {
     isRoundDeferred = isInRound;
-    return outcome.callTable(table -> table.listIncorrectKeys(false, Integer.MAX_VALUE));
+    return outcome.callTable(
+        table -> {
+          listedTable = table;
+          return table.listUnconfirmedKeys();
+        });
   }
 
   /** Like {@link #skipNextRound}, unless the present read has a problem of its own. */
@@ -249,6 +259,7 @@ public final class AuditedShard {
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the configuration has no source agent"));
       return Optional.empty();
     }
+    isRoundDeferred |= listedTable != null && !outcome.callTable(listedTable::equals);
     if (isInRound || isRoundDeferred || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }

@@ -11,9 +11,12 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.PlacementCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.DeleteListProto;
+import dev.catchup.protocol.v1.DeleteRangeProto;
 import dev.catchup.protocol.v1.KeyHolderProto;
 import dev.catchup.protocol.v1.KeyLookupRequest;
 import dev.catchup.protocol.v1.KeyLookupResponse;
+import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
 import dev.catchup.spi.KeyId;
 import io.grpc.StatusRuntimeException;
@@ -35,11 +38,18 @@ final class LocateCall {
   private final KeyLookupRequest.Builder request;
   private final Map<Integer, ShardLookupProto.Builder> lookups = new HashMap<>();
   private final ListMultimap<KeyId, KeyHolder> holdersByKey = ArrayListMultimap.create();
+  private final ListMultimap<KeyId, Integer> pendingShardsByKey = ArrayListMultimap.create();
+  private final Map<Integer, ShardExtentProto> extentsByShard = new TreeMap<>();
+  private final Map<Integer, DeleteListProto> deletesByShard = new HashMap<>();
   private final Map<Integer, Problem> problemsByShard = new TreeMap<>();
 
   LocateCall(Map<Integer, AuditedShard> shards, KeyLookupRequest header, boolean needsNewHead) {
     this.shards = shards;
     request = header.toBuilder().setNeedsNewHead(needsNewHead);
+  }
+
+  Set<Integer> getShards() {
+    return shards.keySet();
   }
 
   void requestExactTimes() {
@@ -52,6 +62,10 @@ final class LocateCall {
 
   void addRecord(int shard, KeyId key, long fingerprint) {
     PlacementCodec.encodeRecord(key, fingerprint, getLookup(shard)::addRecords);
+  }
+
+  void requestDeletes(int shard, DeleteRangeProto range) {
+    getLookup(shard).setDeleteRange(range);
   }
 
   void sendRequests(SourceAgentClient client) {
@@ -84,6 +98,26 @@ final class LocateCall {
 
   List<KeyHolder> getHolders(KeyId key) {
     return holdersByKey.get(key);
+  }
+
+  /** Returns the shards in which an open transaction may have written {@code key}. */
+  List<Integer> getPendingShards(KeyId key) {
+    return pendingShardsByKey.get(key);
+  }
+
+  /** Returns the extents of the shards that have answered, in ascending order of the shards. */
+  Map<Integer, ShardExtentProto> getExtents() {
+    return extentsByShard;
+  }
+
+  Map<Integer, DeleteListProto> getDeletes() {
+    return deletesByShard;
+  }
+
+  /** Skips the next round of each shard without an answer, which may be missing its records. */
+  void skipFailedShards() {
+    problemsByShard.forEach(
+        (shard, problem) -> requireNonNull(shards.get(shard)).skipNextRoundIfReadable(problem));
   }
 
   /** Returns the shards for which no agent has answered. */
@@ -119,6 +153,11 @@ final class LocateCall {
         .getProblemsMap()
         .forEach(
             (shard, problem) -> recordProblem(agent, shard, ReportCodec.decodeProblem(problem)));
+    extentsByShard.putAll(response.getExtentsMap());
+    deletesByShard.putAll(response.getDeletesMap());
+    for (KeyHolderProto holder : response.getPendingHoldersList()) {
+      pendingShardsByKey.put(new KeyId(holder.getKeyHigh(), holder.getKeyLow()), holder.getShard());
+    }
     for (KeyHolderProto holder : response.getHoldersList()) {
       if (!response.containsProblems(holder.getShard())) {
         holdersByKey.put(

@@ -13,6 +13,7 @@ import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,24 +22,51 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * The latest versions of source shards that the copy has replaced with a later entry of another
- * shard. They are saved, because source agents forget the order of old entries. One thread.
+ * shard. They are saved, because source agents forget the order of old entries. A version is
+ * identified by its history and position, so it outlives the view's projection. One thread.
  */
 final class OverwrittenVersions {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int POSITION = 0;
   private static final int FINGERPRINT = 1;
 
   private final CheckpointFile file;
+
+  /** Has format version 1, which lacks history IDs, and is valid for one projection. */
+  private final CheckpointFile version1File;
+
+  private final Map<Integer, String> historyIdsByShard = new HashMap<>();
   private final Map<Integer, KeyTable> versionsByShard = new HashMap<>();
   private long changeCount;
 
-  OverwrittenVersions(CheckpointFile file) {
-    this.file = file;
+  OverwrittenVersions(CheckpointDirectory directory, String view, long projectionFingerprint) {
+    file = directory.openFileByBinding("overwritten", view);
+    version1File = directory.openFileByBinding("overwritten", view + "/" + projectionFingerprint);
+  }
+
+  /**
+   * Forgets the versions of {@code shard} if they are of another history, and returns their keys.
+   */
+  List<KeyId> changeHistory(int shard, String historyId) {
+    String previousId = historyIdsByShard.put(shard, historyId);
+    List<KeyId> keys = new ArrayList<>();
+    if (!historyId.equals(previousId) && versionsByShard.containsKey(shard)) {
+      changeCount++;
+      if (previousId != null) {
+        forEachVersion(shard, (key, _) -> keys.add(key));
+        keys.forEach(key -> removeVersion(key, shard));
+      }
+    }
+    return keys;
   }
 
   void addVersion(KeyId key, KeyHolder holder) {
     KeyTable versions = versionsByShard.computeIfAbsent(holder.shard(), _ -> new KeyTable(2));
     long slot = versions.findOrInsertSlot(key.high(), key.low());
+    if (versions.getColumn(slot, POSITION) == holder.position()
+        && versions.getColumn(slot, FINGERPRINT) == holder.fingerprint()) {
+      return;
+    }
     versions.setColumn(slot, POSITION, holder.position());
     versions.setColumn(slot, FINGERPRINT, holder.fingerprint());
     changeCount++;
@@ -63,8 +91,7 @@ final class OverwrittenVersions {
     long slot = versions == null ? NO_SLOT : versions.findSlot(key.high(), key.low());
     return versions != null
         && slot != NO_SLOT
-        && versions.getColumn(slot, POSITION) == holder.position()
-        && versions.getColumn(slot, FINGERPRINT) == holder.fingerprint();
+        && versions.getColumn(slot, POSITION) == holder.position();
   }
 
   /** Passes the key and the fingerprint of each version of {@code shard} to {@code consumer}. */
@@ -83,8 +110,8 @@ final class OverwrittenVersions {
 
   /** Loads the saved versions of {@code shards}. */
   void restoreVersions(Set<Integer> shards) {
-    if (!file.load(this::readVersions)) {
-      versionsByShard.clear();
+    if (!loadFile(file) && loadFile(version1File)) {
+      changeCount++;
     }
     versionsByShard.keySet().retainAll(shards);
   }
@@ -104,13 +131,29 @@ final class OverwrittenVersions {
     file.waitForCommit();
     writeIfChanged(Duration.ZERO);
     file.close();
+    version1File.close();
+  }
+
+  private boolean loadFile(CheckpointFile saved) {
+    boolean isLoaded = saved.load(this::readVersions);
+    if (!isLoaded) {
+      versionsByShard.clear();
+      historyIdsByShard.clear();
+    }
+    return isLoaded;
   }
 
   private void readVersions(CheckpointInput input) throws IOException {
     int version = input.readInt();
-    CheckpointInput.checkValue(version == FORMAT_VERSION, "format version", version);
+    CheckpointInput.checkValue(
+        version == 1 || version == FORMAT_VERSION, "format version", version);
     for (long remaining = input.readCount(Long.BYTES); remaining > 0; remaining--) {
       versionsByShard.computeIfAbsent(input.readInt(), _ -> new KeyTable(2)).readCheckpoint(input);
+    }
+    for (long remaining = version == 1 ? 0 : input.readCount(Integer.BYTES);
+        remaining > 0;
+        remaining--) {
+      historyIdsByShard.put(input.readInt(), input.readUTF());
     }
   }
 
@@ -120,6 +163,11 @@ final class OverwrittenVersions {
     for (Map.Entry<Integer, KeyTable> entry : versionsByShard.entrySet()) {
       output.writeInt(entry.getKey());
       entry.getValue().writeCheckpoint(output);
+    }
+    output.writeLong(historyIdsByShard.size());
+    for (Map.Entry<Integer, String> entry : historyIdsByShard.entrySet()) {
+      output.writeInt(entry.getKey());
+      output.writeUTF(entry.getValue());
     }
   }
 }

@@ -12,8 +12,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The records of a store with {@link ShardStorage#UNLABELED}, and the shards that are shown each.
@@ -22,10 +25,15 @@ import java.util.stream.Collectors;
 final class PlacedRecords extends IndexingSink {
   private static final int FINGERPRINT = 0;
 
-  /** The only shard plus 1, or 0 for none or several; shifted left of {@link #PENDING_BIT}. */
+  /** The only shard plus 1, or 0 for none or several; shifted left of the flags. */
   private static final int SHARD = 1;
 
   private static final long PENDING_BIT = 1;
+
+  /** The present shard is not known to have had the key. */
+  private static final long PROVISIONAL_BIT = 2;
+
+  private static final int FLAG_BIT_COUNT = 2;
 
   private static final int ROW_KEY_HIGH = 0;
   private static final int ROW_KEY_LOW = 1;
@@ -38,7 +46,11 @@ final class PlacedRecords extends IndexingSink {
   private final KeyTable records = new KeyTable(2);
   private final KeyTable rows = new KeyTable(3);
   private final Map<KeyId, List<Integer>> severalShardsByKey = new HashMap<>();
+  private final Map<Integer, Long> watermarksByShard = new HashMap<>();
   private List<KeyId> pendingKeys = new ArrayList<>();
+  private Map<Integer, Integer> formsByShard = Map.of();
+  private List<FormOffsets> forms = List.of();
+  private long[] nextRowHashes = new long[0];
 
   PlacedRecords(
       Map<Integer, AuditedShard> shards, boolean hasTtl, OverwrittenVersions overwritten) {
@@ -52,13 +64,33 @@ final class PlacedRecords extends IndexingSink {
   @Override
   public void resetShard(int shard) {
     super.resetShard(shard);
+    watermarksByShard.remove(shard);
     overwritten.forEachVersion(shard, (key, fingerprint) -> showRecord(shard, key, fingerprint));
     if (shard == readerShard) {
       records.clear();
       rows.clear();
       severalShardsByKey.clear();
+      setShardForms(Map.of());
       pendingKeys = new ArrayList<>();
     }
+  }
+
+  @Override
+  public void setShardForms(Map<Integer, Integer> newFormsByShard) {
+    formsByShard = Map.copyOf(newFormsByShard);
+    forms.forEach(FormOffsets::releaseMemory);
+    forms = formsByShard.values().stream().distinct().map(_ -> new FormOffsets()).toList();
+  }
+
+  @Override
+  public void setNextRowHashes(long[] hashesByForm) {
+    nextRowHashes = hashesByForm;
+  }
+
+  @Override
+  public void setWatermark(int shard, long position) {
+    super.setWatermark(shard, position);
+    watermarksByShard.put(shard, position);
   }
 
   /** A row that cannot be judged may belong to any shard. */
@@ -71,12 +103,17 @@ final class PlacedRecords extends IndexingSink {
 
   @Override
   public void putRecord(int shard, KeyId key, long position, long rowHash) {
-    writeRecord(key, Fingerprints.computeRowTerm(rowHash, hasTtl));
+    long term = Fingerprints.computeRowTerm(rowHash, hasTtl);
+    for (int form = 0; form < forms.size(); form++) {
+      forms.get(form).putRecord(key, computeNextTerm(form) - term);
+    }
+    writeRecord(key, term);
   }
 
   @Override
   public void deleteRecord(int shard, KeyId key) {
     if (records.findSlot(key.high(), key.low()) != NO_SLOT) {
+      forms.forEach(form -> form.putRecord(key, 0));
       writeRecord(key, ABSENT);
     }
   }
@@ -89,6 +126,9 @@ final class PlacedRecords extends IndexingSink {
     rows.setColumn(slot, ROW_KEY_HIGH, key.high());
     rows.setColumn(slot, ROW_KEY_LOW, key.low());
     rows.setColumn(slot, ROW_TERM, term);
+    for (int form = 0; form < forms.size(); form++) {
+      forms.get(form).putRow(rowId, key, computeNextTerm(form) - term);
+    }
     writeRecord(key, getFingerprint(key) + term);
   }
 
@@ -97,6 +137,7 @@ final class PlacedRecords extends IndexingSink {
     long slot = rows.findSlot(rowId.high(), rowId.low());
     if (slot != NO_SLOT) {
       KeyId key = new KeyId(rows.getColumn(slot, ROW_KEY_HIGH), rows.getColumn(slot, ROW_KEY_LOW));
+      forms.forEach(form -> form.putRow(rowId, key, 0));
       writeRecord(key, getFingerprint(key) - rows.getColumn(slot, ROW_TERM));
       rows.removeSlot(slot);
     }
@@ -107,9 +148,43 @@ final class PlacedRecords extends IndexingSink {
     return slot == NO_SLOT ? ABSENT : records.getColumn(slot, FINGERPRINT);
   }
 
+  /** Returns the fingerprint of a record in the form of {@code shard}. */
+  long getFingerprint(KeyId key, int shard) {
+    Integer form = formsByShard.get(shard);
+    return getFingerprint(key) + (form == null ? 0 : forms.get(form).getOffset(key));
+  }
+
+  /** Adds a record to {@code call}, for each of its shards. */
+  void addRecordTo(LocateCall call, KeyId key) {
+    if (forms.stream().allMatch(form -> form.getOffset(key) == 0)) {
+      call.addRecordForAllShards(key, getFingerprint(key));
+    } else {
+      call.getShards().forEach(shard -> call.addRecord(shard, key, getFingerprint(key, shard)));
+    }
+  }
+
+  OptionalLong findStoredWatermark(int shard) {
+    Long position = watermarksByShard.get(shard);
+    return position == null ? OptionalLong.empty() : OptionalLong.of(position);
+  }
+
+  /** Lists the keys that some shard is shown. No record may be added or removed meanwhile. */
+  Stream<KeyId> streamPlacedKeys() {
+    return LongStream.iterate(
+            records.findNextSlot(0),
+            slot -> slot != NO_SLOT,
+            slot -> records.findNextSlot(slot + 1))
+        .mapToObj(slot -> new KeyId(records.getKeyHigh(slot), records.getKeyLow(slot)))
+        .filter(key -> !listShards(key).isEmpty());
+  }
+
+  boolean isProvisional(KeyId key) {
+    return hasFlag(key, PROVISIONAL_BIT);
+  }
+
   List<Integer> listShards(KeyId key) {
     long slot = records.findSlot(key.high(), key.low());
-    int shard = slot == NO_SLOT ? -1 : (int) (records.getColumn(slot, SHARD) >> 1) - 1;
+    int shard = slot == NO_SLOT ? -1 : (int) (records.getColumn(slot, SHARD) >> FLAG_BIT_COUNT) - 1;
     return shard >= 0 ? List.of(shard) : severalShardsByKey.getOrDefault(key, List.of());
   }
 
@@ -122,14 +197,13 @@ final class PlacedRecords extends IndexingSink {
   void dropSettledKeys() {
     pendingKeys =
         pendingKeys.stream()
-            .filter(this::isPending)
+            .filter(key -> hasFlag(key, PENDING_BIT))
             .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Shows the record to {@code newShards}, and to no other. */
-  void moveRecord(KeyId key, List<Integer> newShards) {
+  void moveRecord(KeyId key, List<Integer> newShards, boolean isProvisional) {
     List<Integer> oldShards = listShards(key);
-    long fingerprint = getFingerprint(key);
     oldShards.stream()
         .filter(shard -> !newShards.contains(shard))
         .forEach(shard -> showRecord(shard, key, ABSENT));
@@ -139,9 +213,14 @@ final class PlacedRecords extends IndexingSink {
     }
     newShards.stream()
         .filter(shard -> !oldShards.contains(shard))
-        .forEach(shard -> showRecord(shard, key, fingerprint));
+        .forEach(shard -> showRecord(shard, key, getFingerprint(key, shard)));
     long shardCode = newShards.size() == 1 ? newShards.getFirst() + 1L : 0;
-    records.setColumn(slot, SHARD, shardCode << 1 | (records.getColumn(slot, SHARD) & PENDING_BIT));
+    records.setColumn(
+        slot,
+        SHARD,
+        shardCode << FLAG_BIT_COUNT
+            | (isProvisional ? PROVISIONAL_BIT : 0)
+            | (records.getColumn(slot, SHARD) & PENDING_BIT));
     severalShardsByKey.compute(key, (_, _) -> newShards.size() > 1 ? newShards : null);
   }
 
@@ -162,9 +241,13 @@ final class PlacedRecords extends IndexingSink {
     }
   }
 
-  private boolean isPending(KeyId key) {
+  private long computeNextTerm(int form) {
+    return Fingerprints.computeRowTerm(nextRowHashes[form], hasTtl);
+  }
+
+  private boolean hasFlag(KeyId key, long flag) {
     long slot = records.findSlot(key.high(), key.low());
-    return slot != NO_SLOT && (records.getColumn(slot, SHARD) & PENDING_BIT) != 0;
+    return slot != NO_SLOT && (records.getColumn(slot, SHARD) & flag) != 0;
   }
 
   /** The present shards see the write at once, so that no failed lookup hides damage. */
@@ -175,6 +258,6 @@ final class PlacedRecords extends IndexingSink {
     }
     records.setColumn(slot, SHARD, records.getColumn(slot, SHARD) | PENDING_BIT);
     records.setColumn(slot, FINGERPRINT, fingerprint);
-    listShards(key).forEach(shard -> showRecord(shard, key, fingerprint));
+    listShards(key).forEach(shard -> showRecord(shard, key, getFingerprint(key, shard)));
   }
 }

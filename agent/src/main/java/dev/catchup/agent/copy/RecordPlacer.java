@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.placement.Placement;
 import dev.catchup.core.report.Problem;
@@ -14,8 +16,10 @@ import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.KeyLookupRequest;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +31,8 @@ import java.util.stream.Stream;
 /**
  * Assigns the records of a store with {@link ShardStorage#UNLABELED} to source shards, between each
  * read and its rounds. A written key is looked up in its present shard, and in all if that lacks
- * its content. So is every key that a round has found incorrect, before another can confirm it.
+ * its content. So is every key that a round has found incorrect, before another can confirm it, and
+ * every key that another shard deletes.
  */
 final class RecordPlacer {
   /** Bounds the work of one request, in keys times shards. */
@@ -47,6 +52,18 @@ final class RecordPlacer {
   private final OverwrittenVersions overwritten;
   private final PlacedRecords records;
   private final int batchKeyCount;
+  private final DeleteFeed deleteFeed;
+
+  /**
+   * The keys to look up in all shards. Each stays until all shards have answered, and its versions
+   * are ordered.
+   */
+  private Set<KeyId> doubtfulKeys = new LinkedHashSet<>();
+
+  /**
+   * The deletes of stored records that are placed in another shard until the watermark covers them.
+   */
+  private final Map<KeyId, List<KeyHolder>> unclaimedDeletesByKey = new HashMap<>();
 
   RecordPlacer(
       Map<Integer, AuditedShard> shards,
@@ -66,6 +83,7 @@ final class RecordPlacer {
             .build();
     records = new PlacedRecords(shards, hasTtl, overwritten);
     batchKeyCount = Math.clamp(MAX_LOOKUP_COUNT / shards.size(), 1, MAX_KEY_COUNT);
+    deleteFeed = new DeleteFeed(shards, client, header, records, batchKeyCount);
   }
 
   OverwrittenVersions getOverwrittenVersions() {
@@ -75,9 +93,17 @@ final class RecordPlacer {
   void readChanges(CopyReader reader) throws IOException {
     records.dropSettledKeys();
     reader.readChanges(records);
-    Set<KeyId> doubtfulKeys = new LinkedHashSet<>();
+    doubtfulKeys = new LinkedHashSet<>(doubtfulKeys); // Releases the table of a flood.
+    deleteFeed.readDeletes(doubtfulKeys);
+
+    unclaimedDeletesByKey.forEach(
+        (key, deletes) -> {
+          if (deletes.stream().anyMatch(this::isClaimed)) {
+            doubtfulKeys.add(key);
+          }
+        });
     for (List<KeyId> keys : Iterables.partition(records.listPendingKeys(), batchKeyCount)) {
-      if (!placeWrittenKeys(keys, doubtfulKeys)) {
+      if (!placeWrittenKeys(keys)) {
         return;
       }
     }
@@ -91,7 +117,7 @@ final class RecordPlacer {
     }
     doubtfulKeys.addAll(gapShardsByKey.keySet());
     Map<KeyId, Placement> undecided = new LinkedHashMap<>();
-    for (List<KeyId> keys : Iterables.partition(doubtfulKeys, batchKeyCount)) {
+    for (List<KeyId> keys : Iterables.partition(List.copyOf(doubtfulKeys), batchKeyCount)) {
       if (!placeDoubtfulKeys(
           keys, gapShardsByKey, undecided, new LocateCall(shards, header, true))) {
         return;
@@ -99,6 +125,13 @@ final class RecordPlacer {
     }
     if (!undecided.isEmpty()) {
       orderVersions(undecided, gapShardsByKey);
+    }
+  }
+
+  private void acceptHistory(int shard, String historyId) {
+    for (KeyId key : overwritten.changeHistory(shard, historyId)) {
+      records.showRecord(shard, key, Fingerprints.ABSENT);
+      doubtfulKeys.add(key);
     }
   }
 
@@ -132,21 +165,23 @@ final class RecordPlacer {
   }
 
   /** Settles the keys whose content the source has, without waiting for its head. */
-  private boolean placeWrittenKeys(List<KeyId> keys, Set<KeyId> doubtfulKeys) {
+  private boolean placeWrittenKeys(List<KeyId> keys) {
     LocateCall call = new LocateCall(shards, header, false);
     for (KeyId key : keys) {
       List<Integer> presentShards = records.listShards(key);
       if (presentShards.size() == 1) {
-        call.addRecord(presentShards.getFirst(), key, records.getFingerprint(key));
+        call.addRecord(
+            presentShards.getFirst(), key, records.getFingerprint(key, presentShards.getFirst()));
       } else if (presentShards.isEmpty()) {
-        call.addRecordForAllShards(key, records.getFingerprint(key));
+        records.addRecordTo(call, key);
       }
     }
     if (!sendRequests(call)) {
       return false;
     }
     for (KeyId key : keys) {
-      if (call.getHolders(key).stream().noneMatch(KeyHolder::hasMatch)) {
+      if (records.isProvisional(key)
+          || call.getHolders(key).stream().noneMatch(KeyHolder::hasMatch)) {
         doubtfulKeys.add(key);
         continue;
       }
@@ -166,24 +201,30 @@ final class RecordPlacer {
       SetMultimap<KeyId, Integer> gapShardsByKey,
       Map<KeyId, Placement> undecided,
       LocateCall call) {
-    keys.forEach(key -> call.addRecordForAllShards(key, records.getFingerprint(key)));
+    keys.forEach(key -> records.addRecordTo(call, key));
     if (!sendRequests(call)) {
       return false;
     }
+
     Optional<Problem> failure = call.getProblems().values().stream().findFirst();
     for (KeyId key : keys) {
       Set<Integer> gapShards = gapShardsByKey.get(key);
       if (failure.isPresent()) {
         // The key may have moved to a shard that has not answered.
         gapShards.forEach(shard -> skipRound(shard, failure.get()));
-        if (records.listShards(key).isEmpty() && !call.getHolders(key).isEmpty()) {
+        if (records.listShards(key).isEmpty()
+            && (!call.getHolders(key).isEmpty()
+                || streamGapShards(key, false).findAny().isPresent())) {
           placeRecord(key, call);
         }
         continue;
       }
+      doubtfulKeys.remove(key);
       Placement placement = placeRecord(key, call);
       records.settleRecord(key);
-      if (placement.undecided().stream().anyMatch(holder -> gapShards.contains(holder.shard()))) {
+      skipRoundsIfUncommitted(key, call, gapShards);
+      if (placement.undecided().stream()
+          .anyMatch(holder -> holder.hasMatch() || gapShards.contains(holder.shard()))) {
         undecided.put(key, placement);
       }
     }
@@ -193,37 +234,165 @@ final class RecordPlacer {
   /** Returns false if no shard has answered. One that has not may be missing its records. */
   private boolean sendRequests(LocateCall call) {
     call.sendRequests(client);
-    call.getProblems().forEach(this::skipRound);
+    call.skipFailedShards();
+    call.getExtents().forEach((shard, extent) -> acceptHistory(shard, extent.getHistoryId()));
     return call.getProblems().size() < shards.size();
   }
 
+  /**
+   * The copy may hold a write of a transaction that is open in a shard which the key is moving to.
+   */
+  private void skipRoundsIfUncommitted(KeyId key, LocateCall call, Set<Integer> gapShards) {
+    List<KeyHolder> holders = call.getHolders(key);
+    List<Integer> pendingShards = call.getPendingShards(key);
+    if (pendingShards.isEmpty() || holders.stream().anyMatch(KeyHolder::hasMatch)) {
+      return;
+    }
+    Problem problem =
+        new Problem(
+            Reason.OPEN_TRANSACTION,
+            "a differing key cannot be checked until the open transaction that may have written it in shard %d ends"
+                .formatted(pendingShards.getFirst()));
+    holders.stream()
+        .map(KeyHolder::shard)
+        .filter(shard -> gapShards.contains(shard) && !pendingShards.contains(shard))
+        .forEach(shard -> skipRound(shard, problem));
+  }
+
   private Placement placeRecord(KeyId key, LocateCall call) {
-    List<KeyHolder> holders = new ArrayList<>(call.getHolders(key));
+    List<KeyHolder> holders = new ArrayList<>();
+    List<KeyHolder> overwrittenHolders = new ArrayList<>();
+    call.getHolders(key)
+        .forEach(
+            holder ->
+                (overwritten.containsVersion(key, holder) ? overwrittenHolders : holders)
+                    .add(holder));
     for (int shard : overwritten.listShards(key)) {
-      if (!holders.removeIf(
-              holder -> holder.shard() == shard && overwritten.containsVersion(key, holder))
+      if (overwrittenHolders.stream().noneMatch(holder -> holder.shard() == shard)
           && !call.getProblems().containsKey(shard)) {
         overwritten.removeVersion(key, shard);
         records.showRecord(shard, key, Fingerprints.ABSENT);
       }
     }
-    Placement placement = Placement.placeRecord(holders);
-    records.moveRecord(
-        key, placement.shards().isEmpty() ? chooseShardOfUnknownKey(key) : placement.shards());
-    for (KeyHolder holder : placement.overwritten()) {
+    Placement placement = Placement.placeRecord(holders, this::isClaimed);
+    boolean isUnknown = placement.shards().isEmpty();
+    List<Integer> knownShards = isUnknown ? findEarlierShard(key) : placement.shards();
+    if (knownShards.isEmpty() || (!isUnknown && mayHoldTrimmedVersion(key, holders, call))) {
+      records.moveRecord(key, chooseShardOfUnknownKey(key, call), true);
+    } else {
+      records.moveRecord(key, knownShards, false);
+    }
+    overwrittenHolders.addAll(placement.overwritten());
+    for (KeyHolder holder : overwrittenHolders) {
       overwritten.addVersion(key, holder);
       records.showRecord(holder.shard(), key, holder.fingerprint());
     }
+    if (placement.undecided().stream().anyMatch(KeyHolder::hasMatch)) {
+      doubtfulKeys.add(key);
+    }
+    trackUnclaimedDeletes(key, holders);
     return placement;
   }
 
-  /** A record that no shard has is unexpected where it was, or else in the lowest shard. */
-  private List<Integer> chooseShardOfUnknownKey(KeyId key) {
+  /** Returns whether the copy may only be behind the move of {@code key} out of a trimmed shard. */
+  private boolean mayHoldTrimmedVersion(KeyId key, List<KeyHolder> holders, LocateCall call) {
+    if (holders.stream().anyMatch(holder -> holder.hasMatch() || isClaimed(holder))) {
+      return false;
+    }
+    List<Integer> trimmedShards = streamTrimmedShards(call).toList();
+    return !trimmedShards.isEmpty()
+        && holders.stream().noneMatch(holder -> trimmedShards.contains(holder.shard()))
+        && streamGapShards(key, false).findAny().isEmpty();
+  }
+
+  private void trackUnclaimedDeletes(KeyId key, List<KeyHolder> holders) {
+    List<Integer> presentShards = records.listShards(key);
+    List<KeyHolder> deletes =
+        holders.stream()
+            .filter(
+                holder ->
+                    holder.isOrderedDelete()
+                        && !isClaimed(holder)
+                        && !presentShards.contains(holder.shard()))
+            .toList();
+    if (deletes.isEmpty() || records.getFingerprint(key) == Fingerprints.ABSENT) {
+      unclaimedDeletesByKey.remove(key);
+      return;
+    }
+    unclaimedDeletesByKey.put(key, deletes);
+    for (KeyHolder delete : deletes) {
+      if (records.findStoredWatermark(delete.shard()).isEmpty()
+          && holders.stream()
+              .filter(holder -> presentShards.contains(holder.shard()))
+              .allMatch(delete::followsLiveVersion)) {
+        doubtfulKeys.add(key);
+        skipRound(
+            delete.shard(),
+            new Problem(
+                Reason.RECORD_OVERDUE,
+                "the copy holds another shard's version of the key that position %d deletes; the copy has no watermark, so the delete may be late or lost"
+                    .formatted(delete.position())));
+      }
+    }
+  }
+
+  /**
+   * Returns the shard that had a key which all have forgotten, as the gap tables or an earlier
+   * lookup show.
+   */
+  private List<Integer> findEarlierShard(KeyId key) {
+    List<Integer> presentShards = records.listShards(key);
+    Stream<Integer> earlierShards =
+        presentShards.isEmpty()
+            ? streamGapShards(key, false)
+            : presentShards.stream().filter(_ -> !records.isProvisional(key));
+    return selectFirstShard(key, Stream.concat(streamGapShards(key, true), earlierShards));
+  }
+
+  /**
+   * Returns a shard that may have written the record unobserved: in an open transaction, in a
+   * trimmed part of its log, or between the watermark and its history. Without one, the record is
+   * unexpected in every shard, and the lowest reports it.
+   */
+  private List<Integer> chooseShardOfUnknownKey(KeyId key, LocateCall call) {
+    return selectFirstShard(
+        key,
+        Streams.concat(
+            call.getPendingShards(key).stream().sorted(),
+            streamTrimmedShards(call),
+            call.getExtents().entrySet().stream()
+                .filter(entry -> entry.getValue().getHistoryFloor() > getWatermark(entry.getKey()))
+                .map(Map.Entry::getKey),
+            shards.keySet().stream().sorted()));
+  }
+
+  private List<Integer> selectFirstShard(KeyId key, Stream<Integer> candidates) {
     List<Integer> overwrittenShards = overwritten.listShards(key);
-    return Stream.concat(records.listShards(key).stream(), shards.keySet().stream().sorted())
-        .filter(shard -> !overwrittenShards.contains(shard))
-        .limit(1)
-        .toList();
+    return candidates.filter(shard -> !overwrittenShards.contains(shard)).limit(1).toList();
+  }
+
+  private Stream<Integer> streamGapShards(KeyId key, boolean needsGroup) {
+    return shards.values().stream()
+        .filter(shard -> shard.getOutcome().callTable(table -> table.hasGap(key, needsGroup)))
+        .map(AuditedShard::getNumber);
+  }
+
+  private static Stream<Integer> streamTrimmedShards(LocateCall call) {
+    return call.getExtents().entrySet().stream()
+        .filter(entry -> entry.getValue().getFirstPosition() > 0)
+        .map(Map.Entry::getKey);
+  }
+
+  private boolean isClaimed(KeyHolder holder) {
+    return holder.position() <= records.findStoredWatermark(holder.shard()).orElse(Positions.NONE);
+  }
+
+  /** Returns the stored watermark, or else the inferred one. */
+  private long getWatermark(int shard) {
+    return records
+        .findStoredWatermark(shard)
+        .orElseGet(
+            () -> requireNonNull(shards.get(shard)).getOutcome().callTable(GapTable::getWatermark));
   }
 
   private void skipRound(int shard, Problem problem) {

@@ -132,8 +132,7 @@ final class StoreAuditor implements AutoCloseable {
                 requestHeader,
                 view.projection().ttl() != null,
                 new OverwrittenVersions(
-                    checkpointDirectory.openFileByBinding(
-                        "overwritten", identity.view() + "/" + identity.projectionFingerprint())))
+                    checkpointDirectory, identity.view(), identity.projectionFingerprint()))
             : null;
     checkpoints =
         new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards, placer);

@@ -212,6 +212,10 @@ public final class FollowedShard {
         .flatMap(last -> last.findPendingWrite(key, pendingEntries));
   }
 
+  synchronized boolean mayHavePendingEntry(KeyId key) {
+    return pendingEntries.mayContainKey(key);
+  }
+
   void markForeignDeletion() {
     hasForeignDeletion = true;
   }

@@ -7,12 +7,17 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.SourceShard;
 import dev.catchup.protocol.PlacementCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
+import dev.catchup.protocol.v1.DeleteListProto;
+import dev.catchup.protocol.v1.DeleteRangeProto;
 import dev.catchup.protocol.v1.KeyLookupRequest;
 import dev.catchup.protocol.v1.KeyLookupResponse;
+import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.Secrets;
 import dev.catchup.spi.Source;
 import java.io.IOException;
@@ -37,8 +42,10 @@ final class KeyLocator {
   private final @Nullable AuditedView view;
   private final AccessPolicy accessPolicy;
   private final KeyLookupRequest request;
+  private final DeleteListing deleteListing = new DeleteListing();
   private final long arrivalNanos = System.nanoTime();
   private final KeyLookupResponse.Builder response = KeyLookupResponse.newBuilder();
+  private boolean hasRequestedRead;
 
   KeyLocator(SourceRole role, AccessPolicy accessPolicy, KeyLookupRequest request) {
     view = role.findView(request.getView());
@@ -49,13 +56,13 @@ final class KeyLocator {
   KeyLookupResponse locateKeys() throws InterruptedException {
     ProtocolVersion.checkVersion(request.getProtocolVersion());
     if (view != null && request.getNeedsNewHead()) {
-      view.replica().requestRead();
+      requestRead(view);
     }
     List<StoredRecord> commonRecords = PlacementCodec.decodeRecords(request.getCommonRecordsList());
     for (ShardLookupProto lookup : request.getShardsList()) {
       List<StoredRecord> records = new ArrayList<>(commonRecords);
       records.addAll(PlacementCodec.decodeRecords(lookup.getRecordsList()));
-      searchShard(lookup.getShard(), records)
+      searchShard(lookup, records)
           .ifPresent(
               problem ->
                   response.putProblems(lookup.getShard(), ReportCodec.encodeProblem(problem)));
@@ -63,8 +70,9 @@ final class KeyLocator {
     return response.build();
   }
 
-  private Optional<Problem> searchShard(int number, List<StoredRecord> records)
+  private Optional<Problem> searchShard(ShardLookupProto lookup, List<StoredRecord> records)
       throws InterruptedException {
+    int number = lookup.getShard();
     FollowedShard shard = view == null ? null : view.replica().findShard(number);
     if (view == null
         || shard == null
@@ -75,12 +83,14 @@ final class KeyLocator {
               Reason.CONFIGURATION_MISMATCH,
               "its configuration of this view-shard differs from the copy agent's"));
     }
+    Optional<Problem> shardProblem = describeShard(view, shard, lookup);
+    if (shardProblem.isPresent()) {
+      return shardProblem;
+    }
     Map<StoredRecord, KeyHolder> holders = new HashMap<>();
     for (List<StoredRecord> slice : Lists.partition(records, SLICE_KEY_COUNT)) {
       synchronized (shard) {
-        Optional<Problem> problem = Optional.ofNullable(view.replica().getProblem());
-        problem =
-            problem.isPresent() ? problem : waitUntilReadable(shard, view.policy().projection());
+        Optional<Problem> problem = waitUntilReadable(view, shard, Positions.NONE);
         if (problem.isPresent()) {
           return problem;
         }
@@ -94,6 +104,13 @@ final class KeyLocator {
                   record.fingerprint(),
                   clock)
               .ifPresent(holder -> holders.put(record, holder));
+          if (shard.mayHavePendingEntry(record.key())) {
+            response
+                .addPendingHoldersBuilder()
+                .setKeyHigh(record.key().high())
+                .setKeyLow(record.key().low())
+                .setShard(number);
+          }
         }
       }
     }
@@ -111,26 +128,79 @@ final class KeyLocator {
     return Optional.empty();
   }
 
-  /** The caller holds the lock of {@code shard} while it relies on the answer. */
-  private Optional<Problem> waitUntilReadable(FollowedShard shard, int projection)
+  /** Adds the extent of {@code shard} to the response, and its deletes if they are requested. */
+  private Optional<Problem> describeShard(
+      AuditedView audited, FollowedShard shard, ShardLookupProto lookup)
       throws InterruptedException {
-    while (true) {
-      Optional<Problem> problem = shard.findHeadProblem(HEAD_TIMEOUT.toMillis());
+    DeleteRangeProto range = lookup.getDeleteRange();
+    boolean hasSharedKeys = audited.source().overwritesKeysAcrossShards();
+    synchronized (shard) {
+      Optional<Problem> problem =
+          waitUntilReadable(
+              audited,
+              shard,
+              hasSharedKeys && range.hasThroughPosition()
+                  ? range.getThroughPosition()
+                  : Positions.NONE);
       if (problem.isPresent()) {
         return problem;
       }
-      if (!shard.getState().isProjectionBuilt(projection)) {
+      SourceShard state = shard.getState();
+      response.putExtents(
+          lookup.getShard(),
+          ShardExtentProto.newBuilder()
+              .setHistoryId(state.getHistoryId())
+              .setFirstPosition(state.getFirstPosition())
+              .setHistoryFloor(state.getHistoryFloor())
+              .build());
+      if (lookup.hasDeleteRange()) {
+        // A delete in one table never concerns the record of another.
+        response.putDeletes(
+            lookup.getShard(),
+            hasSharedKeys
+                ? deleteListing.listDeletes(
+                    state, audited.policy().projection(), range, shard.getSynchronization().head())
+                : DeleteListProto.newBuilder().setThroughPosition(Positions.MAX).build());
+      }
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Waits for a new head if the request needs one, or the present one is below {@code minHead}. The
+   * caller holds the lock of {@code shard} while it relies on the answer.
+   */
+  private Optional<Problem> waitUntilReadable(
+      AuditedView audited, FollowedShard shard, long minHead) throws InterruptedException {
+    while (true) {
+      Optional<Problem> problem =
+          Optional.ofNullable(audited.replica().getProblem())
+              .or(() -> shard.findHeadProblem(HEAD_TIMEOUT.toMillis()));
+      if (problem.isPresent()) {
+        return problem;
+      }
+      if (!shard.getState().isProjectionBuilt(audited.policy().projection())) {
         return Optional.of(ProjectionBuilder.BUILDING);
       }
-      if (!request.getNeedsNewHead() || shard.hasHeadSince(arrivalNanos)) {
+      boolean needsNewHead =
+          request.getNeedsNewHead() || shard.getSynchronization().head() < minHead;
+      if (!needsNewHead || shard.hasHeadSince(arrivalNanos)) {
         return Optional.empty();
       }
+      requestRead(audited);
       long remainingNanos = arrivalNanos + HEAD_TIMEOUT.toNanos() - System.nanoTime();
       if (remainingNanos <= 0) {
         return Optional.of(
             new Problem(Reason.SOURCE_AGENT_BEHIND, "it has not reached the head of a shard"));
       }
       TimeUnit.NANOSECONDS.timedWait(shard, remainingNanos);
+    }
+  }
+
+  private void requestRead(AuditedView audited) {
+    if (!hasRequestedRead) {
+      hasRequestedRead = true;
+      audited.replica().requestRead();
     }
   }
 

@@ -249,6 +249,14 @@ public final class GapTable {
     return Optional.ofNullable(rows.findRow(key)).map(this::describeKey);
   }
 
+  /**
+   * Returns whether {@code key} has a gap; if {@code needsGroup}, one that belongs to a finding.
+   */
+  public boolean hasGap(KeyId key, boolean needsGroup) {
+    TrackedKey row = rows.findRow(key);
+    return row != null && row.gap() != null && (!needsGroup || row.gap().hasGroup());
+  }
+
   /** Passes each key that {@link #findGap} would return to {@code consumer}, in no order. */
   public void forEachGap(Consumer<GapGroup> consumer) {
     rows.forEachRow(row -> Optional.ofNullable(describeKey(row)).ifPresent(consumer));
@@ -266,6 +274,11 @@ public final class GapTable {
           }
         });
     return keys;
+  }
+
+  /** Lists the keys that the next round could confirm or show repaired, except confirmed ones. */
+  public List<KeyId> listUnconfirmedKeys() {
+    return rows.listUnconfirmedKeys();
   }
 
   /** Returns the listed keys whose names only a scan of the copy can find. */

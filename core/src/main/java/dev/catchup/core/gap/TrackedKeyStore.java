@@ -229,4 +229,17 @@ final class TrackedKeyStore {
   private static int getOrdinal(long flags, int shift) {
     return (int) (flags >>> shift) & 0xf;
   }
+
+  List<KeyId> listUnconfirmedKeys() {
+    List<KeyId> keys = new ArrayList<>();
+    forEachRow(
+        row -> {
+          if (row.gap() == null
+              ? row.state().type() != KeyState.Type.CORRECT
+              : row.gap().stage() != Gap.Stage.CONFIRMED) {
+            keys.add(row.state().getKey());
+          }
+        });
+    return keys;
+  }
 }

@@ -68,6 +68,16 @@ public record KeyHolder(
     return matchTime != null;
   }
 
+  /** Returns whether the latest entry is a delete that also ends other shards' earlier versions. */
+  public boolean isOrderedDelete() {
+    return !isLive() && !time.equals(CommitTime.UNORDERED);
+  }
+
+  /** Returns whether the latest entry certainly follows the live version of {@code other}. */
+  public boolean followsLiveVersion(KeyHolder other) {
+    return other.isLive() && other.time.isBefore(time);
+  }
+
   boolean isLive() {
     return fingerprint != Fingerprints.ABSENT;
   }

@@ -8,18 +8,30 @@ import java.util.stream.Stream;
  * Where the one record that a copy has for a key is audited. See journal/shared-copies.md.
  *
  * @param shards those that are shown the record; empty if none knows the key
- * @param overwritten those whose latest version is older than what the copy holds from another
+ * @param overwritten those whose latest version is older than what the copy holds from another, or
+ *     than a delete that it claims to have applied
  * @param undecided those that have another live version, which may be older or newer than that
  */
 public record Placement(
     List<Integer> shards, List<KeyHolder> overwritten, List<KeyHolder> undecided) {
-  public static Placement placeRecord(List<KeyHolder> holders) {
+  /**
+   * Places a record; {@code isClaimed} tells whether the copy's watermark covers a holder's latest
+   * entry.
+   */
+  public static Placement placeRecord(List<KeyHolder> holders, Predicate<KeyHolder> isClaimed) {
+    List<CommitTime> deleteTimes =
+        holders.stream()
+            .filter(KeyHolder::isOrderedDelete)
+            .filter(isClaimed)
+            .map(KeyHolder::time)
+            .toList();
     List<KeyHolder> overwritten =
         holders.stream()
             .filter(
                 holder ->
                     holder.isLive()
-                        && holders.stream().anyMatch(other -> isOverwrittenBy(holder, other)))
+                        && (holders.stream().anyMatch(other -> isOverwrittenBy(holder, other))
+                            || deleteTimes.stream().anyMatch(holder.time()::isBefore)))
             .toList();
     List<KeyHolder> remaining =
         holders.stream().filter(holder -> !overwritten.contains(holder)).toList();
@@ -39,8 +51,10 @@ public record Placement(
             .filter(
                 holder ->
                     holder.isLive()
-                        && !holder.hasMatch()
-                        && remaining.stream().anyMatch(other -> mayBeOverwrittenBy(holder, other)))
+                        && (holder.hasMatch()
+                            ? deleteTimes.stream().anyMatch(time -> !time.isBefore(holder.time()))
+                            : remaining.stream()
+                                .anyMatch(other -> mayBeOverwrittenBy(holder, other))))
             .toList();
     return new Placement(shards, overwritten, undecided);
   }

@@ -11,7 +11,7 @@ class PlacementTest {
   /**
    * Each holder is {@code STATE TIME MATCH_TIME}, and its shard is its index. A time is a number,
    * {@code <N} for an upper bound, {@code ?} in a table, or {@code -} if no version matches the
-   * copy.
+   * copy. The state {@code late} is a delete above the watermark.
    */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -31,6 +31,10 @@ class PlacementTest {
       copy is behind a third write     | live 7 -, live 9 5     | [1]    | []  | []
       order is forgotten               | live <5 -, live <9 <9  | [1]    | []  | [0]
       order of a delete is forgotten   | live <5 -, gone <9 <9  | [1]    | []  | [0]
+      moved delete is skipped          | live 5 5, gone 9 -     | [1]    | [0] | []
+      copy is behind the moved delete  | live 5 5, late 9 -     | [0]    | []  | []
+      delete precedes the held version | live 9 9, gone 5 -     | [0]    | []  | []
+      delete may be skipped            | live <5 <5, gone <9 -  | [0]    | []  | [0]
       times are equal                  | live 5 -, live 5 5     | [1]    | []  | [0]
       """)
   void placesRecord(
@@ -45,13 +49,13 @@ class PlacementTest {
       holders.add(
           new KeyHolder(
               holders.size(),
-              0,
+              words[0].equals("late") ? 1 : 0,
               words[0].equals("live") ? 1 : 0,
               parseTime(words[1]),
               words[2].equals("-") ? null : parseTime(words[2])));
     }
 
-    Placement placement = Placement.placeRecord(holders);
+    Placement placement = Placement.placeRecord(holders, holder -> holder.position() == 0);
 
     assertThat(placement.shards()).hasToString(expectedShards);
     assertThat(placement.overwritten().stream().map(KeyHolder::shard).toList())

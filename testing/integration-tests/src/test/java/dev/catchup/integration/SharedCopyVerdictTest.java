@@ -1,5 +1,7 @@
 package dev.catchup.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.catchup.connector.kafka.TestAuditor;
 import dev.catchup.connector.kafka.TestCluster;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -31,6 +34,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
   private static KafkaProducer<String, String> producer;
 
   private final String topic = "topic-" + UUID.randomUUID();
+  private String scope = "complete";
 
   @BeforeAll
   static void startKafka(@TempDir Path serverDirectory) throws Exception {
@@ -76,8 +80,9 @@ class SharedCopyVerdictTest extends SinkTestBase {
   }
 
   /** Partition 0 has only rows from before ADD COLUMN, 1 has both kinds, and 2 only later ones. */
-  @Test
-  void comparesEachPartitionInItsOwnColumns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"shard_column: part", "", "key_columns: [id]"})
+  void comparesEachPartitionInItsOwnColumns(String layoutOptions) throws Exception {
     createTopic("delete");
     postgres.executeSql(
         "CREATE TABLE sink (id text PRIMARY KEY, part int, title text, synced_at timestamptz DEFAULT now())",
@@ -85,7 +90,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
     produceRow(0, "a", false);
     produceRow(1, "b", false);
     commitOffsets(3);
-    startAuditor(3, "format: connect,", formatTableCopy("shard_column: part"));
+    startAuditor(3, "format: connect,", formatTableCopy(layoutOptions));
     waitUntilCaughtUp(3);
 
     postgres.executeSql(
@@ -183,6 +188,93 @@ class SharedCopyVerdictTest extends SinkTestBase {
     waitForFindings("3:absent:k16", "1:corrupt:k5", "2:absent:k20");
   }
 
+  @Test
+  void judgesTrimmedKeysInTheirOwnPartition() throws Exception {
+    replicateInitialRecords();
+    admin
+        .deleteRecords(
+            Map.of(
+                new TopicPartition(topic, 1),
+                RecordsToDelete.beforeOffset(1),
+                new TopicPartition(topic, 2),
+                RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    scope = "retained";
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+
+    produceRecord(2, "k2", null);
+    commitOffsets(3);
+    waitForFindings("2:unexpected:k2");
+  }
+
+  @Test
+  void waitsForUncommittedInsertOfAnyPartition() throws Exception {
+    replicateInitialRecords();
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+
+    try (KafkaProducer<String, String> transactional =
+        kafka.createProducer(Map.of("transactional.id", topic))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional
+          .send(new ProducerRecord<>(topic, 1, "new", "{\"id\": \"new\", \"title\": \"x\"}"))
+          .get();
+      postgres.executeSql("INSERT INTO sink VALUES ('new', 'x')");
+      auditor.waitForStatus(
+          "sink", 1, "UNKNOWN", verdict -> verdict.toString().contains("open_transaction"));
+      auditor.assertNoFinding("sink", Duration.ofSeconds(3));
+      transactional.abortTransaction();
+    }
+    waitForFindings("0:unexpected:new");
+  }
+
+  @Test
+  void findsSkippedDeleteOfMovedKey() throws Exception {
+    replicateInitialRecords();
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+
+    produceRecord(2, "k1", null);
+    auditor.assertNoFinding("sink", Duration.ofSeconds(3));
+    commitOffsets(3);
+    waitForFindings("2:unexpected:k1");
+  }
+
+  @Test
+  void keepsFindingOfForgottenDeleteAcrossRestart() throws Exception {
+    replicateInitialRecords();
+    startAuditor(3, formatTableCopy(""));
+    auditor.replaceInConfig("history_max_size", "history_retention: 10s, history_max_size");
+    waitUntilCaughtUp(3);
+    produceRecord(2, "k2", null);
+    commitOffsets(3);
+    waitForFindings("2:unexpected:k2");
+    replicateRecord(2, "k5", "new");
+    commitOffsets(3);
+    Thread.sleep(Duration.ofSeconds(13));
+
+    auditor.stopAgent();
+    replicateRecord(2, "k5", "newer");
+    commitOffsets(3);
+    auditor.startAgent();
+    auditor.waitForStatus("sink", 2, "MISSING", verdict -> verdict.path("watermark").asLong() == 4);
+    Thread.sleep(Duration.ofSeconds(2));
+    waitForFindings("2:unexpected:k2");
+    assertThat(auditor.fetchJson("findings?state=all").path("findings")).hasSize(1);
+  }
+
+  private void replicateInitialRecords() throws Exception {
+    createTopic("delete");
+    postgres.executeSql("CREATE TABLE sink (id text PRIMARY KEY, title text)");
+    for (int id = 0; id < 6; id++) {
+      replicateRecord(id % 3, "k" + id, "old");
+    }
+    commitOffsets(3);
+  }
+
   private void replicateRecord(int partition, String key, String title) throws Exception {
     produceRecord(partition, key, title);
     postgres.executeSql(
@@ -256,8 +348,8 @@ class SharedCopyVerdictTest extends SinkTestBase {
     auditor =
         new TestAuditor(
             directory,
-            "{connector: kafka, shards: %d, options: {%s %s}}"
-                .formatted(shardCount, sourceOptions, topicOptions),
+            "{connector: kafka, shards: %d, scope: %s, options: {%s %s}}"
+                .formatted(shardCount, scope, sourceOptions, topicOptions),
             "{sink: {watermark: contiguous, gap_timeout: 2s, max_lag: 1s}}",
             "[{view: sink, %s, watermark_source: {connector: kafka, options: {group: %s, %s}}}]"
                 .formatted(copy, topic, topicOptions));

@@ -43,6 +43,9 @@ final class RowMapper {
   private final RowHasher hasher;
   private final Map<Integer, ShardHasher> hashersByShard = new HashMap<>();
 
+  /** Empty unless a row's shard is not known here, and the shards differ in their forms. */
+  private final List<ShardHasher> formHashers;
+
   /** Receives the rows that state no shard. */
   private final int defaultShard;
 
@@ -66,6 +69,10 @@ final class RowMapper {
                     hashersByForm.computeIfAbsent(
                         shardForm,
                         _ -> new ShardHasher(hasher, copy.positionColumn(), shardForm))));
+    formHashers =
+        layout.hasShards() || hashersByForm.size() == 1
+            ? List.of()
+            : List.copyOf(hashersByForm.values());
     defaultShard = layout.hasShards() ? 0 : Collections.min(shards);
     shardsByRowId.defaultReturnValue(layout.hasShards() ? RecordLayout.NO_SHARD : defaultShard);
   }
@@ -88,6 +95,9 @@ final class RowMapper {
     shardsByRowId.clear();
     mismatchesByRowId.clear();
     shards.forEach(sink::resetShard);
+    if (!formHashers.isEmpty()) {
+      sink.setShardForms(Maps.transformValues(hashersByShard, formHashers::indexOf));
+    }
   }
 
   /** Replaces the row whose key in the table is {@code storedKey}, or deletes it. */
@@ -115,6 +125,12 @@ final class RowMapper {
       shardsByRowId.put(rowId, identity.shard());
     }
     RowHasher.JsonRow row = getRowHasher(identity.shard()).hashRow(document, 0, document.length);
+    if (!formHashers.isEmpty()) {
+      sink.setNextRowHashes(
+          formHashers.stream()
+              .mapToLong(formHasher -> formHasher.hashRow(document, 0, document.length).hash())
+              .toArray());
+    }
     if (layout.isKeyStoredId()) {
       sink.putRecord(identity.shard(), rowId, row.position(), row.hash());
     } else {

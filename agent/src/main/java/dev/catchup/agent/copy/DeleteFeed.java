@@ -1,0 +1,135 @@
+package dev.catchup.agent.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.protocol.v1.DeleteListProto;
+import dev.catchup.protocol.v1.DeleteRangeProto;
+import dev.catchup.protocol.v1.KeyLookupRequest;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the stored records whose key is deleted in a shard that is not shown them. A skipped delete
+ * of that kind causes neither a write nor a gap, so nothing else would look the key up again.
+ */
+final class DeleteFeed {
+  private final Map<Integer, AuditedShard> shards;
+  private final SourceAgentClient client;
+  private final KeyLookupRequest header;
+  private final PlacedRecords records;
+  private final int batchKeyCount;
+
+  /** The start of each shard's next range. */
+  private final Map<Integer, DeleteRangeProto> cursorsByShard = new HashMap<>();
+
+  DeleteFeed(
+      Map<Integer, AuditedShard> shards,
+      SourceAgentClient client,
+      KeyLookupRequest header,
+      PlacedRecords records,
+      int batchKeyCount) {
+    this.shards = shards;
+    this.client = client;
+    this.header = header;
+    this.records = records;
+    this.batchKeyCount = batchKeyCount;
+  }
+
+  /**
+   * Adds such keys to {@code deletedKeys}, through each shard's watermark. Skips the round of a
+   * shard that does not answer.
+   */
+  void readDeletes(Set<KeyId> deletedKeys) {
+    Set<Integer> remainingShards = shards.keySet();
+    while (!remainingShards.isEmpty()) {
+      LocateCall call = new LocateCall(shards, header, false);
+      remainingShards.forEach(shard -> addRange(call, shard));
+      call.sendRequests(client);
+      call.skipFailedShards();
+      Map<Integer, DeleteListProto> lists = new HashMap<>(call.getDeletes());
+      Set<Integer> failedShards =
+          searchShards(
+              Maps.filterValues(lists, DeleteListProto::getIsIncomplete).keySet(), deletedKeys);
+      lists.keySet().removeAll(failedShards);
+      lists.forEach(
+          (shard, list) -> {
+            selectKeys(shard, list, deletedKeys);
+            cursorsByShard.put(
+                shard,
+                DeleteRangeProto.newBuilder()
+                    .setHistoryId(requireNonNull(call.getExtents().get(shard)).getHistoryId())
+                    .setAfterPosition(list.getThroughPosition())
+                    .build());
+          });
+      remainingShards = Maps.filterValues(lists, DeleteListProto::getHasMore).keySet();
+    }
+  }
+
+  private void addRange(LocateCall call, int shard) {
+    DeleteRangeProto.Builder range =
+        cursorsByShard.getOrDefault(shard, DeleteRangeProto.getDefaultInstance()).toBuilder();
+    records.findStoredWatermark(shard).ifPresent(range::setThroughPosition);
+    boolean isEmpty =
+        range.getAfterPosition() == Positions.MAX
+            || (range.hasThroughPosition()
+                && range.getThroughPosition() == range.getAfterPosition());
+    if (!isEmpty || !cursorsByShard.containsKey(shard)) {
+      call.requestDeletes(shard, range.build());
+    }
+  }
+
+  private void selectKeys(int shard, DeleteListProto list, Set<KeyId> deletedKeys) {
+    for (int index = 0; index + 1 < list.getKeysCount(); index += 2) {
+      KeyId key = new KeyId(list.getKeys(index), list.getKeys(index + 1));
+      if (isPlacedElsewhere(key, shard)) {
+        deletedKeys.add(key);
+      }
+    }
+  }
+
+  /**
+   * Looks up every placed record in shards that cannot list their deletes; returns those that fail.
+   */
+  private Set<Integer> searchShards(Set<Integer> numbers, Set<KeyId> deletedKeys) {
+    Set<Integer> failedShards = new HashSet<>();
+    if (numbers.isEmpty()) {
+      return failedShards;
+    }
+    Map<Integer, AuditedShard> searchedShards =
+        new HashMap<>(Maps.filterKeys(shards, numbers::contains));
+    Iterator<List<KeyId>> batches =
+        Iterators.partition(records.streamPlacedKeys().iterator(), batchKeyCount);
+    while (!searchedShards.isEmpty() && batches.hasNext()) {
+      List<KeyId> keys = batches.next();
+      LocateCall call = new LocateCall(searchedShards, header, false);
+      keys.forEach(key -> records.addRecordTo(call, key));
+      call.sendRequests(client);
+      call.skipFailedShards();
+      failedShards.addAll(call.getProblems().keySet());
+      searchedShards.keySet().removeAll(failedShards);
+      keys.stream()
+          .filter(
+              key ->
+                  call.getHolders(key).stream()
+                      .anyMatch(
+                          holder ->
+                              holder.isOrderedDelete() && isPlacedElsewhere(key, holder.shard())))
+          .forEach(deletedKeys::add);
+    }
+    return failedShards;
+  }
+
+  private boolean isPlacedElsewhere(KeyId key, int shard) {
+    return records.getFingerprint(key) != Fingerprints.ABSENT
+        && (records.isProvisional(key) || !records.listShards(key).contains(shard));
+  }
+}

@@ -1,0 +1,11 @@
+# K25: skewed producer clocks invert the order of a moved key's versions
+
+- IDs: K25
+- Status: impossible to fix
+- Test: PlacementTest.placesRecord
+
+A model-run review found it. Kafka orders no two records of different partitions, so their timestamps are the only evidence. "A, then B" and
+"B, then A from a slow clock" leave identical logs, and a copy that holds A is wrong in one and right in the other.
+
+No tolerance closes that: a larger skew has the same effect, and every key that moves within the tolerance would keep its shard `UNKNOWN`
+until it is written again. Equal timestamps are `UNKNOWN`. Nothing was changed, and no case was run.
