@@ -67,6 +67,10 @@ public final class FeedRouter implements AutoCloseable {
   private long statusNanos;
   private boolean isWaitingForVisibility;
   private int repeatedKeepaliveCount;
+
+  /** At most one request is outstanding: a stalled sender answers all before it decodes more. */
+  private boolean isReplyPending;
+
   private long lastPingNanos = System.nanoTime();
   private long position;
 
@@ -190,6 +194,7 @@ public final class FeedRouter implements AutoCloseable {
 
   public void reportPosition(boolean isReplyRequested) throws SQLException {
     slot.reportPosition(position, isReplyRequested);
+    isReplyPending |= isReplyRequested;
     lastPingNanos = System.nanoTime();
   }
 
@@ -259,13 +264,23 @@ public final class FeedRouter implements AutoCloseable {
       if (message.hasRemaining()) {
         routeMessage(message);
       }
-    } else if (begin == null) {
-      // A keepalive carries the sender's progress, which passes over unpublished transactions.
-      long sentPosition = message.getLong(1);
-      repeatedKeepaliveCount = sentPosition == position ? repeatedKeepaliveCount + 1 : 0;
-      position = Math.max(position, sentPosition);
+    } else {
+      receiveKeepalive(message.getLong(1));
     }
     return message.capacity();
+  }
+
+  /** A keepalive carries the sender's progress, which passes over unpublished transactions. */
+  private void receiveKeepalive(long sentPosition) {
+    if (begin == null) {
+      if (sentPosition != position) {
+        repeatedKeepaliveCount = 0;
+      } else if (isReplyPending) {
+        repeatedKeepaliveCount++;
+      }
+      position = Math.max(position, sentPosition);
+    }
+    isReplyPending = false;
   }
 
   private void routeMessage(ByteBuffer message) throws SQLException, IOException {
@@ -308,7 +323,7 @@ public final class FeedRouter implements AutoCloseable {
 
   private void waitForServer(long delayNanos) throws SQLException, InterruptedIOException {
     if (System.nanoTime() - lastPingNanos >= PING_INTERVAL_NANOS) {
-      reportPosition(begin == null);
+      reportPosition(begin == null && !isReplyPending);
     }
     LockSupport.parkNanos(delayNanos);
     Database.checkInterrupt();
