@@ -47,6 +47,7 @@ final class PostgresCopyReader implements CopyReader {
   private final WatermarkSource watermarkSource;
   private final List<CopyTable> tables;
   private final CopyScrub scrub;
+  private final WriteVisibility visibility = new WriteVisibility();
   private @Nullable ServerSession session;
 
   PostgresCopyReader(WatermarkSource watermarkSource, List<CopyTable> tables) {
@@ -84,6 +85,11 @@ final class PostgresCopyReader implements CopyReader {
   }
 
   @Override
+  public boolean hasReadWritesBefore(long nanos) {
+    return visibility.hasReadWritesBefore(nanos);
+  }
+
+  @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     return scrub.scrubStorage(maxByteCount);
   }
@@ -101,6 +107,7 @@ final class PostgresCopyReader implements CopyReader {
   @Override
   public void close() {
     tables.forEach(CopyTable::stopFollowing);
+    visibility.discardSamples();
     if (session != null) {
       session.close();
       session = null;
@@ -174,6 +181,7 @@ final class PostgresCopyReader implements CopyReader {
   private ServerStatus readToHead(ServerSession server, CopySink sink)
       throws SQLException, IOException {
     runSteps(CopyTable::readProgress);
+    long statusNanos = System.nanoTime();
     ServerStatus status = server.checkSlot();
     checkRole(status);
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
@@ -181,6 +189,7 @@ final class PostgresCopyReader implements CopyReader {
       throw new IOException("the change feed did not reach the head within " + READ_TIMEOUT);
     }
     runSteps(table -> table.finishChanges(status, sink));
+    visibility.recordRead(statusNanos, status, server.getRouter().getPosition());
     Map<String, String> versions =
         CatalogVersions.readVersions(
             server.getConnection(),
