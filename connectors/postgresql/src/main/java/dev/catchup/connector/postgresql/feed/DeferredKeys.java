@@ -11,8 +11,13 @@ import java.util.Map;
  * which of them a change concerns. The decoder makes each update a delete and an insert.
  */
 final class DeferredKeys {
-  /** How many more rows with this content the table has than before the transaction. */
-  private record RowBalance(Row row, int count) {}
+  /**
+   * The changes of the rows with one content.
+   *
+   * @param count how many more of them the table has than before the transaction
+   * @param hasExisted whether the first change was a delete
+   */
+  private record RowBalance(Row row, int count, boolean hasExisted) {}
 
   private DeferredKeys() {}
 
@@ -42,6 +47,12 @@ final class DeferredKeys {
             row ->
                 changesByKey.compute(
                     row.hashKey(), (_, delete) -> new Change.Put(commit, row, delete == null)));
+    // An update that changes no read column still moves the tuple, so a scan may miss the row.
+    balances.values().stream()
+        .filter(balance -> balance.count() == 0 && balance.hasExisted())
+        .map(RowBalance::row)
+        .forEach(
+            row -> changesByKey.putIfAbsent(row.hashKey(), new Change.Put(commit, row, false)));
     changes.clear();
     if (isTruncated) {
       changes.add(new Change.Truncate(commit));
@@ -52,7 +63,7 @@ final class DeferredKeys {
   private static void addBalance(Map<Long, RowBalance> balances, Row row, int count) {
     balances.merge(
         row.computeHash(),
-        new RowBalance(row, count),
-        (earlier, _) -> new RowBalance(row, earlier.count() + count));
+        new RowBalance(row, count, count < 0),
+        (earlier, _) -> new RowBalance(row, earlier.count() + count, earlier.hasExisted()));
   }
 }
