@@ -244,6 +244,11 @@ final class CopyTable {
             shard,
             "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
                 + " pg_show_replication_origin_status() TO the agent's role");
+      } else if (subscription.findUnreadyRelation().isPresent()) {
+        sink.markUnavailable(
+            shard,
+            "the subscription has not finished the initial synchronization of %s; if this lasts, see the subscriber's log"
+                .formatted(subscription.findUnreadyRelation().get()));
       }
     }
   }

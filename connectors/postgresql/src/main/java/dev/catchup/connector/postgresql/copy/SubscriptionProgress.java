@@ -11,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -26,7 +27,7 @@ final class SubscriptionProgress {
       SELECT 'pg_' || r.srsubid, r.srsubstate = 'r',
         (SELECT max(latest_end_lsn - '0/0') FROM pg_stat_subscription
          WHERE subid = r.srsubid AND relid IS NULL AND leader_pid IS NULL),
-        coalesce(r.srsublsn - '0/0', 0)
+        coalesce(r.srsublsn - '0/0', 0), r.srrelid::regclass
       FROM pg_subscription_rel r
       WHERE r.srrelid = ANY (?::oid[])
       """;
@@ -42,6 +43,8 @@ final class SubscriptionProgress {
 
   private String originName = "";
   private boolean isReady;
+  private boolean hasReadyRelation;
+  private String unreadyRelationName = "";
   private boolean isProgressHidden;
   private long reportedPosition = Positions.NONE;
   private long pendingPosition = Positions.NONE;
@@ -55,11 +58,17 @@ final class SubscriptionProgress {
       statement.setArray(1, connection.createArrayOf("int8", schema.relations().oids().toArray()));
       Set<String> originNames = new HashSet<>();
       isReady = true;
+      hasReadyRelation = false;
       long synchronizedPosition = Positions.MAX;
       for (ResultSet result = statement.executeQuery(); result.next(); ) {
         originName = result.getString(1);
         originNames.add(originName);
-        isReady &= result.getBoolean(2);
+        if (result.getBoolean(2)) {
+          hasReadyRelation = true;
+        } else {
+          isReady = false;
+          unreadyRelationName = result.getString(5);
+        }
         long position = result.getLong(3);
         reportedPosition = result.wasNull() ? Positions.NONE : position;
         synchronizedPosition = Math.min(synchronizedPosition, result.getLong(4));
@@ -79,6 +88,11 @@ final class SubscriptionProgress {
   /** Returns whether the subscription has no worker, and the role may not read its progress. */
   boolean isProgressHidden() {
     return isProgressHidden;
+  }
+
+  /** Names a relation whose synchronization hides the watermark of the table's other relations. */
+  Optional<String> findUnreadyRelation() {
+    return !isReady && hasReadyRelation ? Optional.of(unreadyRelationName) : Optional.empty();
   }
 
   /** Returns the watermark, after {@code feed} has reached the head of {@code status}. */
