@@ -90,6 +90,14 @@ class StandbySourceTest {
   }
 
   @Test
+  void refusesCopyThatIsThePrimary() throws Exception {
+    startCluster(standby, primary, "inferred");
+    waitUntilStandbyStreams();
+
+    cluster.waitForUnknown(VIEW, "the source's own table");
+  }
+
+  @Test
   void refusesServerThatIsNoStandbyOfThePrimary() throws Exception {
     startCluster(copy, "inferred");
 
@@ -97,17 +105,27 @@ class StandbySourceTest {
   }
 
   private void startCluster(TestServer readServer, String watermarkSource) throws IOException {
+    startCluster(readServer, copy, watermarkSource);
+  }
+
+  private void startCluster(TestServer readServer, TestServer copyServer, String watermarkSource)
+      throws IOException {
     cluster =
         new TestCluster(
             directory,
             primary.getUrl().replace("//", "//" + standby.getAddress() + ","),
             "standby_url: '%s', scrub_period: 1s".formatted(readServer.getUrl()),
             List.of(),
-            new TestCluster.View(VIEW, copy, watermarkSource, ""));
+            new TestCluster.View(VIEW, copyServer, watermarkSource, ""));
+  }
+
+  private JsonNode waitUntilVerifiedFromStandby() throws Exception {
+    waitUntilStandbyStreams();
+    return cluster.waitUntilVerified(VIEW, primary);
   }
 
   /** A slot on a standby waits for a record that an idle primary does not write. */
-  private JsonNode waitUntilVerifiedFromStandby() throws Exception {
+  private void waitUntilStandbyStreams() {
     TestCluster.awaitMinute()
         .until(
             () -> {
@@ -116,6 +134,5 @@ class StandbySourceTest {
                       "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'")
                   > 0;
             });
-    return cluster.waitUntilVerified(VIEW, primary);
   }
 }

@@ -11,6 +11,7 @@ import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -87,7 +88,9 @@ final class CopySelector implements TableSchema.Selector {
 
   /** Returns whether {@code storeId} identifies the source's own table. */
   boolean isSource(String storeId) {
-    return schemasByShard.values().stream().anyMatch(schema -> schema.storeId().equals(storeId));
+    return schemasByShard.values().stream()
+        .flatMap(schema -> schema.storeId().lines())
+        .anyMatch(storeId::equals);
   }
 
   /** See {@link ColumnCheck#findProblem}. */
@@ -176,8 +179,13 @@ final class CopySelector implements TableSchema.Selector {
     if (source == null || source.isLog()) {
       return keyNames;
     }
-    if (Set.copyOf(keyNames).equals(Set.copyOf(source.keyNames()))) {
-      return source.keyNames();
+    Map<String, String> columnsByMember = new HashMap<>();
+    for (String name : keyNames) {
+      columnsByMember.put(
+          findMember(source, name).map(SourceSchema.Member::name).orElse(name), name);
+    }
+    if (columnsByMember.keySet().equals(Set.copyOf(source.keyNames()))) {
+      return source.keyNames().stream().map(columnsByMember::get).toList();
     }
     // Otherwise the key's columns have been renamed, which keeps their order.
     if (keyNames.size() != source.keyNames().size()

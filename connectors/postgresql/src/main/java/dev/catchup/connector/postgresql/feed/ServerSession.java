@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +30,21 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerSession implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerSession.class);
+  private static final long SETTINGS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final List<TableLocation> tables;
   private final long maxRetainedWalMib;
   private final Connection connection;
   private final Database database;
-  private final ServerSettings settings;
+
   private final ReplicationSlot slot;
   private final String systemId;
   private final WalBudget walBudget;
   private final EarlierValues earlierValues;
   private @Nullable FeedRouter router;
+  private ServerSettings settings;
+  private long settingsNanos = System.nanoTime();
+  private String primaryDatabaseId = "";
 
   private ServerSession(List<TableLocation> tables, Connection connection)
       throws SQLException, IOException {
@@ -89,6 +94,15 @@ public final class ServerSession implements AutoCloseable {
     return settings;
   }
 
+  /** Returns an empty string unless this session is on the standby of a source. */
+  public String getPrimaryDatabaseId() {
+    return primaryDatabaseId;
+  }
+
+  public void setPrimaryDatabaseId(String databaseId) {
+    primaryDatabaseId = databaseId;
+  }
+
   public ReplicationSlot getSlot() {
     return slot;
   }
@@ -136,6 +150,13 @@ public final class ServerSession implements AutoCloseable {
     status.checkSynchronousReplication();
     if (status.slotPosition() == 0) {
       throw new SlotLostException("the server dropped its replication slot");
+    }
+    if (System.nanoTime() - settingsNanos >= SETTINGS_INTERVAL_NANOS) {
+      settings = ServerSettings.readSettings(connection);
+      settingsNanos = System.nanoTime();
+    }
+    if (slot.isDurable() && !settings.boundsSlots()) {
+      throw new SlotLostException("max_slot_wal_keep_size no longer limits its durable slot");
     }
     if (walBudget.isExceeded(status, System.nanoTime())) {
       throw new SlotLostException(

@@ -42,6 +42,13 @@ public final class TableSession {
     return server.getSettings().databaseId() + "/" + schema.getOid();
   }
 
+  /** Returns one line for each server on which the table is the source's own. */
+  public String formatStoreIds(TableSchema schema) {
+    String primaryId = server.getPrimaryDatabaseId();
+    return formatStoreId(schema)
+        + (primaryId.isEmpty() ? "" : "\n" + primaryId + "/" + schema.getOid());
+  }
+
   public ServerStatus readStatus() throws SQLException {
     return server.readStatus();
   }

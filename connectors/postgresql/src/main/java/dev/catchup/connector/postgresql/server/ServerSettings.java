@@ -14,13 +14,18 @@ import java.sql.Statement;
  * @param maxSlotWalMib {@code max_slot_wal_keep_size}; negative if slots may retain any amount
  */
 public record ServerSettings(String databaseId, long maxSlotWalMib) {
+  /** The SQL expression for {@link #databaseId}. */
+  public static final String DATABASE_ID =
+      "concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), current_database())";
+
   private static final String QUERY =
       """
-      SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), current_database()),
+      SELECT %s,
         (SELECT setting::bigint FROM pg_settings WHERE name = 'max_slot_wal_keep_size'),
         current_setting('wal_level'),
         pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool
-      """;
+      """
+          .formatted(DATABASE_ID);
 
   /** Refuses a server on which a slot would not work. */
   public static ServerSettings readSettings(Connection connection)

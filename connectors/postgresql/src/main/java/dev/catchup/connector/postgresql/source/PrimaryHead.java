@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.LazyConnection;
+import dev.catchup.connector.postgresql.server.ServerSettings;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
@@ -21,7 +22,12 @@ import java.util.concurrent.locks.LockSupport;
 final class PrimaryHead implements AutoCloseable {
   /** {@code snapshot} changes whenever a write transaction ends. */
   private record Head(
-      String systemId, String timeline, long position, long insertPosition, String snapshot) {}
+      String systemId,
+      String timeline,
+      long position,
+      long insertPosition,
+      String snapshot,
+      String databaseId) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final int SOCKET_TIMEOUT_MILLIS = 3000;
@@ -29,9 +35,10 @@ final class PrimaryHead implements AutoCloseable {
   private static final String QUERY =
       """
       SELECT system_identifier, ('x' || left(pg_walfile_name(position), 8))::bit(32)::bigint,
-        position - '0/0', pg_current_wal_insert_lsn() - '0/0', pg_current_snapshot()
+        position - '0/0', pg_current_wal_insert_lsn() - '0/0', pg_current_snapshot(), %s
       FROM pg_control_system(), pg_current_wal_flush_lsn() position
-      """;
+      """
+          .formatted(ServerSettings.DATABASE_ID);
 
   private final LazyConnection primary;
   private String replayedSnapshot = "";
@@ -105,7 +112,8 @@ final class PrimaryHead implements AutoCloseable {
           result.getString(2),
           result.getLong(3),
           result.getLong(4),
-          result.getString(5));
+          result.getString(5),
+          result.getString(6));
     } catch (SQLException e) {
       primary.close(); // The next connection finds the primary after a failover.
       throw e;
@@ -122,5 +130,6 @@ final class PrimaryHead implements AutoCloseable {
           "the primary is on timeline %s, which the session on standby_url does not follow"
               .formatted(head.timeline()));
     }
+    standby.setPrimaryDatabaseId(head.databaseId());
   }
 }

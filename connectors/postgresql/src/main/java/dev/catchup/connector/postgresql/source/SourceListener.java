@@ -81,7 +81,7 @@ record SourceListener(SourceSink sink, int shard, TableSession session, Transact
   private static SourceSchema describeSchema(
       TableSession session, TableSchema schema, long position) {
     return new SourceSchema(
-        session.formatStoreId(schema),
+        session.formatStoreIds(schema),
         position,
         schema.columns().stream()
             .map(

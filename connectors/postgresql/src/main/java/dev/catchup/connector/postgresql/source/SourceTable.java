@@ -7,6 +7,7 @@ import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotBackoff;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableLocation;
@@ -19,6 +20,7 @@ import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ final class SourceTable {
   private @Nullable Feed feed;
   private @Nullable IOException failure;
   private boolean hasSynchronized;
+
+  /** As stated to the sink; it changes when the primary of a standby restarts. */
+  private String primaryDatabaseId = "";
 
   /** Whether the present read has delivered all changes through its head. */
   private boolean isAtHead;
@@ -118,6 +123,7 @@ final class SourceTable {
   }
 
   void joinSession(ServerSession server) {
+    primaryDatabaseId = server.getPrimaryDatabaseId();
     session = new TableSession(server, location, TableSchema::selectPublishedColumns);
   }
 
@@ -179,7 +185,16 @@ final class SourceTable {
 
   /** See {@link TableFollower#finishRead}. */
   void checkSchema(@Nullable String catalogVersion) throws InterruptedIOException {
-    runStep(listener -> getFollower().finishRead(catalogVersion, listener));
+    runStep(
+        listener -> {
+          getFollower().finishRead(catalogVersion, listener);
+          String databaseId = listener.session().getServer().getPrimaryDatabaseId();
+          if (!databaseId.equals(primaryDatabaseId)) {
+            listener.changeColumns(
+                getFollower().getSchema(), new SchemaSignature.Difference(Set.of(), Set.of()));
+            primaryDatabaseId = databaseId;
+          }
+        });
   }
 
   boolean needsVerification() {
