@@ -119,8 +119,7 @@ class ContinuousHistoryTest extends PipelineTestBase {
     startVerifiedSubscriber("1GB", "");
     SOURCE_AGENTS.forEach(cluster::stopAgent);
 
-    primary.executeSql(
-        "ALTER PUBLICATION p DROP TABLE t; UPDATE t SET a = 'x' WHERE id = 1; ALTER PUBLICATION p ADD TABLE t");
+    primary.executeUnpublished("UPDATE t SET a = 'x' WHERE id = 1");
     cluster.startAgent("source-a");
 
     cluster.waitForRecordCount(VIEW, 1);

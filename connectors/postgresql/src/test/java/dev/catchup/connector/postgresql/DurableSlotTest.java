@@ -143,8 +143,7 @@ class DurableSlotTest {
   @Test
   void findsDeleteThatTheFeedOmittedWhileTheReaderWasClosed() throws Exception {
     ShardState shard = readAndClose(Map.of());
-    server.executeSql(
-        "ALTER PUBLICATION p DROP TABLE t; DELETE FROM t WHERE k = 1; ALTER PUBLICATION p ADD TABLE t");
+    server.executeUnpublished("DELETE FROM t WHERE k = 1");
 
     try (SourceReader reader = openReader(Map.of(0, shard.getResumePoint()))) {
       sink.readUntil(reader, () -> !sink.getShard(0).equals(shard));
@@ -199,6 +198,21 @@ class DurableSlotTest {
     assertThat(source.dropDurableReader("shop.source_a")).isEmpty();
     assertThat(source.dropDurableReader(READER_NAME)).isPresent();
     assertThat(server.queryLong("SELECT count(*)" + DURABLE_SLOTS)).isZero();
+  }
+
+  @Test
+  void replacesSlotWhenTheServerStopsBoundingIt() throws Exception {
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      server.setParameter("max_slot_wal_keep_size", "-1");
+      TestCluster.awaitMinute()
+          .pollInSameThread()
+          .until(
+              () -> {
+                sink.readToHead(reader, 0);
+                return server.queryLong("SELECT count(*)" + DURABLE_SLOTS) == 0;
+              });
+    }
   }
 
   private SourceReader openReader(Map<Integer, ResumePoint> resumePoints) throws IOException {

@@ -8,6 +8,7 @@ import dev.catchup.connector.postgresql.feed.PgOutputDecoder;
 import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.table.TypeDefinition;
 import dev.catchup.connector.postgresql.table.ValueConversion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,10 +36,13 @@ class PgOutputFuzzTest {
                   null,
                   false,
                   true,
-                  ValueConversion.IDENTITY)),
+                  ValueConversion.IDENTITY,
+                  "=",
+                  TypeDefinition.EMPTY)),
           List.of(0),
           TableSchema.KeyConstraint.IMMEDIATE,
           "publication",
+          Set.of(),
           "");
 
   @Test

@@ -13,7 +13,6 @@ import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.table.TableLocation;
-import dev.catchup.connector.postgresql.table.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +30,7 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
   final Map<Integer, Version> rows = new HashMap<>();
   long startPosition;
   long endPosition;
+  int schemaReadCount;
 
   /** Receives the key of each scanned row, while the transaction of its range is open. */
   ThrowingConsumer<Integer> scanHook = _ -> {};
@@ -47,7 +47,13 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
     session.createSlot(null);
     follower =
         TableFollower.takeSnapshot(
-            new TableSession(session, table, TableSchema::selectPublishedColumns),
+            new TableSession(
+                session,
+                table,
+                schema -> {
+                  schemaReadCount++;
+                  return schema.selectPublishedColumns();
+                }),
             ScanPacer.UNLIMITED,
             this);
     return follower;

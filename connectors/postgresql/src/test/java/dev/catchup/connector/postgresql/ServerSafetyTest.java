@@ -154,8 +154,7 @@ class ServerSafetyTest {
       follower.readStatus();
       assertThat(primary.queryLong(cachedQuery)).isPositive().isEqualTo(cachedCount);
 
-      primary.executeSql(
-          "ALTER PUBLICATION p DROP TABLE t; DELETE FROM t WHERE id = 54321; ALTER PUBLICATION p ADD TABLE t");
+      primary.executeUnpublished("DELETE FROM t WHERE id = 54321");
       runScrubPass(follower, listener);
       assertThatThrownBy(follower::readStatus).isInstanceOf(SnapshotRequiredException.class);
     }

@@ -85,10 +85,9 @@ class SubscriberVerdictTest extends PipelineTestBase {
     startVerifiedCluster();
 
     // The table is unpublished within each transaction only, so no catalog query notices.
-    String command = "ALTER PUBLICATION p DROP TABLE t; %s; ALTER PUBLICATION p ADD TABLE t";
-    primary.executeSql(command.formatted("INSERT INTO t VALUES (11)"));
+    primary.executeUnpublished("INSERT INTO t VALUES (11)");
     cluster.waitForFindings(VIEW, "absent:11");
-    copy.executeSql(command.formatted("UPDATE t SET a = 'x' WHERE id = 1"));
+    copy.executeUnpublished("UPDATE t SET a = 'x' WHERE id = 1");
     cluster.waitForFindings(VIEW, "absent:11", "corrupt:1");
   }
 

@@ -96,6 +96,13 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
+  /** Writes to {@code t} past the feed, and leaves no trace that a reader of the catalog sees. */
+  public void executeUnpublished(String command) throws SQLException {
+    String toggleMembership =
+        "UPDATE pg_publication_rel SET prrelid = (-prrelid::int)::oid; ALTER TABLE t RESET (fillfactor)";
+    executeSql(String.join("; ", toggleMembership, command, toggleMembership));
+  }
+
   public String queryText(String query) throws SQLException {
     try (Connection connection = openConnection();
         ResultSet result = connection.createStatement().executeQuery(query)) {

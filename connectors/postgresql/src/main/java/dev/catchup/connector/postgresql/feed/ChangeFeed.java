@@ -4,6 +4,7 @@ import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.stream.PgOutputMessages;
 import dev.catchup.connector.postgresql.stream.TableChannel;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
@@ -70,6 +71,9 @@ public final class ChangeFeed implements AutoCloseable {
 
   private long position;
 
+  /** Whether the schema was read after every message that the channel has. */
+  private boolean isSchemaCurrent;
+
   /** Continues after the progress of {@code applier}, above which the channel has every commit. */
   public ChangeFeed(
       TableChannel channel,
@@ -117,6 +121,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   /** Delivers a bounded part of the channel, and returns whether that has emptied it. */
   public boolean applyMessages(RowListener listener) throws SQLException, IOException {
+    isSchemaCurrent = false;
     ByteBuffer message;
     while ((message = channel.peekMessage()) != null
         && bufferedByteCount <= MAX_BUFFERED_BYTE_COUNT) {
@@ -133,6 +138,11 @@ public final class ChangeFeed implements AutoCloseable {
       applier.finishTransactions(position);
     }
     return message == null;
+  }
+
+  /** Lets the feed decode the changes from before a column was renamed. */
+  public void recordRenames(SchemaSignature earlier, TableSchema schema) {
+    decoder.recordRenames(earlier, schema);
   }
 
   @Override
@@ -193,7 +203,10 @@ public final class ChangeFeed implements AutoCloseable {
     for (long oid : oids) {
       ByteBuffer relation = pendingRelations.get(oid);
       if (relation != null) {
-        schemas.refreshSchema(listener);
+        if (!isSchemaCurrent) {
+          schemas.refreshSchema(listener);
+          isSchemaCurrent = true;
+        }
         decoder.decodeMessage((byte) 'R', relation.duplicate(), open.commit(), schemas.getSchema());
         pendingRelations.remove(oid);
       }

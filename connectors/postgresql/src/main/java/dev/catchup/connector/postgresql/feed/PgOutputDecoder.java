@@ -1,8 +1,11 @@
 package dev.catchup.connector.postgresql.feed;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.catchup.connector.postgresql.stream.PgOutputMessages;
 import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.Row;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import java.io.IOException;
@@ -29,6 +32,9 @@ public final class PgOutputDecoder {
   private final int maxRequiredColumnNumber;
   private final Map<Long, Layout> layoutsByOid = new HashMap<>();
 
+  /** A relation message has the names of its transaction's time. */
+  private final SetMultimap<Integer, String> formerNamesByNumber = HashMultimap.create();
+
   /** Tuples may lack the columns above {@code maxRequiredColumnNumber}, which were added later. */
   public PgOutputDecoder(int maxRequiredColumnNumber) {
     this.maxRequiredColumnNumber = maxRequiredColumnNumber;
@@ -53,6 +59,17 @@ public final class PgOutputDecoder {
     }
   }
 
+  void recordRenames(SchemaSignature earlier, TableSchema schema) {
+    Set<String> changedNames = earlier.compareColumns(schema).changedNames();
+    for (Column column : schema.columns()) {
+      if (changedNames.contains(column.name())) {
+        earlier
+            .findFormerName(column)
+            .ifPresent(name -> formerNamesByNumber.put(column.number(), name));
+      }
+    }
+  }
+
   /** The truncation of only some relations changes their files, which starts a verification. */
   private static List<Change> decodeTruncate(
       ByteBuffer message, Change.Commit commit, TableSchema schema) {
@@ -71,9 +88,11 @@ public final class PgOutputDecoder {
     message.get(); // Replica identity.
     List<String> names = schema.listColumnNames();
     List<Integer> columnIndexes = new ArrayList<>();
+    List<String> messageNames = new ArrayList<>();
     for (int count = message.getShort(); count > 0; count--) {
       message.get(); // Flags.
-      columnIndexes.add(names.indexOf(PgOutputMessages.readString(message)));
+      messageNames.add(PgOutputMessages.readString(message));
+      columnIndexes.add(names.indexOf(messageNames.getLast()));
       message.getLong(); // Type and type modifier.
     }
     List<Integer> generatedIndexes = new ArrayList<>();
@@ -82,7 +101,14 @@ public final class PgOutputDecoder {
       if (columnIndexes.contains(index)) {
         continue;
       }
-      if (column.isGenerated()) {
+      int[] tupleIndexes =
+          formerNamesByNumber.get(column.number()).stream()
+              .mapToInt(messageNames::indexOf)
+              .filter(tupleIndex -> tupleIndex >= 0)
+              .toArray();
+      if (tupleIndexes.length == 1 && columnIndexes.get(tupleIndexes[0]) < 0) {
+        columnIndexes.set(tupleIndexes[0], index);
+      } else if (column.isGenerated()) {
         generatedIndexes.add(index);
       } else if (column.number() <= maxRequiredColumnNumber) {
         throw new SnapshotRequiredException("its feed lacks the column " + column.quotedName());

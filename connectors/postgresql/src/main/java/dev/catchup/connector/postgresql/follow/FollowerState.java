@@ -8,6 +8,7 @@ import dev.catchup.connector.postgresql.table.TableSchema;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -15,20 +16,45 @@ import java.util.TreeSet;
  *
  * @param rowCount the number of rows at the position at which it stopped
  * @param fileSignature identifies the files whose rows the feed is known to describe
+ * @param publicationVersions see {@link TableSchema#publicationVersions}; empty if unknown
  */
-public record FollowerState(SchemaSignature schema, long rowCount, long fileSignature) {
+public record FollowerState(
+    SchemaSignature schema, long rowCount, long fileSignature, Set<String> publicationVersions) {
   /** Stands for files that have not been verified. */
   static final long NO_FILES = 0;
 
   public static FollowerState readState(DataInput input) throws IOException {
     return new FollowerState(
-        SchemaSignature.readSignature(input), input.readLong(), input.readLong());
+        SchemaSignature.readSignature(input), input.readLong(), input.readLong(), Set.of());
   }
 
   public void writeState(DataOutput output) throws IOException {
     schema.writeSignature(output);
     output.writeLong(rowCount);
     output.writeLong(fileSignature);
+  }
+
+  /** Returns this state with what {@link #writeCatalogVersions} wrote. */
+  public FollowerState readCatalogVersions(DataInput input) throws IOException {
+    Set<String> versions = new TreeSet<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      versions.add(input.readUTF());
+    }
+    return new FollowerState(schema.readTypeFingerprints(input), rowCount, fileSignature, versions);
+  }
+
+  public void writeCatalogVersions(DataOutput output) throws IOException {
+    output.writeInt(publicationVersions.size());
+    for (String version : new TreeSet<>(publicationVersions)) {
+      output.writeUTF(version);
+    }
+    schema.writeTypeFingerprints(output);
+  }
+
+  /** Returns whether the feed has carried the table under the same key since this state. */
+  public boolean hasSameFeed(TableSchema laterSchema) {
+    return schema.hasSameFeed(laterSchema)
+        && laterSchema.publicationVersions().containsAll(publicationVersions);
   }
 
   static long computeFileSignature(TableSchema schema) {

@@ -135,7 +135,8 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         applier.getProgress().rowCount(),
         scrubber.needsVerification()
             ? FollowerState.NO_FILES
-            : FollowerState.computeFileSignature(schema));
+            : FollowerState.computeFileSignature(schema),
+        schema.publicationVersions());
   }
 
   /** Reads the head, and checks the slot and the result of the scrub. */
@@ -239,7 +240,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     }
     SchemaSignature signature = SchemaSignature.createSignature(schema);
     SchemaSignature.Difference difference = signature.compareColumns(newSchema);
-    if (!signature.hasSameFeed(newSchema) || (merger != null && !difference.isEmpty())) {
+    if (!createState().hasSameFeed(newSchema) || (merger != null && !difference.isEmpty())) {
       throw new SnapshotRequiredException("its definition changed");
     }
     boolean needsVerification = mayHaveOtherRows(newSchema.relations());
@@ -249,6 +250,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     if (!difference.changedNames().isEmpty()) {
       index.forgetRows();
     }
+    getFeed().recordRenames(signature, newSchema);
     schema = newSchema;
     scrubber.restartPass(newSchema, needsVerification);
   }
@@ -274,6 +276,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   private void startFeed(TableChannel channel, SchemaSignature signature, long minCommitPosition) {
     PgOutputDecoder decoder = new PgOutputDecoder(signature.maxColumnNumber());
     feed = new ChangeFeed(channel, this, decoder, applier, minCommitPosition);
+    feed.recordRenames(signature, schema);
   }
 
   /** Returns false if the only new files, if any, are those of empty partitions. */

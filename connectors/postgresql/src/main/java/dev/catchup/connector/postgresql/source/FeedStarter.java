@@ -191,7 +191,7 @@ final class FeedStarter {
       ResumeToken token = ResumeToken.parseToken(point.token());
       FollowerState state = token.state();
       TableSchema schema = session.readFeedSchema(token.publication());
-      if (state != null && state.schema().hasSameFeed(schema)) {
+      if (state != null && state.hasSameFeed(schema)) {
         listener.changeColumns(schema, state.schema().compareColumns(schema));
         follower = TableFollower.resumeFeed(session, channel, schema, point.position(), state);
       }

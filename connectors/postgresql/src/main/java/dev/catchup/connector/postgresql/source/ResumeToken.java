@@ -21,6 +21,9 @@ record ResumeToken(String horizon, String publication, @Nullable FollowerState s
   /** The first format has only the horizon. */
   private static final String VERSION_SEPARATOR = ":2:";
 
+  /** Precedes the fields of version 3. They come last, where a reader of version 2 ignores them. */
+  private static final int EXTENSION_VERSION = 3;
+
   static ResumeToken parseToken(String token) {
     int separatorIndex = token.indexOf(VERSION_SEPARATOR);
     if (separatorIndex < 0) {
@@ -29,8 +32,13 @@ record ResumeToken(String horizon, String publication, @Nullable FollowerState s
     byte[] bytes =
         Base64.getDecoder().decode(token.substring(separatorIndex + VERSION_SEPARATOR.length()));
     try (DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes))) {
+      String horizon = token.substring(0, separatorIndex);
+      String publication = input.readUTF();
+      FollowerState state = FollowerState.readState(input);
       return new ResumeToken(
-          token.substring(0, separatorIndex), input.readUTF(), FollowerState.readState(input));
+          horizon,
+          publication,
+          input.read() == EXTENSION_VERSION ? state.readCatalogVersions(input) : state);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -40,7 +48,11 @@ record ResumeToken(String horizon, String publication, @Nullable FollowerState s
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream output = new DataOutputStream(bytes)) {
       output.writeUTF(follower.getSchema().publication());
-      follower.createState().writeState(output);
+      FollowerState state = follower.createState();
+      state.writeState(output);
+      output.writeByte(EXTENSION_VERSION);
+      state.writeCatalogVersions(output);
+
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -29,10 +29,11 @@ public final class CatalogVersions {
         (SELECT xmin FROM pg_namespace WHERE oid = c.relnamespace),
         ARRAY(SELECT relid FROM pg_partition_ancestors(c.oid)),
         ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid),
-        ARRAY(SELECT concat(a.xmin, '/', (SELECT xmin FROM pg_type WHERE oid = a.atttypid))
+        ARRAY(SELECT concat(a.xmin, '/', (SELECT xmin FROM pg_type WHERE oid = a.atttypid), %s)
           FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)), ',' ORDER BY c.oid)))
       FROM member JOIN pg_class c USING (oid) GROUP BY rank
-      """;
+      """
+          .formatted(TypeDefinition.EXPRESSION);
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 

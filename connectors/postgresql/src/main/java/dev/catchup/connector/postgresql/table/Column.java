@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param elementOutputFunction that of the elements; empty unless this is a comma-delimited array
  * @param initialValue what ADD COLUMN gave the existing rows without writing them; null for NULL
  * @param conversion turns a copy's value into the text form of the source's type
+ * @param equalityOperator the SQL between the column and a value, valid under any search_path
  */
 public record Column(
     int number,
@@ -25,7 +26,9 @@ public record Column(
     @Nullable String initialValue,
     boolean isGenerated,
     boolean isPublished,
-    ValueConversion conversion) {
+    ValueConversion conversion,
+    String equalityOperator,
+    TypeDefinition typeDefinition) {
 
   public Column withSourceForm(String newMemberName, ValueConversion newConversion) {
     return new Column(
@@ -39,7 +42,9 @@ public record Column(
         initialValue,
         isGenerated,
         isPublished,
-        newConversion);
+        newConversion,
+        equalityOperator,
+        typeDefinition);
   }
 
   /** Returns a value that differs after any change which alters the member in existing rows. */
@@ -59,5 +64,10 @@ public record Column(
   /** The driver would decode a {@code bytea}; it leaves every other type in its text form. */
   String formatSelectExpression() {
     return outputFunction.equals("byteaout") ? quotedName + "::text" : quotedName;
+  }
+
+  /** Compares the column with one parameter. */
+  String formatCondition() {
+    return quotedName + " " + equalityOperator + " ?";
   }
 }

@@ -37,7 +37,7 @@ public final class RowLookup {
       throws SQLException {
     String condition =
         schema.listKeyColumns().stream()
-            .map(column -> column.quotedName() + " = ?")
+            .map(Column::formatCondition)
             .collect(Collectors.joining(" AND ", "(", ")"));
     String conditions = String.join(" OR ", Collections.nCopies(keys.size(), condition));
     String query =
@@ -108,8 +108,12 @@ public final class RowLookup {
   private static Optional<String> castValue(Connection connection, Column column, String text)
       throws SQLException {
     String query =
-        "SELECT %s FROM (SELECT CAST(? AS %s) AS %s) typed WHERE %3$s = ?"
-            .formatted(column.formatSelectExpression(), column.type(), column.quotedName());
+        "SELECT %s FROM (SELECT CAST(? AS %s) AS %s) typed WHERE %s"
+            .formatted(
+                column.formatSelectExpression(),
+                column.type(),
+                column.quotedName(),
+                column.formatCondition());
     try (PreparedStatement statement = connection.prepareStatement(query)) {
       statement.setObject(1, text, Types.OTHER);
       statement.setObject(2, text, Types.OTHER);

@@ -8,10 +8,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Reads a table's schema, and refuses a table that the feed cannot describe completely. */
 public final class SchemaReader {
-  private record Publication(String name, boolean hasGeneratedColumns) {}
+  private record Publication(String name, boolean hasGeneratedColumns, Set<String> versions) {}
 
   /**
    * A domain counts as its base type. Only a relation that stores rows has the value that ADD
@@ -25,7 +26,12 @@ public final class SchemaReader {
           WHERE e.oid = t.typelem AND e.typdelim = ',' AND t.typoutput = 'array_out'::regproc), ''),
         (SELECT array_to_string(attmissingval, '') FROM pg_attribute
           WHERE attrelid = ?::oid AND attname = a.attname AND atthasmissing),
-        a.attgenerated
+        a.attgenerated,
+        coalesce((SELECT CASE WHEN has_schema_privilege(oprnamespace, 'USAGE')
+            THEN concat('OPERATOR(', oprnamespace::regnamespace, '.=)') ELSE '::text =' END
+          FROM pg_operator WHERE oprname = '=' AND oprleft = t.oid AND oprright = t.oid
+            AND oprnamespace = t.typnamespace), '='),
+        %s
       FROM pg_attribute a,
         LATERAL (WITH RECURSIVE chain(oid, modifier) AS (
           SELECT a.atttypid, a.atttypmod
@@ -34,7 +40,8 @@ public final class SchemaReader {
         JOIN pg_type t ON t.oid = base.oid AND t.typtype <> 'd'
       WHERE a.attrelid = ?::oid AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
-      """;
+      """
+          .formatted(TypeDefinition.EXPRESSION);
 
   /**
    * Prefers the publication in use, then one with few tables, whose feed is the cheapest. The view
@@ -46,7 +53,13 @@ public final class SchemaReader {
         SELECT leaf, c.oid, c.relnamespace FROM unnest(?::oid[]) leaf,
           unnest(leaf || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf))) member
           JOIN pg_class c ON c.oid = member)
-      SELECT p.pubname, to_jsonb(p) ->> 'pubgencols' = 's' FROM pg_publication p
+      SELECT p.pubname, to_jsonb(p) ->> 'pubgencols' = 's',
+        ARRAY(SELECT concat(p.oid, '/', p.xmin)
+          UNION SELECT oid::text FROM pg_publication_rel
+            WHERE prpubid = p.oid AND prrelid IN (SELECT oid FROM lineage)
+          UNION SELECT oid::text FROM pg_publication_namespace
+            WHERE pnpubid = p.oid AND pnnspid IN (SELECT relnamespace FROM lineage))
+      FROM pg_publication p
       WHERE p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
         AND NOT (p.pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = ?::oid))
         AND (p.puballtables OR NOT EXISTS (
@@ -90,6 +103,7 @@ public final class SchemaReader {
         keyIndexes,
         table.keyConstraint(),
         publication.name(),
+        publication.versions(),
         "");
   }
 
@@ -132,7 +146,9 @@ public final class SchemaReader {
                 !generation.isEmpty(),
                 generation.isEmpty()
                     || (generation.equals("s") && publication.hasGeneratedColumns()),
-                ValueConversion.IDENTITY));
+                ValueConversion.IDENTITY,
+                result.getString(9),
+                TypeDefinition.parseParts((String[]) result.getArray(10).getArray())));
       }
       return columns;
     }
@@ -146,7 +162,11 @@ public final class SchemaReader {
       statement.setString(3, preferredName);
       List<Publication> publications = new ArrayList<>();
       for (ResultSet result = statement.executeQuery(); result.next(); ) {
-        publications.add(new Publication(result.getString(1), result.getBoolean(2)));
+        publications.add(
+            new Publication(
+                result.getString(1),
+                result.getBoolean(2),
+                Set.of((String[]) result.getArray(3).getArray())));
       }
       return publications;
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -18,9 +19,13 @@ import java.util.stream.Collectors;
  * @param feedSignature covers the key and the publication, whose change requires a snapshot
  * @param columnSignatures by name
  * @param maxColumnNumber every column with a higher number has been added since
+ * @param typeFingerprints by column name, for the types that have a {@link TypeDefinition}
  */
 public record SchemaSignature(
-    long feedSignature, Map<String, Long> columnSignatures, int maxColumnNumber) {
+    long feedSignature,
+    Map<String, Long> columnSignatures,
+    int maxColumnNumber,
+    Map<String, TypeDefinition.Fingerprint> typeFingerprints) {
 
   /**
    * The difference between two schemas with the same feed.
@@ -47,7 +52,12 @@ public record SchemaSignature(
     return new SchemaSignature(
         Row.hashBytes(feed.getBytes(UTF_8)),
         columns.stream().collect(Collectors.toMap(Column::name, Column::computeSignature)),
-        columns.getLast().number());
+        columns.getLast().number(),
+        columns.stream()
+            .filter(column -> !column.typeDefinition().equals(TypeDefinition.EMPTY))
+            .collect(
+                Collectors.toMap(
+                    Column::name, column -> column.typeDefinition().computeFingerprint())));
   }
 
   public static SchemaSignature readSignature(DataInput input) throws IOException {
@@ -56,7 +66,26 @@ public record SchemaSignature(
     for (int count = input.readInt(); count > 0; count--) {
       columnSignatures.put(input.readUTF(), input.readLong());
     }
-    return new SchemaSignature(feedSignature, columnSignatures, input.readInt());
+    return new SchemaSignature(feedSignature, columnSignatures, input.readInt(), Map.of());
+  }
+
+  /** Returns this signature with what {@link #writeTypeFingerprints} wrote. */
+  public SchemaSignature readTypeFingerprints(DataInput input) throws IOException {
+    Map<String, TypeDefinition.Fingerprint> fingerprints = new HashMap<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      fingerprints.put(
+          input.readUTF(), new TypeDefinition.Fingerprint(input.readLong(), input.readLong()));
+    }
+    return new SchemaSignature(feedSignature, columnSignatures, maxColumnNumber, fingerprints);
+  }
+
+  public void writeTypeFingerprints(DataOutput output) throws IOException {
+    output.writeInt(typeFingerprints.size());
+    for (Map.Entry<String, TypeDefinition.Fingerprint> entry : typeFingerprints.entrySet()) {
+      output.writeUTF(entry.getKey());
+      output.writeLong(entry.getValue().maxOid());
+      output.writeLong(entry.getValue().hash());
+    }
   }
 
   public void writeSignature(DataOutput output) throws IOException {
@@ -70,7 +99,8 @@ public record SchemaSignature(
   }
 
   public boolean hasSameFeed(TableSchema laterSchema) {
-    return createSignature(laterSchema).feedSignature == feedSignature;
+    return createSignature(laterSchema).feedSignature == feedSignature
+        && laterSchema.listKeyColumns().stream().allMatch(this::hasSameTypeDefinition);
   }
 
   public Difference compareColumns(TableSchema laterSchema) {
@@ -81,10 +111,28 @@ public record SchemaSignature(
       if (signature == null) {
         boolean isAdded = column.number() > maxColumnNumber && !column.isGenerated();
         (isAdded ? addedNames : changedNames).add(column.name());
-      } else if (signature == column.computeSignature()) {
+      } else if (signature == column.computeSignature() && hasSameTypeDefinition(column)) {
         changedNames.remove(column.name());
       }
     }
     return new Difference(addedNames, changedNames);
+  }
+
+  /** Returns the name that a column of a later schema had, if it has only been renamed since. */
+  public Optional<String> findFormerName(Column column) {
+    return columnSignatures.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue()
+                    == column
+                        .withSourceForm(entry.getKey(), column.conversion())
+                        .computeSignature())
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private boolean hasSameTypeDefinition(Column column) {
+    TypeDefinition.Fingerprint fingerprint = typeFingerprints.get(column.name());
+    return fingerprint == null || column.typeDefinition().preservesValues(fingerprint);
   }
 }

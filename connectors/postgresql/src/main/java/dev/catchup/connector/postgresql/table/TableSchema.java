@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
  *
  * @param name the quoted and qualified name
  * @param keyIndexes the indexes into {@code columns} of the key, in the order of its values
+ * @param publicationVersions identify the catalog rows that publish the table. While one of them
+ *     was replaced, the feed may have omitted changes
  * @param initialValues see {@link SourceSchema#initialValues}
  */
 public record TableSchema(
@@ -20,6 +23,7 @@ public record TableSchema(
     List<Integer> keyIndexes,
     KeyConstraint keyConstraint,
     String publication,
+    Set<String> publicationVersions,
     String initialValues) {
 
   /** What keeps two rows from having the same key. */
@@ -71,6 +75,7 @@ public record TableSchema(
             ? KeyConstraint.NONE
             : keyConstraint,
         publication,
+        publicationVersions,
         newInitialValues);
   }
 

@@ -22,6 +22,7 @@ class TransactionHorizonTest {
           List.of(),
           TableSchema.KeyConstraint.IMMEDIATE,
           "p",
+          Set.of(),
           "");
 
   @ParameterizedTest(name = "{0}")
