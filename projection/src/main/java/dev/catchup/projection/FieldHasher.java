@@ -29,9 +29,7 @@ final class FieldHasher {
   private final int contentShift;
   private final boolean ignoresRepeats;
 
-  /**
-   * The hashes of the present field's strings so far, if it has several and repeats are ignored.
-   */
+  /** The hashes of the present field's values so far, if it has several and repeats are ignored. */
   private @Nullable Set<Long> seenHashes;
 
   FieldHasher(
@@ -46,7 +44,7 @@ final class FieldHasher {
     jsonValue = field.type() == FieldType.JSON ? new JsonDocument(hasher) : null;
     nameHash = hasher.hashName(field.name());
     isString = field.type() == FieldType.STRING;
-    ignoresRepeats = isString && projection.ignoresRepeatedStrings();
+    ignoresRepeats = projection.ignoresRepeats(field);
   }
 
   long getNameHash() {
@@ -94,16 +92,18 @@ final class FieldHasher {
   }
 
   private long sumValues(Node node) {
-    return switch (node.kind) {
-      case STRING -> hashStringNode(node);
-      case LONG -> hashLong(node.longValue);
-      case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
-      case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
-      case FALSE -> bindScalar(scalarHasher.hashBoolean(false));
-      case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(jsonHasher.hashValue(node));
-      case ARRAY -> sumElements(node);
-      case OBJECT -> throw scalarHasher.createTypeException("an object");
-    };
+    long hash =
+        switch (node.kind) {
+          case STRING -> hashStringNode(node);
+          case LONG -> hashLong(node.longValue);
+          case DECIMAL -> bindScalar(scalarHasher.hashDecimal(node.getDecimal()));
+          case TRUE -> bindScalar(scalarHasher.hashBoolean(true));
+          case FALSE -> bindScalar(scalarHasher.hashBoolean(false));
+          case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(jsonHasher.hashValue(node));
+          case ARRAY -> sumElements(node);
+          case OBJECT -> throw scalarHasher.createTypeException("an object");
+        };
+    return node.kind == JsonDocument.Kind.ARRAY ? hash : omitRepeat(hash);
   }
 
   private long sumElements(Node array) {
@@ -123,7 +123,7 @@ final class FieldHasher {
 
   private long hashStringNode(Node node) {
     if (isString) {
-      return bindUnlessRepeated(node.hashString());
+      return bindName(node.hashString());
     }
     return textHasher == null
         ? bindScalar(scalarHasher.hashText(node.getText()))
@@ -143,8 +143,8 @@ final class FieldHasher {
         : bindName(valueHash);
   }
 
-  private long bindUnlessRepeated(long valueHash) {
-    return seenHashes == null || seenHashes.add(valueHash) ? bindName(valueHash) : 0;
+  private long omitRepeat(long hash) {
+    return seenHashes == null || seenHashes.add(hash) ? hash : 0;
   }
 
   private long bindName(long valueHash) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param nullEqualsAbsent whether a null value equals an absent one
  * @param ttl null if records never expire
  * @param distinguishesJsonNull whether {@link JsonNull#MARKER} differs from null
- * @param ignoresRepeatedStrings whether each value of a string field counts once
+ * @param ignoresRepeatedStrings whether each value of a scalar field counts once
  * @param ignoredFields the paths that a view of whole documents omits on both sides
  */
 public record Projection(
@@ -139,7 +139,7 @@ public record Projection(
         ignoredFields);
   }
 
-  /** Returns this projection for a store that keeps neither nulls nor repeated strings. */
+  /** Returns this projection for a store that keeps neither nulls nor repeated values. */
   public Projection withValueSets() {
     return new Projection(
         filter, rows, fields, true, ttl, distinguishesJsonNull, true, ignoredFields);
@@ -170,6 +170,7 @@ public record Projection(
       putAttributes(stream, field.isSinglePrecision(), field.rounding() != Rounding.DOWN);
       if (field.rounding() == Rounding.NEAREST
           || field.computesExactNumbers()
+          || (ignoresRepeats(field) && field.type() != FieldType.STRING)
           || (field.hasDottedName() && field.from().contains("."))) {
         stream.putInt(REVISED_FORMAT_VERSION);
       }
@@ -185,6 +186,13 @@ public record Projection(
       putAttributes(stream, ttl.fieldName(), ttl.duration());
     }
     return stream.getAsLong();
+  }
+
+  /** Returns whether each value of {@code field} counts once. */
+  boolean ignoresRepeats(FieldDeclaration field) {
+    return ignoresRepeatedStrings
+        && field.type() != FieldType.TEXT
+        && field.type() != FieldType.JSON;
   }
 
   /** Returns the distance by which every content hash is shifted, to make room for an expiry. */

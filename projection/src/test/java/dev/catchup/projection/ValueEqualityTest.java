@@ -29,6 +29,21 @@ class ValueEqualityTest {
         .isEqualTo(hashStored(projection, "{\"v\": \"" + stored + "\"}").hash());
   }
 
+  /** The fingerprints are those of 73584b5f, which counted repeats of all types but string. */
+  @ParameterizedTest
+  @CsvSource({
+    "string, 6951214679760724507, true",
+    "json, -9176347366236930930, true",
+    "integer, 8375834893993530257, false",
+    "boolean, -6264892798107995880, false"
+  })
+  void changesFingerprintOnlyIfRepeatsCountedBefore(String type, long released, boolean isKept) {
+    long fingerprint =
+        createProjection("v", Map.of("type", type)).withValueSets().computeFingerprint(1);
+
+    assertThat(fingerprint == released).isEqualTo(isKept);
+  }
+
   @Test
   void keepsDigitsOfDecimalThatExpressionSelects() {
     Projection projection =

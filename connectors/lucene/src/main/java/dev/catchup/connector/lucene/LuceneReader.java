@@ -65,6 +65,7 @@ final class LuceneReader implements CopyReader {
   private Map<Integer, Long> deliveredWatermarks = Map.of();
   private boolean needsReset = true;
   private boolean isScrubbed;
+  private boolean hasSwitchedStorage;
 
   LuceneReader(LuceneOptions options, Set<Integer> shards, RowHasher hasher) throws IOException {
     this.options = options;
@@ -73,11 +74,16 @@ final class LuceneReader implements CopyReader {
     this.requirements = new IndexRequirements(options);
     this.deriver = new RowDeriver(options, this.shards, hasher);
     this.directory = IndexDirectory.openDirectory(options.path());
-    this.scrubber = new Scrubber(options.path(), options.usesDirectIo());
+    this.scrubber = new Scrubber(directory.getPath(), options.usesDirectIo());
   }
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
+    if (!options.path().toRealPath().equals(directory.getPath())) {
+      throw new IOException(
+          "path %s no longer leads to %s".formatted(options.path(), directory.getPath()));
+    }
+    hasSwitchedStorage = needsReset;
     try {
       readCommit(sink);
     } catch (ConfigurationMismatchException e) {
@@ -94,6 +100,11 @@ final class LuceneReader implements CopyReader {
   @Override
   public boolean hasReadWritesBefore(long nanos) {
     return options.commitsBeforeWatermark() || commitTracker.areWritesCommittedBefore(nanos);
+  }
+
+  @Override
+  public boolean hasSwitchedStorage() {
+    return hasSwitchedStorage;
   }
 
   @Override
@@ -220,7 +231,9 @@ final class LuceneReader implements CopyReader {
   }
 
   private long computeConfigurationHash() {
-    byte[] text = ("" + options + new TreeSet<>(shards) + hasher.getFields()).getBytes(UTF_8);
+    String linkTarget = directory.getPath().equals(options.path()) ? "" : "" + directory.getPath();
+    byte[] text =
+        (options + linkTarget + new TreeSet<>(shards) + hasher.getFields()).getBytes(UTF_8);
     return hasher.hashKey(text, 0, text.length).low();
   }
 
@@ -292,7 +305,7 @@ final class LuceneReader implements CopyReader {
    * page cache. Without this pass, it would report such damage as repaired until its first scrub.
    */
   private void scrubAllFiles(PinnedCommit commit) throws IOException {
-    try (Scrubber initialScrubber = new Scrubber(options.path(), options.usesDirectIo())) {
+    try (Scrubber initialScrubber = new Scrubber(directory.getPath(), options.usesDirectIo())) {
       initialScrubber.setFiles(listFiles(commit.segments));
       initialScrubber.scrubFiles(Long.MAX_VALUE);
     }

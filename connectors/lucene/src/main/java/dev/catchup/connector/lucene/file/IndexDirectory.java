@@ -35,9 +35,10 @@ public final class IndexDirectory extends FilterDirectory {
     if (!Files.isDirectory(path)) {
       throw new IOException("path " + path + " is not a directory");
     }
-    return new IndexDirectory(path);
+    return new IndexDirectory(path.toRealPath());
   }
 
+  /** Returns the path without symbolic links, as of the time at which it was opened. */
   public Path getPath() {
     return path;
   }

@@ -60,6 +60,11 @@ public final class RowDeriver {
         || hasher.getFields().stream().anyMatch(field -> field.name().equals(name));
   }
 
+  /** Returns whether a row depends on the terms of the field. */
+  public boolean readsTerms(String name) {
+    return name.equals(options.keyField()) || readsField(name);
+  }
+
   public RowTable.Columns deriveRows(SegmentReader reader) throws IOException {
     return readColumns(reader, _ -> true);
   }

@@ -85,6 +85,8 @@ final class ValueFieldHasher {
     if (points == null) {
       return;
     }
+    // Points of one dimension are visited in ascending order, so repeats are adjacent.
+    long[] lastHashes = new long[rowHashes.length];
     points.intersect(
         new PointValues.IntersectVisitor() {
           @Override
@@ -99,11 +101,13 @@ final class ValueFieldHasher {
 
           @Override
           public void visit(int document, byte[] value) {
-            rowHashes[document] +=
+            long hash =
                 numbers.hashSortableBits(
                     size == Long.BYTES
                         ? NumericUtils.sortableBytesToLong(value, 0)
                         : NumericUtils.sortableBytesToInt(value, 0));
+            rowHashes[document] += hash == lastHashes[document] ? 0 : hash;
+            lastHashes[document] = hash;
           }
         });
   }
@@ -112,10 +116,12 @@ final class ValueFieldHasher {
     boolean hasRawBits = info.getDocValuesType() == DocValuesType.NUMERIC;
     SortedNumericDocValues values = DocValues.getSortedNumeric(reader, info.name);
     while (values.nextDoc() != NO_MORE_DOCS) {
+      long lastHash = 0;
       for (int i = values.docValueCount(); i > 0; i--) {
         long value = values.nextValue();
-        rowHashes[values.docID()] +=
-            hasRawBits ? numbers.hashRawBits(value) : numbers.hashSortableBits(value);
+        long hash = hasRawBits ? numbers.hashRawBits(value) : numbers.hashSortableBits(value);
+        rowHashes[values.docID()] += hash == lastHash ? 0 : hash;
+        lastHash = hash;
       }
     }
   }
@@ -144,11 +150,12 @@ final class ValueFieldHasher {
     }
   }
 
-  /** Counts a repeated string once, as terms and sorted doc values do. */
+  /** Counts a repeated value once, as terms and sorted doc values do. */
   long hashStoredValues(IndexableField[] values) {
     LongStream hashes = Arrays.stream(values).mapToLong(this::hashStoredValue);
-    boolean isString = hasher.getFields().get(fieldIndex).type() == FieldType.STRING;
-    return (isString && values.length > 1 ? hashes.distinct() : hashes).sum();
+    FieldType type = hasher.getFields().get(fieldIndex).type();
+    boolean isScalar = type != FieldType.TEXT && type != FieldType.JSON;
+    return (isScalar && values.length > 1 ? hashes.distinct() : hashes).sum();
   }
 
   private long hashStoredValue(IndexableField field) {

@@ -142,6 +142,7 @@ final class DamageAttribution {
       throws IOException {
     FixedBitSet documents = SegmentComparison.compareRows(deriver, intact, damaged);
     documents.or(SegmentComparison.compareStoredFields(intact, damaged));
+    documents.or(SegmentComparison.compareTermLookups(deriver, intact, damaged));
     return documents;
   }
 

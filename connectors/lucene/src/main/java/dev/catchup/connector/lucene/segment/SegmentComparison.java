@@ -11,8 +11,13 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.apache.lucene.document.Document;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.TaskExecutor;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the documents that read differently in the intact and the damaged form of a segment. */
@@ -69,6 +74,28 @@ final class SegmentComparison {
       }
     }
     return changedDocuments;
+  }
+
+  /**
+   * Returns the documents of the terms that a seek misses, as behind a term that is out of order.
+   */
+  static FixedBitSet compareTermLookups(
+      RowDeriver deriver, SegmentReader intact, SegmentReader damaged) throws IOException {
+    FixedBitSet hiddenDocuments = new FixedBitSet(intact.maxDoc());
+    for (FieldInfo field : intact.getFieldInfos()) {
+      if (!deriver.readsTerms(field.name)) {
+        continue;
+      }
+      Terms damagedTerms = Terms.getTerms(damaged, field.name);
+      TermsEnum terms = Terms.getTerms(intact, field.name).iterator();
+      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+        // A reused iterator would continue behind the damage, unlike that of a search.
+        if (!damagedTerms.iterator().seekExact(term)) {
+          hiddenDocuments.or(terms.postings(null, PostingsEnum.NONE));
+        }
+      }
+    }
+    return hiddenDocuments;
   }
 
   private static List<?> listValues(Document document) {
