@@ -15,6 +15,7 @@ import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,7 @@ final class AgentPoller implements AutoCloseable {
     }
     Call call = new Call(System.nanoTime());
     try {
+      checkAddress();
       ReportServiceGrpc.newStub(channel)
           .withDeadlineAfter(timeout)
           .collectReports(createRequest(), call);
@@ -84,6 +86,17 @@ final class AgentPoller implements AutoCloseable {
   @Override
   public void close() {
     channel.shutdownNow();
+  }
+
+  /** An agent of the same name may still run on its former host, and audit another store. */
+  private void checkAddress() {
+    String committed = state.getMetadata().getAgentAddresses().get(agentName);
+    if (committed != null && !committed.equals(address.toString())) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "the address that a majority of the monitors has agreed on is " + committed)
+          .asRuntimeException();
+    }
   }
 
   private CollectRequest createRequest() {
@@ -130,6 +143,7 @@ final class AgentPoller implements AutoCloseable {
       boolean hasAllResults =
           state.compute(
               locked -> {
+                checkAddress();
                 locked.recordReports(agentName, reports, requestNanos, responseNanos);
                 return locked.recordRenewals(agentName, renewals, requestNanos, responseNanos);
               });

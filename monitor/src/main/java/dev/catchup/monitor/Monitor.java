@@ -67,10 +67,12 @@ public final class Monitor implements AutoCloseable {
             initialConfig, settings.computeInventoryFingerprint(), node, transport, state, state);
     log = RatisLog.start(replicaContext, spaceProbe);
     agents = new AgentClient(config::get, transport);
-    OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     lagRecorder = LagRecorder.start(state);
     nodeEndpoint = replicaContext.nodeEndpoint;
     nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
+    OperatorContext operator =
+        new OperatorContext(
+            config::get, state, log, agents, transport, nodes::hasFirstReleaseMonitor);
     try {
       apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, nodes, operator);
     } catch (IOException | RuntimeException e) {

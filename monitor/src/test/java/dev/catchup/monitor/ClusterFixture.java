@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,6 +105,16 @@ abstract class ClusterFixture {
   void restoreOldDisk(int index) throws IOException {
     wipeDisk(index);
     copyDirectory(directory.resolve("old-" + index), cluster.getNode(index).dataDirectory());
+  }
+
+  /** Returns the monitor's files whose names match {@code pattern}, oldest first. */
+  List<Path> listStoredFiles(int index, String pattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(cluster.getNode(index).dataDirectory())) {
+      return paths
+          .filter(path -> path.getFileName().toString().matches(pattern))
+          .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
+          .toList();
+    }
   }
 
   void wipeDisk(int index) throws IOException {

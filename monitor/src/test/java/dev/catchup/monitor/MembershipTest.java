@@ -73,6 +73,24 @@ class MembershipTest extends ClusterFixture {
     assertThat(cluster.get(1, "/api/v1/findings?state=closed").body().get("findings")).isEmpty();
   }
 
+  @Test
+  void leaderWithAnOutdatedAgentAddressClosesNoFinding() throws Exception {
+    startCluster(3);
+    int leader = cluster.findLeader(0);
+    int follower = (leader + 1) % 3;
+    try (FakeCopyAgent movedAgent = new FakeCopyAgent(SHARD_COUNT)) {
+      movedAgent.setGaps(1, 41);
+      cluster.setAgentPort(follower, movedAgent.getPort());
+      cluster.setAgentPort((leader + 2) % 3, movedAgent.getPort());
+
+      waitForStatus(follower, 1, "MISSING");
+
+      waitForStatus(leader, 0, "UNKNOWN");
+      assertThat(cluster.get(follower, "/api/v1/findings?state=closed").body().get("findings"))
+          .isEmpty();
+    }
+  }
+
   private void waitForMembers(int index, int... expectedIndexes) {
     waitUntilAsserted(
         () ->

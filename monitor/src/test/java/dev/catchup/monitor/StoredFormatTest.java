@@ -3,6 +3,7 @@ package dev.catchup.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.monitor.state.Backup;
+import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -83,6 +84,19 @@ class StoredFormatTest extends ClusterFixture {
     }
 
     assertFindings();
+  }
+
+  /** The first release accepts version 1, and would drop the lists of notes. */
+  @Test
+  void writesVersionsThatEarlierReleasesRefuse() throws Exception {
+    startCluster(1);
+    assertThat(cluster.get(0, "/api/v1/backup").body().get("backup_version").asInt())
+        .isGreaterThan(1);
+    cluster.stopMonitors(0);
+
+    Path snapshot = listStoredFiles(0, "snapshot\\.[0-9_]+").getLast();
+    assertThat(MonitorSnapshotProto.parseFrom(Files.readAllBytes(snapshot)).getFormatVersion())
+        .isGreaterThan(1);
   }
 
   private void acknowledgeFinding(String id) throws IOException, InterruptedException {

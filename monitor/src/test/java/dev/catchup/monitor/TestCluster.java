@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -134,7 +135,11 @@ final class TestCluster implements AutoCloseable {
   }
 
   void disconnectFromAgent(int index) throws IOException {
-    monitors.get(index).applyConfig(createConfig(findFreePort()));
+    setAgentPort(index, findFreePort());
+  }
+
+  void setAgentPort(int index, int port) {
+    monitors.get(index).applyConfig(createConfig(port));
   }
 
   void setDiskFull(int index, boolean isFull) {
@@ -163,6 +168,35 @@ final class TestCluster implements AutoCloseable {
   Response get(int index, String path) throws IOException, InterruptedException {
     HttpResponse<String> response = getText(index, path);
     return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  Response post(int index, String path, String body, String idempotencyKey)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + nodes.get(index).httpAddress() + path))
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", idempotencyKey)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+    return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  /** Returns the status code. */
+  int addNote(int index, String findingId, String text) throws IOException, InterruptedException {
+    return post(
+            index,
+            "/api/v1/findings/" + findingId + "/ack",
+            "{\"note\": \"" + text + "\"}",
+            UUID.randomUUID().toString())
+        .statusCode();
+  }
+
+  List<String> listNotes(int index, String findingId) throws IOException, InterruptedException {
+    return get(index, "/api/v1/findings/" + findingId + "?skip_keys=true")
+        .body()
+        .path("notes")
+        .findValuesAsString("text");
   }
 
   HttpResponse<String> getText(int index, String path) throws IOException, InterruptedException {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
@@ -84,10 +85,12 @@ final class MonitorClient {
 
   /** Sends the parameters as a JSON body. The request must be safe to repeat. */
   JsonNode postJson(Request request) {
+    String idempotencyKey = UUID.randomUUID().toString();
     return tryMonitors(
         baseUrl -> {
           HttpURLConnection connection = openConnection(baseUrl, request.path());
           connection.setRequestProperty("Content-Type", "application/json");
+          connection.setRequestProperty("Idempotency-Key", idempotencyKey);
           connection.setDoOutput(true);
           connection
               .getOutputStream()

@@ -37,6 +37,7 @@ final class FindingTable {
   private final Deque<ClosedFinding> history = new ArrayDeque<>();
   private final Map<Long, Annotation> annotations = new HashMap<>();
   private long lastFindingId;
+  private long noteCount;
 
   FindingTable() {}
 
@@ -46,7 +47,7 @@ final class FindingTable {
         .lastChanges()
         .forEach((viewShard, round) -> lastChanges.put(viewShard, new Change(round, nowNanos)));
     history.addAll(snapshot.closedFindings());
-    annotations.putAll(snapshot.annotations());
+    snapshot.annotations().forEach(this::putAnnotation);
     lastFindingId = snapshot.lastFindingId();
   }
 
@@ -81,14 +82,14 @@ final class FindingTable {
     Finding previous = findOpenFinding(finding.viewShard(), finding.id());
     if (previous != null && finding.group().recordCount() > previous.group().recordCount()) {
       Annotation old = getAnnotation(finding.id());
-      annotations.put(finding.id(), new Annotation(timeMillis, old.notes()));
+      putAnnotation(finding.id(), new Annotation(timeMillis, old.notes()));
     }
   }
 
   void acknowledgeFinding(Command.AcknowledgeFinding command, long timeMillis) {
     long id = command.findingId();
     if (findOpenFinding(command.viewShard(), id) != null) {
-      annotations.put(
+      putAnnotation(
           id,
           getAnnotation(id)
               .appendNote(new Annotation.Note(timeMillis, command.author(), command.note())));
@@ -142,6 +143,15 @@ final class FindingTable {
     return lastFindingId;
   }
 
+  long getNoteCount() {
+    return noteCount;
+  }
+
+  private void putAnnotation(long findingId, Annotation annotation) {
+    noteCount += annotation.notes().size() - getAnnotation(findingId).notes().size();
+    annotations.put(findingId, annotation);
+  }
+
   private @Nullable Finding findOpenFinding(ViewShard viewShard, long findingId) {
     return openFindings.getOrDefault(viewShard, Collections.emptySortedMap()).get(findingId);
   }
@@ -154,13 +164,15 @@ final class FindingTable {
               .distinct()
               .sorted(Comparator.comparingLong(Annotation.Note::timeMillis))
               .toList();
-      annotations.put(findingId, new Annotation(own.grewAtMillis(), merged));
+      putAnnotation(findingId, new Annotation(own.grewAtMillis(), merged));
     }
   }
 
   private void appendToHistory(ClosedFinding closedFinding) {
     if (history.size() == MAX_HISTORY_SIZE) {
-      annotations.remove(history.removeFirst().finding().id());
+      long evictedId = history.removeFirst().finding().id();
+      noteCount -= getAnnotation(evictedId).notes().size();
+      annotations.remove(evictedId);
     }
     history.addLast(closedFinding);
   }

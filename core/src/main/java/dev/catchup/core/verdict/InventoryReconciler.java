@@ -4,7 +4,6 @@ import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -12,20 +11,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/**
- * Tracks how the replicated inventory differs from this monitor's configuration.
- *
- * <p>If the inventory matched the configuration and then changed, another monitor has a newer file.
- * This monitor then waits for its own file to follow before it proposes to revert the change.
- */
+/** Tracks how the replicated inventory differs from this monitor's configuration. */
 final class InventoryReconciler {
-  static final Duration REVERT_DELAY = Duration.ofMinutes(1);
 
   private final SortedMap<ViewShard, Command> assignments = new TreeMap<>();
   private final SortedMap<ViewShard, Command> removals = new TreeMap<>();
   private SortedMap<ViewShard, String> owners = Collections.emptySortedMap();
-  private boolean isSuperseded;
-  private long supersededSinceNanos;
 
   void applyOwners(SortedMap<ViewShard, String> newOwners, Inventory inventory) {
     if (!newOwners.equals(owners)) {
@@ -34,26 +25,16 @@ final class InventoryReconciler {
       removals.clear();
       compareOwners(owners.keySet(), inventory);
       compareOwners(inventory.getAssignments().keySet(), inventory);
-      isSuperseded = false;
     }
   }
 
   /** Takes time in proportion to {@code changedViewShards}, as an inventory needs many batches. */
-  void recordInventoryChange(
-      Collection<ViewShard> changedViewShards, Inventory inventory, long nowNanos) {
-    boolean wasEqual = isInventoryEqual();
+  void recordInventoryChange(Collection<ViewShard> changedViewShards, Inventory inventory) {
     compareOwners(changedViewShards, inventory);
-    if (wasEqual || isInventoryEqual()) {
-      isSuperseded = !isInventoryEqual();
-      supersededSinceNanos = nowNanos;
-    }
   }
 
   /** Returns the commands of one batch. */
-  List<Command> planCommands(long nowNanos) {
-    if (isSuperseded && nowNanos - supersededSinceNanos < REVERT_DELAY.toNanos()) {
-      return List.of();
-    }
+  List<Command> planCommands() {
     return Stream.concat(assignments.values().stream(), removals.values().stream())
         .limit(Batch.MAX_COMMAND_COUNT)
         .toList();

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MonitorState {
   private static final long UNCOMMITTED_EPOCH = -1;
+  private static final long DIGEST_FACTOR = 0x9E3779B97F4A7C15L;
 
   /** Bounds the size of a call; the other orphans follow once these are adopted. */
   private static final int MAX_ORPHAN_COUNT = 16_384;
@@ -169,7 +170,7 @@ public final class MonitorState {
     List<Command> commands =
         hasUnrecordedLoss() ? List.of(new Command.RecordLoss(suspectedLoss)) : List.of();
     if (commands.isEmpty() && mayChangeInventory) {
-      commands = inventoryReconciler.planCommands(nowNanos);
+      commands = inventoryReconciler.planCommands();
     }
     if (commands.isEmpty()) {
       commands = replicated.getThrottles().planExpiries(timeMillis);
@@ -208,6 +209,18 @@ public final class MonitorState {
     if (!changedViewShards.isEmpty()) {
       recordInventoryChange(changedViewShards, nowNanos);
     }
+  }
+
+  /** Returns the number of batches that took effect. */
+  public long getVersion() {
+    return replicated.getVersion();
+  }
+
+  /** Returns a value that is equal on all monitors that have applied the same log. */
+  public long computeDigest() {
+    FindingTable findings = replicated.getFindings();
+    return (getVersion() * DIGEST_FACTOR + findings.getLastFindingId()) * DIGEST_FACTOR
+        + findings.getNoteCount();
   }
 
   public Snapshot createSnapshot() {
@@ -385,7 +398,7 @@ public final class MonitorState {
             .filter(viewShard -> inventory.getAssignment(viewShard) == null)
             .toList();
     inventoryChangedNanos = nowNanos;
-    inventoryReconciler.recordInventoryChange(changedViewShards, inventory, nowNanos);
+    inventoryReconciler.recordInventoryChange(changedViewShards, inventory);
     removedViewShards.forEach(evidenceTable::removeViewShard);
     // Only a whole report carries the result over to a new epoch.
     changedViewShards.stream()

@@ -30,7 +30,6 @@ class InventoryChangeTest {
     other.commitBatches();
 
     monitor.state.restoreSnapshot(other.state.createSnapshot(), monitor.nowNanos);
-    monitor.advanceMillis(InventoryReconciler.REVERT_DELAY.toMillis());
 
     assertThat(monitor.commitBatches()).isEqualTo(3);
     assertCommitted(createOwners(0, 2_500, "copy-0"));

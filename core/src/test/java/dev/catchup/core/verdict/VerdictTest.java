@@ -203,12 +203,11 @@ class VerdictTest {
   }
 
   @Test
-  void delaysRevertingAnInventoryFromANewerConfiguration() {
+  void revertsAnInventoryOnlyIfAMajorityHasTheConfiguration() {
     monitor.state.applyBatch(
         new Batch(2, 0, List.of(new Command.AssignOwner(VIEW_SHARD, "copy-1"))), monitor.nowNanos);
 
-    assertThat(monitor.commitBatches()).isZero();
-    monitor.advanceMillis(InventoryReconciler.REVERT_DELAY.toMillis());
+    assertThat(monitor.state.planBatch(monitor.nowNanos, 0, false)).isEmpty();
     assertThat(monitor.commitBatches()).isOne();
     assertThat(monitor.getVerdict().owner()).isEqualTo(OWNER);
   }

@@ -10,11 +10,13 @@ import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -28,6 +30,7 @@ public final class RatisLog implements ReplicatedLog {
   private final ReplicaSupervisor supervisor;
   private final ReadBarrier readBarrier;
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
+  private LogPosition reservedPosition = LogPosition.EMPTY;
 
   private RatisLog(ReplicaContext context, SpaceProbe spaceProbe) {
     this.context = context;
@@ -66,6 +69,40 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public boolean isInventoryShared(String fingerprint) throws InterruptedException {
+    return confirmStatuses(
+        Membership::isQuorum, status -> status.getInventoryFingerprint().equals(fingerprint));
+  }
+
+  @Override
+  public Map<String, String> getAgentAddresses() {
+    return context.getAgentAddresses();
+  }
+
+  @Override
+  public boolean areAddressesShared(Map<String, String> agentAddresses)
+      throws InterruptedException {
+    String fingerprint = ReplicaContext.computeAddressFingerprint(agentAddresses);
+    return confirmStatuses(
+        Membership::isQuorum, status -> status.getAddressFingerprint().equals(fingerprint));
+  }
+
+  @Override
+  public boolean confirmRecoverability() throws InterruptedException {
+    LogPosition applied =
+        supervisor.findReplica().map(RatisReplica::getAppliedPosition).orElse(null);
+    return applied != null
+        && (context.witnesses.confirmPosition(applied)
+            || confirmStatuses(
+                (membership, names) -> names.containsAll(membership.listNames()),
+                status -> status.getSyncedIndex() >= applied.index()));
+  }
+
+  /**
+   * Returns whether the monitors whose status passes {@code filter} satisfy {@code isSufficient}.
+   */
+  private boolean confirmStatuses(
+      BiPredicate<Membership, Set<String>> isSufficient, Predicate<PeerStatus> filter)
+      throws InterruptedException {
     RatisReplica replica = supervisor.findReplica().orElse(null);
     PeerStatus local = replica == null ? null : replica.findStatus().orElse(null);
     if (replica == null || local == null) {
@@ -73,10 +110,7 @@ public final class RatisLog implements ReplicatedLog {
     }
     Membership membership = replica.getMembership();
     Predicate<List<PeerStatus>> isShared =
-        statuses ->
-            membership.isQuorum(
-                PeerStatuses.selectNames(
-                    statuses, status -> status.getInventoryFingerprint().equals(fingerprint)));
+        statuses -> isSufficient.test(membership, PeerStatuses.selectNames(statuses, filter));
     return isShared.test(context.collectStatuses(local, STATUS_TIMEOUT, isShared));
   }
 
@@ -113,7 +147,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       RatisReplica replica =
           findLeaderReplica().orElseThrow(() -> new IOException("this monitor is not the leader"));
-      announceEntries(replica, pendingCount);
+      announceEntry(reservePosition(replica.getLastPosition(), pendingCount > 1));
       result = replica.requests.appendEntry(entry);
     } catch (IOException | RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
@@ -140,14 +174,18 @@ public final class RatisLog implements ReplicatedLog {
     return supervisor.findReplica().filter(replica -> replica.getInfo().isLeaderReady());
   }
 
+  /** Returns the position of the next entry. A pending entry may or may not be in the log yet. */
+  private synchronized LogPosition reservePosition(LogPosition last, boolean hasPendingEntry) {
+    LogPosition previous =
+        hasPendingEntry && last.isBefore(reservedPosition) ? reservedPosition : last;
+    reservedPosition = new LogPosition(previous.term(), previous.index() + 1);
+    return reservedPosition;
+  }
+
   /** Tells the witnesses before the append, so they know of every entry that a client can read. */
-  private void announceEntries(RatisReplica replica, int entryCount)
-      throws IOException, InterruptedException {
-    LogPosition last = replica.getLastPosition();
+  private void announceEntry(LogPosition position) throws IOException, InterruptedException {
     WitnessRecord announced =
-        new WitnessRecord(
-            new LogPosition(last.term(), last.index() + entryCount),
-            context.recoveryTarget.getLastFindingId());
+        new WitnessRecord(position, context.recoveryTarget.getLastFindingId());
     long witnessedId = context.witnesses.writeRecord(announced).lastFindingId();
     if (witnessedId > announced.lastFindingId()) {
       context.recoveryTarget.reserveFindingIds(witnessedId);

@@ -148,6 +148,7 @@ final class RatisReplica implements AutoCloseable {
               .setReplica(RecoveryCodec.encodeReplicaStatus(replica))
               .setSyncedIndex(division.getRaftLog().getFlushIndex())
               .setInventoryFingerprint(context.getInventoryFingerprint())
+              .setAddressFingerprint(context.getAddressFingerprint())
               .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
               .setReachedAgents(context.reachedAgents.encodeBits())
               .addAllConfiguredMonitors(context.listConfiguredNames())
@@ -197,6 +198,10 @@ final class RatisReplica implements AutoCloseable {
 
   Optional<LogPosition> findUnappliedPosition() {
     return Optional.ofNullable(unappliedPosition);
+  }
+
+  LogPosition getAppliedPosition() {
+    return appliedState.getPosition();
   }
 
   boolean isApplied(LogPosition position) {

@@ -1,6 +1,9 @@
 package dev.catchup.monitor.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.config.Address;
+import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.core.recovery.LogPosition;
@@ -21,7 +24,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
 
 /** What outlives one {@link RatisReplica}: configuration, state and connections. Thread-safe. */
@@ -39,6 +45,7 @@ public final class ReplicaContext implements AutoCloseable {
   private final Broadcaster<ReadEntriesRequest, ReadEntriesResponse> entrySources;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
+  private volatile String addressFingerprint;
   private volatile LogPosition suspectedLoss = LogPosition.EMPTY;
 
   public ReplicaContext(
@@ -50,6 +57,7 @@ public final class ReplicaContext implements AutoCloseable {
       ReplicatedLog.RecoveryTarget recoveryTarget) {
     this.config = config;
     this.inventoryFingerprint = inventoryFingerprint;
+    addressFingerprint = computeAddressFingerprint(getAgentAddresses());
     this.node = node;
     this.applier = applier;
     this.recoveryTarget = recoveryTarget;
@@ -66,6 +74,7 @@ public final class ReplicaContext implements AutoCloseable {
   void applyConfig(ClusterConfig newConfig, String newInventoryFingerprint) {
     config = newConfig;
     inventoryFingerprint = newInventoryFingerprint;
+    addressFingerprint = computeAddressFingerprint(getAgentAddresses());
     witnesses.applyConfig(newConfig);
     reachedAgents.applyConfig(newConfig);
   }
@@ -76,6 +85,20 @@ public final class ReplicaContext implements AutoCloseable {
 
   String getInventoryFingerprint() {
     return inventoryFingerprint;
+  }
+
+  Map<String, String> getAgentAddresses() {
+    return config.listCopyAgents().stream()
+        .collect(Collectors.toMap(AgentConfig::name, agent -> agent.address().toString()));
+  }
+
+  String getAddressFingerprint() {
+    return addressFingerprint;
+  }
+
+  static String computeAddressFingerprint(Map<String, String> agentAddresses) {
+    return UUID.nameUUIDFromBytes(new TreeMap<>(agentAddresses).toString().getBytes(UTF_8))
+        .toString();
   }
 
   LogPosition getSuspectedLoss() {

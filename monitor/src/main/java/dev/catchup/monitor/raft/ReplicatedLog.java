@@ -6,6 +6,7 @@ import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -49,6 +50,19 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Asks the monitors whether a majority has the inventory of {@code fingerprint} configured. */
   boolean isInventoryShared(String fingerprint) throws InterruptedException;
+
+  /** Returns the configured address of each copy agent, by its name. */
+  Map<String, String> getAgentAddresses();
+
+  /** Asks the monitors whether a majority has {@code agentAddresses} configured. */
+  boolean areAddressesShared(Map<String, String> agentAddresses) throws InterruptedException;
+
+  /**
+   * Returns whether a monitor that starts with an old disk would learn of the entries that are
+   * applied here: a majority of the witnesses knows their position, or every member has synced
+   * them.
+   */
+  boolean confirmRecoverability() throws InterruptedException;
 
   /** Returns why {@link #awaitReadBarrier} fails, if it does. */
   Problem getOutageCause();

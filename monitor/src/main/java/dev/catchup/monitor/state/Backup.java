@@ -26,7 +26,7 @@ import tools.jackson.core.json.JsonFactory;
  * with gzip, whose checksum detects damage, and split into Base64 strings that any parser accepts.
  */
 public final class Backup {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int CHUNK_BYTES = 1 << 20;
 
   private Backup() {}
@@ -88,9 +88,9 @@ public final class Backup {
         }
       }
     }
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "unsupported backup_version " + version + "; expected " + FORMAT_VERSION);
+          "unsupported backup_version " + version + "; expected 1 to " + FORMAT_VERSION);
     }
     try (InputStream state =
         new GZIPInputStream(new ByteArrayInputStream(compressed.toByteArray()))) {

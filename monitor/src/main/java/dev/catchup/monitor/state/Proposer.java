@@ -1,16 +1,26 @@
 package dev.catchup.monitor.state;
 
+import com.google.common.collect.Maps;
 import dev.catchup.core.command.Batch;
+import dev.catchup.core.command.Command;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.protocol.v1.BatchProto;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +33,18 @@ public final class Proposer implements AutoCloseable {
 
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Between two attempts to commit the agents' addresses, each of which asks every monitor. */
+  private static final Duration ADDRESS_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the size of a batch; the other agents follow in the next ones. */
+  private static final int MAX_MOVED_AGENT_COUNT = 16;
+
   private final SharedState state;
   private final ReplicatedLog log;
   private final BooleanSupplier hasFirstReleasePeer;
   private final Thread thread =
       Thread.ofPlatform().name("proposer").daemon().unstarted(this::runProposals);
+  private long addressCheckNanos = System.nanoTime() - ADDRESS_INTERVAL.toNanos();
 
   private Proposer(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
     this.hasFirstReleasePeer = hasFirstReleasePeer;
@@ -66,16 +83,16 @@ public final class Proposer implements AutoCloseable {
 
   /** Returns whether a batch was committed. */
   private boolean proposeBatch() throws InterruptedException {
-    if (!log.isLeader() || !state.read(MonitorState::hasPendingChanges)) {
+    if (!log.isLeader()) {
       return false;
     }
     try {
-      Optional<Batch> batch = planBatch();
-      if (batch.isPresent()) {
-        log.appendEntry(StateCodec.encodeBatch(batch.get()).toByteArray())
-            .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      proposeAddresses();
+      if (!state.read(MonitorState::hasPendingChanges)) {
+        return false;
       }
-      return batch.isPresent();
+      Optional<Settings> sharedSettings = findSharedSettings();
+      return commitBatch(() -> planBatch(sharedSettings).map(StateCodec::encodeBatch));
     } catch (ExecutionException | TimeoutException e) {
       LOG.warn("Cannot commit a batch, which will be planned again: {}", e.toString());
     } catch (RuntimeException e) {
@@ -85,11 +102,76 @@ public final class Proposer implements AutoCloseable {
     return false;
   }
 
+  private boolean commitBatch(Supplier<Optional<BatchProto>> planner)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Lock lock = state.getProposalLock();
+    lock.lockInterruptibly();
+    try {
+      Optional<BatchProto> batch = planner.get();
+      if (batch.isPresent()) {
+        log.appendEntry(batch.get().toByteArray())
+            .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      }
+      return batch.isPresent();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Commits where the copy agents are, so that no monitor takes reports from a former host. */
+  private void proposeAddresses()
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (System.nanoTime() - addressCheckNanos < ADDRESS_INTERVAL.toNanos()) {
+      return;
+    }
+    Map<String, String> addresses = log.getAgentAddresses();
+    if (!addresses.isEmpty()
+        && !addresses.equals(state.getMetadata().getAgentAddresses())
+        && log.areAddressesShared(addresses)) {
+      commitBatch(() -> Optional.of(state.read(locked -> planAddresses(locked, addresses))));
+    }
+    addressCheckNanos = System.nanoTime();
+  }
+
+  /**
+   * Assigns the view-shards of a moved agent again, which invalidates its former host's evidence.
+   */
+  private BatchProto planAddresses(MonitorState locked, Map<String, String> configuredAddresses) {
+    Map<String, String> addresses = new HashMap<>(configuredAddresses);
+    Set<String> movedNames = new HashSet<>();
+    Maps.difference(state.getMetadata().getAgentAddresses(), configuredAddresses)
+        .entriesDiffering()
+        .forEach(
+            (name, difference) -> {
+              if (movedNames.size() < MAX_MOVED_AGENT_COUNT) {
+                movedNames.add(name);
+              } else {
+                addresses.put(name, difference.leftValue());
+              }
+            });
+    List<Command> commands =
+        locked.createSnapshot().inventory().entrySet().stream()
+            .filter(entry -> movedNames.contains(entry.getValue().owner()))
+            .<Command>map(
+                entry -> new Command.AssignOwner(entry.getKey(), entry.getValue().owner()))
+            .toList();
+    return StateCodec.encodeBatch(
+            new Batch(locked.getVersion(), System.currentTimeMillis(), commands))
+        .toBuilder()
+        .putAllAgentAddresses(addresses)
+        .build();
+  }
+
   /** An outdated configuration file on the leader alone must not change the inventory. */
-  private Optional<Batch> planBatch() throws InterruptedException {
+  private Optional<Settings> findSharedSettings() throws InterruptedException {
     Optional<Settings> settings = state.read(MonitorState::findUncommittedSettings);
-    boolean isShared =
-        settings.isPresent() && log.isInventoryShared(settings.get().computeInventoryFingerprint());
+    return settings.isPresent()
+            && log.isInventoryShared(settings.get().computeInventoryFingerprint())
+        ? settings
+        : Optional.empty();
+  }
+
+  private Optional<Batch> planBatch(Optional<Settings> sharedSettings) {
     // The first release would apply a merge without its notes, and keep that state in its snapshot.
     boolean mayMerge = !hasFirstReleasePeer.getAsBoolean();
     return state.compute(
@@ -98,7 +180,8 @@ public final class Proposer implements AutoCloseable {
           return locked.planBatch(
               System.nanoTime(),
               System.currentTimeMillis(),
-              isShared && locked.findUncommittedSettings().equals(settings));
+              sharedSettings.isPresent()
+                  && locked.findUncommittedSettings().equals(sharedSettings));
         });
   }
 }

@@ -2,7 +2,6 @@ package dev.catchup.monitor.state;
 
 import com.google.common.collect.Lists;
 import dev.catchup.core.command.Batch;
-import dev.catchup.core.command.Command;
 import dev.catchup.core.command.Snapshot;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.ViewShard;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -33,6 +33,8 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
 
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final MonitorState state;
+  private final BatchMetadata metadata = new BatchMetadata();
+  private final Lock proposalLock = new ReentrantLock(true);
 
   public SharedState(Settings settings) {
     state = new MonitorState(settings, System.nanoTime());
@@ -94,31 +96,56 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
         });
   }
 
-  /** Returns the log entry for an operator's commands, which apply to any version of the state. */
-  public static byte[] encodeOperatorCommands(List<Command> commands, long timeMillis) {
-    return StateCodec.encodeBatch(new Batch(Batch.ANY_VERSION, timeMillis, commands)).toByteArray();
+  public BatchMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Held from planning a batch until it is applied, so that no other batch outdates it. */
+  public Lock getProposalLock() {
+    return proposalLock;
+  }
+
+  /** Returns the log entry for the request {@code requestId} of an operator. */
+  public static byte[] encodeRequest(String requestId, Batch batch) {
+    return StateCodec.encodeBatch(batch).toBuilder().setRequestId(requestId).build().toByteArray();
   }
 
   @Override
   public void applyEntry(byte[] entry) throws IOException {
-    Batch batch = StateCodec.decodeBatch(BatchProto.parseFrom(entry));
-    update(locked -> locked.applyBatch(batch, System.nanoTime()));
+    BatchProto proto = BatchProto.parseFrom(entry);
+    Batch batch = StateCodec.decodeBatch(proto);
+    update(
+        locked -> {
+          long previousVersion = locked.getVersion();
+          locked.applyBatch(batch, System.nanoTime());
+          if (locked.getVersion() != previousVersion) {
+            metadata.applyBatch(proto);
+          }
+        });
   }
 
   @Override
   public ReplicatedLog.CapturedState captureState() {
     Snapshot snapshot = read(MonitorState::createSnapshot);
-    return output -> StateCodec.encodeSnapshot(snapshot).writeTo(output);
+    MonitorSnapshotProto metadataSnapshot = metadata.createSnapshot();
+    return output ->
+        StateCodec.encodeSnapshot(snapshot).toBuilder()
+            .mergeFrom(metadataSnapshot)
+            .build()
+            .writeTo(output);
   }
 
   @Override
   public void restoreSnapshot(InputStream input) throws IOException {
-    Snapshot snapshot = StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(input));
+    MonitorSnapshotProto proto = MonitorSnapshotProto.parseFrom(input);
+    Snapshot snapshot = StateCodec.decodeSnapshot(proto);
+    metadata.restoreSnapshot(proto);
     update(locked -> locked.restoreSnapshot(snapshot, System.nanoTime()));
   }
 
   @Override
   public void resetState() {
+    metadata.restoreSnapshot(MonitorSnapshotProto.getDefaultInstance());
     update(locked -> locked.resetReplicatedState(System.nanoTime()));
   }
 

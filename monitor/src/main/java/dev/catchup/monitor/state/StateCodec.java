@@ -33,7 +33,11 @@ import java.util.TreeMap;
 
 /** Converts the entries and snapshots of the replicated log to and from their stored form. */
 final class StateCodec {
+  /** Of a batch and of the evidence checkpoint. */
   static final int FORMAT_VERSION = 1;
+
+  /** Version 2 has lists of notes and the {@link BatchMetadata}, which a reader of 1 would drop. */
+  private static final int SNAPSHOT_VERSION = 2;
 
   private StateCodec() {}
 
@@ -57,7 +61,7 @@ final class StateCodec {
   static MonitorSnapshotProto encodeSnapshot(Snapshot snapshot) {
     MonitorSnapshotProto.Builder proto =
         MonitorSnapshotProto.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(SNAPSHOT_VERSION)
             .setVersion(snapshot.version())
             .setLastFindingId(snapshot.lastFindingId())
             .setLossPosition(RecoveryCodec.encodePosition(snapshot.lossPosition()));
@@ -98,7 +102,7 @@ final class StateCodec {
   }
 
   static Snapshot decodeSnapshot(MonitorSnapshotProto proto) throws IOException {
-    checkFormatVersion(proto.getFormatVersion());
+    checkFormatVersion(proto.getFormatVersion(), SNAPSHOT_VERSION);
     Map<ViewShard, Assignment> inventory = new TreeMap<>();
     for (AssignmentProto entry : proto.getInventoryList()) {
       inventory.put(
@@ -126,9 +130,13 @@ final class StateCodec {
   }
 
   static void checkFormatVersion(int formatVersion) throws IOException {
-    if (formatVersion != FORMAT_VERSION) {
+    checkFormatVersion(formatVersion, FORMAT_VERSION);
+  }
+
+  private static void checkFormatVersion(int formatVersion, int maxVersion) throws IOException {
+    if (formatVersion < 1 || formatVersion > maxVersion) {
       throw new IOException(
-          "unsupported format_version " + formatVersion + "; expected " + FORMAT_VERSION);
+          "unsupported format_version " + formatVersion + "; expected at most " + maxVersion);
     }
   }
 

@@ -58,10 +58,11 @@ record ThrottleEndpoints(OperatorContext operator, CommandWriter writer) {
     }
     boolean isKnownView =
         view.equals(Throttle.ALL_VIEWS) || operator.config().get().findView(view).isPresent();
-    if (!isKnownView) {
+    if (!isKnownView && !(mode == Mode.OFF && hasThrottle(view))) {
       throw new ApiException(HttpStatus.NOT_FOUND, "no view is named '" + view + "'");
     }
     return writer.commitCommands(
+        context,
         request,
         timeMillis ->
             mode == Mode.OFF
@@ -77,6 +78,12 @@ record ThrottleEndpoints(OperatorContext operator, CommandWriter writer) {
                                 .map(length -> timeMillis + length.toMillis())
                                 .orElse(Throttle.NO_EXPIRY)))),
         this::createListResponse);
+  }
+
+  /** A throttle outlasts the removal of its view. */
+  private boolean hasThrottle(String view) {
+    ApiException.requireQuorum(operator.awaitReadBarrier());
+    return !planRemovals(view).isEmpty();
   }
 
   private List<Command> planRemovals(String view) {

@@ -2,6 +2,7 @@ package dev.catchup.monitor.raft.peer;
 
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.Transport;
@@ -10,6 +11,7 @@ import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The copy agents that hold a {@link WitnessRecord}: the first five by name. Thread-safe. */
@@ -21,6 +23,8 @@ public final class Witnesses implements AutoCloseable {
 
   /** An entry is appended after this time regardless: unreachable agents must not hide damage. */
   private static final Duration WRITE_TIMEOUT = Duration.ofMillis(300);
+
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
   private final Broadcaster<WitnessRecordProto, WitnessRecordProto> broadcaster;
 
@@ -47,6 +51,20 @@ public final class Witnesses implements AutoCloseable {
   /** Returns {@code record} merged with those of the witnesses that responded. */
   public WitnessRecord writeRecord(WitnessRecord record) throws InterruptedException {
     return mergeRecord(record, WRITE_TIMEOUT).stream().reduce(record, WitnessRecord::merge);
+  }
+
+  /** Returns whether every majority of the witnesses knows of {@code position}. */
+  public boolean confirmPosition(LogPosition position) throws InterruptedException {
+    Predicate<List<WitnessRecordProto>> isKnown =
+        responses ->
+            WitnessRecord.isHeldByMajority(
+                decodeRecords(responses).stream()
+                    .filter(record -> !record.position().isBefore(position))
+                    .toList(),
+                getCount());
+    WitnessRecordProto request = RecoveryCodec.encodeWitnessRecord(WitnessRecord.NONE);
+    return getCount() == 0
+        || isKnown.test(broadcaster.collectResponses(_ -> request, CONFIRMATION_TIMEOUT, isKnown));
   }
 
   @Override

@@ -1,0 +1,108 @@
+package dev.catchup.monitor;
+
+import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+/** A reply states what the replicated state did with the request. */
+class OperatorRequestTest extends ClusterFixture {
+  private static final String THROTTLES = "/api/v1/throttles";
+
+  @Test
+  void storesEveryAcceptedNoteWhileItsFindingCloses() throws Exception {
+    startCluster(3);
+    int leader = cluster.findLeader(0);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      String id = openFinding(leader, shard).get(0).get("id").asString();
+      cluster.getAgent().setGaps(shard);
+
+      List<String> acceptedNotes = addNotesConcurrently(leader, id, 100, Duration.ofMillis(6));
+
+      assertThat(cluster.listNotes(leader, id)).containsAll(acceptedNotes);
+    }
+  }
+
+  @Test
+  void storesARepeatedNoteOnceAndAtMostOneHundred() throws Exception {
+    startCluster(1);
+    openFinding(0, 1);
+    for (String text : List.of("first", "second", "first")) {
+      assertThat(cluster.addNote(0, "f-1", text)).isEqualTo(200);
+    }
+    assertThat(cluster.listNotes(0, "f-1")).containsExactly("first", "second");
+    for (int number = 2; number < 95; number++) {
+      assertThat(cluster.addNote(0, "f-1", "sequential " + number)).isEqualTo(200);
+    }
+
+    assertThat(addNotesConcurrently(0, "f-1", 20, Duration.ZERO)).hasSizeLessThanOrEqualTo(5);
+
+    assertThat(cluster.listNotes(0, "f-1")).hasSize(100);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", "first")).isEqualTo(200));
+  }
+
+  @Test
+  void ignoresADelayedRepetitionOfAPauseAlsoAfterARestart() throws Exception {
+    startCluster(1);
+    String pause = "{\"mode\": \"paused\"}";
+    assertThat(cluster.post(0, THROTTLES, pause, "a").body().get("throttles")).hasSize(1);
+    cluster.post(0, THROTTLES, "{\"mode\": \"off\"}", "b");
+    cluster.stopMonitors(0);
+    startAllMonitors(1);
+
+    assertThat(cluster.post(0, THROTTLES, pause, "a").body().get("throttles")).isEmpty();
+    assertThat(cluster.post(0, THROTTLES, pause, "c").body().get("throttles")).hasSize(1);
+  }
+
+  @Test
+  void restartsBesideAnAbsentMonitorAfterConcurrentNotes() throws Exception {
+    startCluster(3);
+    openFinding(0, 1);
+    int leader = cluster.findLeader(0);
+    int follower = (leader + 1) % 3;
+    cluster.stopMonitors((leader + 2) % 3);
+    List<String> acceptedNotes = addNotesConcurrently(leader, "f-1", 30, Duration.ofMillis(1));
+
+    cluster.stopMonitors(follower);
+    cluster.startMonitors(follower);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.listNotes(follower, "f-1")).isNotEmpty().containsAll(acceptedNotes));
+  }
+
+  @Test
+  void confirmsNoNoteThatOneOldDiskCouldLose() throws Exception {
+    startCluster(3);
+    openFinding(0, 1);
+    int leader = cluster.findLeader(0);
+    cluster.getAgent().close();
+    waitUntilAsserted(
+        () -> assertThat(cluster.addNote(leader, "f-1", "on every disk")).isEqualTo(200));
+
+    cluster.stopMonitors((leader + 1) % 3);
+
+    assertThat(cluster.addNote(leader, "f-1", "on two disks")).isEqualTo(503);
+  }
+
+  /** Returns the notes that got status 200. */
+  private List<String> addNotesConcurrently(int index, String id, int noteCount, Duration interval)
+      throws InterruptedException {
+    List<String> acceptedNotes = new CopyOnWriteArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int number = 0; number < noteCount; number++) {
+        String text = "note " + number;
+        var _ =
+            executor.submit(
+                () -> cluster.addNote(index, id, text) == 200 && acceptedNotes.add(text));
+        Thread.sleep(interval);
+      }
+    }
+    return acceptedNotes;
+  }
+}
