@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 @Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterFixture {
   static final int SHARD_COUNT = 4;
+  static final String NOTE = "reindex scheduled";
 
   @TempDir Path directory;
   TestCluster cluster;
@@ -35,6 +36,25 @@ abstract class ClusterFixture {
   void startCluster(int monitorCount) throws IOException {
     cluster = new TestCluster(directory, monitorCount, SHARD_COUNT);
     startAllMonitors(monitorCount);
+  }
+
+  /** Opens f-1 in shard 1, with {@link #NOTE}. */
+  void startClusterWithNote(int monitorCount) throws Exception {
+    startCluster(monitorCount);
+    openFinding(0, 1);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", NOTE)).isEqualTo(200));
+  }
+
+  /** Checks the first response of the monitor that is not a 503. */
+  void assertNotes(int index, String... expectedNotes) {
+    AtomicReference<TestCluster.Response> response = new AtomicReference<>();
+    waitUntilAsserted(
+        () -> {
+          response.set(cluster.get(index, "/api/v1/findings/f-1?skip_keys=true"));
+          assertThat(response.get().statusCode()).as("%s", response).isNotEqualTo(503);
+        });
+    assertThat(response.get().body().path("notes").findValuesAsString("text"))
+        .containsExactly(expectedNotes);
   }
 
   void startAllMonitors(int monitorCount) throws IOException {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Changes of the configuration that go through the replicated log. */
@@ -89,6 +91,63 @@ class MembershipTest extends ClusterFixture {
       assertThat(cluster.get(follower, "/api/v1/findings?state=closed").body().get("findings"))
           .isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesTheOnlyMonitor(boolean hasWitness) throws Exception {
+    startClusterWithNote(1);
+    if (!hasWitness) {
+      cluster.getAgent().close();
+    }
+
+    cluster.setMonitors(1);
+    cluster.startMonitors(1);
+
+    waitForMembers(1, 1);
+    assertNotes(1, NOTE);
+  }
+
+  @Test
+  void replacesTwoOfThreeMonitorsAtOnce() throws Exception {
+    startClusterWithNote(3);
+
+    cluster.setMonitors(2, 3, 4);
+    cluster.startMonitors(3, 4);
+
+    assertNotes(3, NOTE);
+    assertNotes(4, NOTE);
+  }
+
+  @Test
+  void addsARemovedMonitorAgainWithItsDisk() throws Exception {
+    startClusterWithNote(3);
+    cluster.setMonitors(0, 1);
+    waitForMembers(0, 0, 1);
+    cluster.stopMonitors(2);
+
+    cluster.setMonitors(0, 1, 2);
+    cluster.startMonitors(2);
+
+    assertNotes(2, NOTE);
+  }
+
+  @Test
+  void diskFromBeforeTheGrowthWaitsForTheOtherMonitors() throws Exception {
+    startClusterWithNote(1);
+    saveDisk(0);
+    cluster.setMonitors(0, 1, 2);
+    cluster.startMonitors(1, 2);
+    waitForMembers(0, 0, 1, 2);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", "later")).isEqualTo(200));
+    cluster.stopMonitors(0, 1, 2);
+    restoreOldDisk(0);
+
+    cluster.startMonitors(0);
+    assertNoQuorumPersists(1, 0);
+    cluster.startMonitors(1, 2);
+
+    assertNotes(0, NOTE, "later");
   }
 
   private void waitForMembers(int index, int... expectedIndexes) {

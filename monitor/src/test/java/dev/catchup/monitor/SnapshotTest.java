@@ -179,6 +179,11 @@ class SnapshotTest extends ClusterFixture {
     }
 
     @Override
+    public long computeDigest() {
+      return 0;
+    }
+
+    @Override
     public void resetState() {
       entryCount.set(0);
     }

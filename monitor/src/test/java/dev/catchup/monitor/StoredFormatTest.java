@@ -30,7 +30,6 @@ import tools.jackson.databind.JsonNode;
 class StoredFormatTest extends ClusterFixture {
   private static final Path FIXTURES = Path.of("src/test/resources/formats");
   private static final Path CURRENT_FIXTURE = Path.of("target/format-fixture");
-  private static final String NOTE = "reindex scheduled";
 
   static List<Path> listFixtures() throws IOException {
     try (Stream<Path> fixtures = Files.list(FIXTURES)) {

@@ -40,11 +40,15 @@ public final class RecoveryCodec {
     return WitnessRecordProto.newBuilder()
         .setPosition(encodePosition(record.position()))
         .setLastFindingId(record.lastFindingId())
+        .putAllMemberAddresses(record.memberAddresses())
         .build();
   }
 
   public static WitnessRecord decodeWitnessRecord(WitnessRecordProto proto) {
-    return new WitnessRecord(decodePosition(proto.getPosition()), proto.getLastFindingId());
+    return new WitnessRecord(
+        decodePosition(proto.getPosition()),
+        proto.getLastFindingId(),
+        proto.getMemberAddressesMap());
   }
 
   public static LogPosition decodePosition(LogPositionProto proto) {

@@ -10,6 +10,11 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
   }
 
+  /** A backup is restored in term 0, in which no leader appends. */
+  public boolean isRestoredBackup() {
+    return term == 0 && index >= 0;
+  }
+
   public boolean isBefore(LogPosition other) {
     return compareTo(other) < 0;
   }

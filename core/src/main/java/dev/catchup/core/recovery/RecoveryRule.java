@@ -54,13 +54,23 @@ public final class RecoveryRule {
    * @param mayUseWitnesses false to wait for the monitors, which needs fewer assumptions
    */
   public Decision decideFloor(boolean mayUseWitnesses) {
+    return decideFloor(mayUseWitnesses, Set.of());
+  }
+
+  /**
+   * As {@link #decideFloor(boolean)}, where the members may have changed.
+   *
+   * @param otherNames monitors that may be members although no responding log says so
+   */
+  public Decision decideFloor(boolean mayUseWitnesses, Set<String> otherNames) {
+    Set<String> awaitedNames = listPossibleMembers(otherNames);
     Membership membership = getMembership();
     Set<String> responders = selectNames(_ -> true);
     long term =
         replicas.stream()
             .mapToLong(ReplicaStatus::term)
             .reduce(witnessed.position().term(), Math::max);
-    if (responders.containsAll(membership.listNames()) || areRecoveredReplicasSufficient()) {
+    if (responders.containsAll(awaitedNames) || areRecoveredReplicasSufficient()) {
       return new RecoveryFloor(term, newestReplica.lastPosition());
     }
     if (mayUseWitnesses
@@ -69,7 +79,8 @@ public final class RecoveryRule {
         && !isBehindWitnesses()) {
       return new RecoveryFloor(term + TERM_MARGIN, newestReplica.lastPosition());
     }
-    return new Undecided(describeAbsence(responders));
+    awaitedNames.removeAll(responders);
+    return new Undecided(describeAbsence(awaitedNames));
   }
 
   /**
@@ -90,12 +101,44 @@ public final class RecoveryRule {
     return !hasCurrentLeader && !holdsWitnessedEntry && !areRecoveredReplicasSufficient();
   }
 
+  public boolean areAllLogsEmpty() {
+    return newestReplica.lastPosition().equals(LogPosition.EMPTY);
+  }
+
   public Membership getMembership() {
     return newestReplica.membership();
   }
 
   public long getLastFindingId() {
     return witnessed.lastFindingId();
+  }
+
+  /**
+   * Returns whether the log of {@code starting} predates a loss of all disks, and outranks the
+   * present log only because a clock was set back. Every term of the present log is known to a
+   * majority.
+   */
+  public boolean isObsoleteLog(ReplicaStatus starting) {
+    List<ReplicaStatus> recovered =
+        replicas.stream()
+            .filter(replica -> replica.isRecovered() && replica.lastPosition().term() > 0)
+            .toList();
+    Set<String> names = recovered.stream().map(ReplicaStatus::name).collect(Collectors.toSet());
+    return starting.membership().intersectsEveryQuorum(names)
+        && recovered.stream().allMatch(replica -> replica.term() < starting.lastPosition().term());
+  }
+
+  /** Only witnesses can show that the newest responding log has the present members. */
+  private Set<String> listPossibleMembers(Set<String> otherNames) {
+    Set<String> names = getMembership().listNames();
+    if (!hasWitnessMajority || isBehindWitnesses()) {
+      names.addAll(otherNames);
+    }
+    // By restoring a backup, an operator states that the former monitors are gone.
+    if (isBehindWitnesses() && !newestReplica.lastPosition().isRestoredBackup()) {
+      names.addAll(witnessed.memberAddresses().keySet());
+    }
+    return names;
   }
 
   private boolean areRecoveredReplicasSufficient() {
@@ -110,9 +153,7 @@ public final class RecoveryRule {
     return replicas.stream().filter(filter).map(ReplicaStatus::name).collect(Collectors.toSet());
   }
 
-  private String describeAbsence(Set<String> responders) {
-    Set<String> absentNames = getMembership().listNames();
-    absentNames.removeAll(responders);
+  private String describeAbsence(Set<String> absentNames) {
     String detail =
         "this monitor has started and waits for a response from "
             + String.join(", ", absentNames)

@@ -3,6 +3,7 @@ package dev.catchup.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,35 @@ class RecoveryRuleTest {
     assertThat(rule.decideFloor(false)).isEqualTo(new RecoveryFloor(4, new LogPosition(1, 1)));
     assertThat(rule.isLossSuspected()).isTrue();
     assertThat(rule.getLastFindingId()).isEqualTo(12);
+  }
+
+  @Test
+  void recognizesALogWhoseTermNoRecoveredMonitorKnows() {
+    ReplicaStatus old = new ReplicaStatus("a", 9, new LogPosition(9, 3), false, false, THREE);
+    ReplicaStatus longer = createStatus("a", 6, false, THREE);
+    ReplicaStatus b = createStatus("b", 5, true, THREE);
+    ReplicaStatus c = createStatus("c", 5, true, THREE);
+
+    assertThat(new RecoveryRule(List.of(old, b, c), List.of(), 0).isObsoleteLog(old)).isTrue();
+    assertThat(new RecoveryRule(List.of(old, b), List.of(), 0).isObsoleteLog(old)).isFalse();
+    assertThat(new RecoveryRule(List.of(longer, b, c), List.of(), 0).isObsoleteLog(longer))
+        .isFalse();
+  }
+
+  @Test
+  void emptyLogWaitsForTheWitnessedMembersButARestoredOneDoesNot() {
+    Membership own = Membership.of(Set.of("b"));
+    WitnessRecord record = new WitnessRecord(new LogPosition(1, 5), 0, Map.of("a", "host:1"));
+
+    assertThat(
+            decideFloor(
+                List.of(new ReplicaStatus("b", 0, LogPosition.EMPTY, false, false, own)), record))
+        .isInstanceOf(RecoveryRule.Undecided.class);
+    assertThat(
+            decideFloor(
+                List.of(new ReplicaStatus("b", 0, new LogPosition(0, 1), false, false, own)),
+                record))
+        .isInstanceOf(RecoveryFloor.class);
   }
 
   @Test

@@ -1,10 +1,16 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.v1.StateDigest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -16,7 +22,11 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 final class AppliedState {
   record Capture(LogPosition position, ReplicatedLog.CapturedState state) {}
 
+  private static final int MAX_DIGEST_COUNT = 1_024;
+
   private final ReplicatedLog.Applier applier;
+  private final NavigableMap<LogPosition, Long> digests =
+      new ConcurrentSkipListMap<>(Map.of(LogPosition.EMPTY, 0L));
   private volatile LogPosition position = LogPosition.EMPTY;
   private boolean isClosed;
 
@@ -26,6 +36,19 @@ final class AppliedState {
 
   LogPosition getPosition() {
     return position;
+  }
+
+  StateDigest getDigest() {
+    Map.Entry<LogPosition, Long> latest = digests.lastEntry();
+    return StateDigest.newBuilder()
+        .setPosition(RecoveryCodec.encodePosition(latest.getKey()))
+        .setValue(latest.getValue())
+        .build();
+  }
+
+  /** Returns empty unless {@code appliedPosition} is among the latest applied ones. */
+  Optional<Long> findDigest(LogPosition appliedPosition) {
+    return Optional.ofNullable(digests.get(appliedPosition));
   }
 
   /** Applies a committed entry, unless the state already reflects it. */
@@ -51,6 +74,10 @@ final class AppliedState {
   /** Passes an entry that does not change the state. */
   synchronized void advancePosition(LogPosition newPosition) {
     if (newPosition.index() > position.index()) {
+      digests.put(newPosition, applier.computeDigest());
+      if (digests.size() > MAX_DIGEST_COUNT) {
+        digests.pollFirstEntry();
+      }
       position = newPosition;
       notifyAll();
     }

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader's dead connections. Ratis sets no keepalive and keeps a stream whose requests
- * time out, so after a partition or the loss of a machine it would wait for TCP's next
- * retransmission, which takes up to two minutes.
+ * Replaces a leader's or a candidate's dead connections. Ratis sets no keepalive and keeps a stream
+ * whose requests time out, so after a partition or the loss of a machine it would wait for TCP's
+ * next retransmission, which takes up to two minutes.
  */
 final class FollowerConnections {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerConnections.class);
@@ -23,10 +23,22 @@ final class FollowerConnections {
   private static final Duration RECONNECT_INTERVAL = Duration.ofSeconds(10);
 
   private final RatisReplica replica;
+  private long lastNonCandidateNanos = System.nanoTime();
   private final Map<String, Long> lastReconnectNanos = new HashMap<>();
 
   FollowerConnections(RatisReplica replica) {
     this.replica = replica;
+  }
+
+  /** Reconnects to every member once this monitor has been a candidate for several elections. */
+  void reconnectVoters(boolean mayRequestVotes) {
+    long nowNanos = System.nanoTime();
+    if (!mayRequestVotes || !replica.getInfo().isCandidate()) {
+      lastNonCandidateNanos = nowNanos;
+    } else if (nowNanos - lastNonCandidateNanos > RECONNECT_INTERVAL.toNanos()) {
+      lastNonCandidateNanos = nowNanos;
+      replica.getMembership().listNames().forEach(replica.requests::reconnectPeer);
+    }
   }
 
   /** Reconnects to each of {@code reachableNames} from which Ratis gets no response. */

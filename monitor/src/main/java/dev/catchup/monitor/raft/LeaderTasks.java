@@ -58,6 +58,7 @@ final class LeaderTasks {
     if (local.isEmpty() || !replica.getInfo().isLeaderReady()) {
       lastUpToDateNanos = nowNanos;
       lastFullReachNanos = nowNanos;
+      connections.reconnectVoters(local.isPresent() && local.get().getReplica().getIsRecovered());
       return;
     }
     if (nowNanos - lastRunNanos < INTERVAL.toNanos()) {
@@ -66,10 +67,15 @@ final class LeaderTasks {
     lastRunNanos = nowNanos;
     List<PeerStatus> statuses = context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false);
     context.adoptSuspectedLosses(statuses);
+    WitnessRecord record =
+        new WitnessRecord(
+            replica.getLastPosition(),
+            context.recoveryTarget.getLastFindingId(),
+            replica.listMemberAddresses());
+    context.announceMembers(record, STATUS_TIMEOUT);
     // Until the log records a loss, the witnesses' older record is the only trace of it.
     if (!context.recoveryTarget.hasUnrecordedLoss()) {
-      context.witnesses.writeRecord(
-          new WitnessRecord(replica.getLastPosition(), context.recoveryTarget.getLastFindingId()));
+      context.witnesses.writeRecord(record);
     }
     connections.reconnectSilentFollowers(PeerStatuses.selectNames(statuses, _ -> true));
     if (pendingChange.isDone()) {

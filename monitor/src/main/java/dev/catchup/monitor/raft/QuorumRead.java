@@ -43,7 +43,9 @@ record QuorumRead(
       if (position.isEmpty() || catchUp(replica, position.get())) {
         replica.setUnappliedPosition(null);
         // After a change of membership, entries may be committed by a majority that was not asked.
-        return position.isPresent() && replica.getMembership().equals(membership);
+        return position.isPresent()
+            && replica.getMembership().equals(membership)
+            && replica.comparison.recheckAgreement();
       }
       if (deadlineNanos - System.nanoTime() <= 0) {
         replica.setUnappliedPosition(position.get());
@@ -68,8 +70,9 @@ record QuorumRead(
     if (local == null || !local.getIsReadQuorumMember()) {
       return Optional.empty();
     }
-    recordStatuses(quorum, List.of(local));
-    Optional<LogPosition> streamed = recordStatuses(quorum, streams.collectStatuses(POLL_INTERVAL));
+    recordStatuses(replica, quorum, List.of(local));
+    Optional<LogPosition> streamed =
+        recordStatuses(replica, quorum, streams.collectStatuses(POLL_INTERVAL));
     if (streamed.isPresent() && replica.isApplied(streamed.get())) {
       return streamed;
     }
@@ -83,23 +86,27 @@ record QuorumRead(
             local,
             timeout,
             received ->
-                recordStatuses(quorum, received)
+                recordStatuses(replica, quorum, received)
                     .filter(
                         position ->
                             replica.isApplied(position) || graceEndNanos - System.nanoTime() <= 0)
                     .isPresent());
+    if (replica.comparison.isOutvoted(statuses, replica.getMembership())) {
+      replica.gate.markDiverged();
+      return Optional.empty();
+    }
     streams.openStreams(
         statuses.stream()
             .filter(PeerStatus::getIsReadQuorumMember)
             .map(status -> status.getReplica().getName())
             .toList());
-    return recordStatuses(quorum, statuses);
+    return recordStatuses(replica, quorum, statuses);
   }
 
   private static Optional<LogPosition> recordStatuses(
-      ReadQuorum quorum, List<PeerStatus> statuses) {
+      RatisReplica replica, ReadQuorum quorum, List<PeerStatus> statuses) {
     for (PeerStatus status : statuses) {
-      if (status.getIsReadQuorumMember()) {
+      if (status.getIsReadQuorumMember() && replica.comparison.checkAgreement(status)) {
         quorum.recordResponse(
             status.getReplica().getName(),
             RecoveryCodec.decodePosition(status.getReplica().getLastPosition()),

@@ -147,7 +147,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       RatisReplica replica =
           findLeaderReplica().orElseThrow(() -> new IOException("this monitor is not the leader"));
-      announceEntry(reservePosition(replica.getLastPosition(), pendingCount > 1));
+      announceEntry(replica, reservePosition(replica.getLastPosition(), pendingCount > 1));
       result = replica.requests.appendEntry(entry);
     } catch (IOException | RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
@@ -183,9 +183,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   /** Tells the witnesses before the append, so they know of every entry that a client can read. */
-  private void announceEntry(LogPosition position) throws IOException, InterruptedException {
+  private void announceEntry(RatisReplica replica, LogPosition position)
+      throws IOException, InterruptedException {
     WitnessRecord announced =
-        new WitnessRecord(position, context.recoveryTarget.getLastFindingId());
+        new WitnessRecord(
+            position, context.recoveryTarget.getLastFindingId(), replica.listMemberAddresses());
     long witnessedId = context.witnesses.writeRecord(announced).lastFindingId();
     if (witnessedId > announced.lastFindingId()) {
       context.recoveryTarget.reserveFindingIds(witnessedId);

@@ -1,6 +1,5 @@
 package dev.catchup.monitor.raft;
 
-import dev.catchup.config.Address;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReplicaStatus;
@@ -30,6 +29,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +40,7 @@ final class RatisReplica implements AutoCloseable {
 
   final RecoveryGate gate;
   final RatisRequests requests;
+  final StateComparison comparison;
 
   private final ReplicaContext context;
   private final AppliedState appliedState;
@@ -55,8 +56,11 @@ final class RatisReplica implements AutoCloseable {
   private RatisReplica(ReplicaContext context) throws IOException {
     this.context = context;
     appliedState = new AppliedState(context.applier);
+    comparison = new StateComparison(appliedState::findDigest);
     stateMachine = new RatisStateMachine(appliedState);
-    gate = new RecoveryGate(appliedState::getPosition, () -> getInfo().getCurrentTerm());
+    gate =
+        new RecoveryGate(
+            appliedState::getPosition, this::getLastPosition, () -> getInfo().getCurrentTerm());
     PeerService peerService =
         new PeerService(
             context.createRequest(context.node.name()), this::findStatus, this::readEntries);
@@ -64,7 +68,7 @@ final class RatisReplica implements AutoCloseable {
     context
         .transport
         .findCredentials()
-        .map(new RatisTls(context::getConfig)::createTlsConfig)
+        .map(new RatisTls(context::getConfig, this::isKnownMonitor)::createTlsConfig)
         .ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
@@ -72,6 +76,8 @@ final class RatisReplica implements AutoCloseable {
             builder
                 .addService(peerService.createDefinition())
                 .addService(PeerService.relocateNodeService(context.nodeEndpoint))
+                .addService(
+                    PeerService.relocateWitnessService(context.knownMonitors::recordAnnouncement))
                 .intercept(gate));
     server =
         RaftServer.newBuilder()
@@ -92,7 +98,11 @@ final class RatisReplica implements AutoCloseable {
     RatisReplica replica = new RatisReplica(context);
     try {
       replica.server.start();
+      if (replica.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+        throw new NonMemberLogException();
+      }
       replica.requests.pauseElections();
+      replica.gate.setStartPosition(replica.getLastPosition());
       replica.isOpen = true;
       return replica;
     } catch (IOException | RuntimeException e) {
@@ -149,6 +159,8 @@ final class RatisReplica implements AutoCloseable {
               .setSyncedIndex(division.getRaftLog().getFlushIndex())
               .setInventoryFingerprint(context.getInventoryFingerprint())
               .setAddressFingerprint(context.getAddressFingerprint())
+              .putAllMemberAddresses(listMemberAddresses())
+              .setStateDigest(appliedState.getDigest())
               .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
               .setReachedAgents(context.reachedAgents.encodeBits())
               .addAllConfiguredMonitors(context.listConfiguredNames())
@@ -184,11 +196,9 @@ final class RatisReplica implements AutoCloseable {
     return List.copyOf(division.getRaftConf().getAllPeers());
   }
 
-  Map<String, Address> listMemberAddresses() {
+  Map<String, String> listMemberAddresses() {
     return listMembers().stream()
-        .collect(
-            Collectors.toMap(
-                peer -> peer.getId().toString(), peer -> Address.parse(peer.getAddress())));
+        .collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
   }
 
   /** Records the position that the last read timed out waiting for, or null. */
@@ -222,6 +232,15 @@ final class RatisReplica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot apply a peer's entries: {}", e.toString());
     }
+  }
+
+  /** An empty log knows no members, and has nothing to disclose. */
+  private boolean isKnownMonitor(String name) {
+    return context.getConfig().findMonitor(name).isPresent()
+        || context.knownMonitors.listAddresses().containsKey(name)
+        || (isOpen
+            && (getMembership().listNames().contains(name)
+                || getLastPosition().equals(LogPosition.EMPTY)));
   }
 
   /** Returns empty unless this monitor's log can be trusted. */

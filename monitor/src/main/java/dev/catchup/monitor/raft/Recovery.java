@@ -10,8 +10,10 @@ import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.PeerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,9 @@ final class Recovery {
 
   /** Exceeds the interval at which a leader retries an unavailable follower. */
   private static final Duration LEADER_CONTACT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Spans several announcements of a leader, and ends before the first election timeout. */
+  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(1_500);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -60,6 +65,7 @@ final class Recovery {
       isRecovered = true;
       replica.markRecovered();
     }
+    context.knownMonitors.recordRecovery();
     // Ratis shuts down if it starts an election without being a member.
     if (!areElectionsResumed && replica.getMembership().current().contains(context.node.name())) {
       resumeElections();
@@ -76,8 +82,19 @@ final class Recovery {
     if (hasReachedFloor()) {
       return Optional.empty();
     }
-    RecoveryRule rule = collectResponses();
-    switch (rule.decideFloor(hasElapsed(WITNESS_DELAY, startNanos))) {
+    PeerStatus local = replica.findStatus().orElseThrow(() -> new IOException("the log is closed"));
+    RecoveryRule rule = collectResponses(local);
+    if (rule.isObsoleteLog(RecoveryCodec.decodeReplicaStatus(local.getReplica()))) {
+      replica.gate.markDiverged();
+      return Optional.of("this monitor's log predates the cluster's, and is being replaced");
+    }
+    if (rule.areAllLogsEmpty() && !hasElapsed(ANNOUNCEMENT_TIMEOUT, startNanos)) {
+      return Optional.of(
+          "this monitor's log is empty, and it waits for a call from an existing leader");
+    }
+    Set<String> otherNames = new HashSet<>(context.listConfiguredNames());
+    otherNames.addAll(context.knownMonitors.getAnnouncedNames());
+    switch (rule.decideFloor(hasElapsed(WITNESS_DELAY, startNanos), otherNames)) {
       case RecoveryFloor floor -> applyFloor(floor, rule);
       case RecoveryRule.Undecided(String detail) -> {
         return Optional.of(detail);
@@ -99,9 +116,10 @@ final class Recovery {
                 replica.getLastPosition(), replica.gate.findFloor().orElseThrow().position()));
   }
 
-  private RecoveryRule collectResponses() throws IOException, InterruptedException {
+  private RecoveryRule collectResponses(PeerStatus local) throws InterruptedException {
     List<WitnessRecord> records = context.witnesses.readRecords();
-    PeerStatus local = replica.findStatus().orElseThrow(() -> new IOException("the log is closed"));
+    context.knownMonitors.recordWitnesses(records);
+    context.connectPeers(replica.listMemberAddresses());
     List<PeerStatus> statuses = context.collectStatuses(local, STATUS_TIMEOUT, _ -> false);
     context.adoptSuspectedLosses(statuses);
     return new RecoveryRule(

@@ -22,11 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** Enforces the {@link RecoveryFloor} on the Raft messages that Ratis receives. */
 final class RecoveryGate implements ServerInterceptor {
   private final Supplier<LogPosition> appliedPosition;
+  private final Supplier<LogPosition> lastPosition;
   private final LongSupplier currentTerm;
   private volatile @Nullable RecoveryFloor floor;
   private volatile boolean isDiverged;
+  private volatile LogPosition startPosition = LogPosition.EMPTY;
 
-  RecoveryGate(Supplier<LogPosition> appliedPosition, LongSupplier currentTerm) {
+  RecoveryGate(
+      Supplier<LogPosition> appliedPosition,
+      Supplier<LogPosition> lastPosition,
+      LongSupplier currentTerm) {
+    this.lastPosition = lastPosition;
     this.currentTerm = currentTerm;
     this.appliedPosition = appliedPosition;
   }
@@ -39,7 +45,15 @@ final class RecoveryGate implements ServerInterceptor {
     floor = newFloor;
   }
 
-  /** Returns whether a leader's log lacks an entry that this monitor has applied. */
+  void setStartPosition(LogPosition position) {
+    startPosition = position;
+  }
+
+  void markDiverged() {
+    isDiverged = true;
+  }
+
+  /** Returns whether this monitor's log is not the cluster's, and must be replaced. */
   boolean isDiverged() {
     return isDiverged;
   }
@@ -103,6 +117,11 @@ final class RecoveryGate implements ServerInterceptor {
   /** Ratis never truncates an applied entry; it would reject the leader's entries forever. */
   private boolean checkConsistency(AppendEntriesRequestProto append) {
     LogPosition applied = appliedPosition.get();
+    // All backups have the same position, so Raft cannot tell whether the leader began with this
+    // one.
+    if (startPosition.isRestoredBackup() && lastPosition.get().isRestoredBackup()) {
+      isDiverged = true;
+    }
     if ((append.hasPreviousLog() && applied.conflictsWith(decodePosition(append.getPreviousLog())))
         || append.getEntriesList().stream()
             .anyMatch(

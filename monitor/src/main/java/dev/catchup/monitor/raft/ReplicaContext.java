@@ -2,12 +2,15 @@ package dev.catchup.monitor.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.monitor.raft.peer.Broadcaster;
+import dev.catchup.monitor.raft.peer.KnownMonitors;
 import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.monitor.raft.peer.StatusStreams;
 import dev.catchup.monitor.raft.peer.Witnesses;
@@ -19,6 +22,8 @@ import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
 import dev.catchup.protocol.v1.ReadEntriesRequest;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
+import dev.catchup.protocol.v1.WitnessRecordProto;
+import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,11 +43,13 @@ public final class ReplicaContext implements AutoCloseable {
   final ReplicatedLog.RecoveryTarget recoveryTarget;
   final Witnesses witnesses;
   final Transport transport;
+  final KnownMonitors knownMonitors = new KnownMonitors();
   public final NodeEndpoint nodeEndpoint;
   public final ReachedAgents reachedAgents = new ReachedAgents();
 
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
   private final Broadcaster<ReadEntriesRequest, ReadEntriesResponse> entrySources;
+  private final Broadcaster<WitnessRecordProto, WitnessRecordProto> joiningMonitors;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
   private volatile String addressFingerprint;
@@ -66,6 +73,7 @@ public final class ReplicaContext implements AutoCloseable {
     witnesses = new Witnesses(transport);
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     entrySources = new Broadcaster<>(transport, PeerServiceGrpc.getReadEntriesMethod());
+    joiningMonitors = new Broadcaster<>(transport, WitnessServiceGrpc.getMergeRecordMethod());
     groupId = RatisSettings.createGroupId(config);
     witnesses.applyConfig(config);
     reachedAgents.applyConfig(config);
@@ -124,8 +132,11 @@ public final class ReplicaContext implements AutoCloseable {
   }
 
   /** Connects to the configured monitors, and to the members that the file does not list. */
-  void connectPeers(Map<String, Address> memberAddresses) {
-    Map<String, Address> addresses = new HashMap<>(memberAddresses);
+  void connectPeers(Map<String, String> memberAddresses) {
+    Map<String, String> knownAddresses = knownMonitors.listAddresses();
+    knownAddresses.putAll(memberAddresses);
+    Map<String, Address> addresses =
+        new HashMap<>(Maps.transformValues(knownAddresses, Address::parse));
     config.monitors().forEach(monitor -> addresses.put(monitor.name(), monitor.raftAddress()));
     addresses.remove(node.name());
     peers.setTargets(addresses);
@@ -139,12 +150,27 @@ public final class ReplicaContext implements AutoCloseable {
   List<PeerStatus> collectStatuses(
       PeerStatus localStatus, Duration timeout, Predicate<List<PeerStatus>> isSufficient)
       throws InterruptedException {
-    return prependStatus(
-        localStatus,
-        peers.collectResponses(
-            this::createRequest,
-            timeout,
-            responses -> isSufficient.test(prependStatus(localStatus, responses))));
+    List<PeerStatus> statuses =
+        prependStatus(
+            localStatus,
+            peers.collectResponses(
+                this::createRequest,
+                timeout,
+                responses -> isSufficient.test(prependStatus(localStatus, responses))));
+    knownMonitors.recordStatuses(statuses);
+    return statuses;
+  }
+
+  /** Keeps the configured monitors that are no members yet from starting a cluster of their own. */
+  void announceMembers(WitnessRecord record, Duration timeout) throws InterruptedException {
+    joiningMonitors.setTargets(
+        config.monitors().stream()
+            .filter(monitor -> !record.memberAddresses().containsKey(monitor.name()))
+            .collect(Collectors.toMap(MonitorConfig::name, MonitorConfig::raftAddress)));
+    WitnessRecordProto request = RecoveryCodec.encodeWitnessRecord(record);
+    joiningMonitors.collectResponses(_ -> request, timeout, _ -> false);
+    // A kept channel would delay its next attempt after each refused connection.
+    joiningMonitors.close();
   }
 
   StatusStreams createStatusStreams() {
@@ -175,6 +201,7 @@ public final class ReplicaContext implements AutoCloseable {
   public void close() {
     peers.close();
     entrySources.close();
+    joiningMonitors.close();
     witnesses.close();
   }
 

@@ -153,13 +153,26 @@ final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private Run startReplica() throws IOException {
-    // Without a snapshot, Ratis applies the log again from its first entry.
-    context.applier.resetState();
-    RatisReplica replica = RatisReplica.start(context);
+    RatisReplica replica;
+    try {
+      replica = openReplica();
+    } catch (NonMemberLogException e) {
+      // It was removed, or stopped while it joined. The members have every committed entry.
+      LOG.warn("Replacing the log: {}", e.getMessage());
+      archiveStorage();
+      replica = openReplica();
+    }
     Run started =
         new Run(replica, new Recovery(context, replica), new LeaderTasks(context, replica));
     run = started;
     return started;
+  }
+
+  private RatisReplica openReplica() throws IOException {
+    StorageRepair.repairStorage(storageDirectory, context.groupId);
+    // Without a snapshot, Ratis applies the log again from its first entry.
+    context.applier.resetState();
+    return RatisReplica.start(context);
   }
 
   private void stopReplica() {

@@ -20,6 +20,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
     CapturedState captureState();
 
+    /** Returns a value that is equal on all monitors that have applied the same entries. */
+    long computeDigest();
+
     /** Replaces the whole state. */
     void restoreSnapshot(InputStream input) throws IOException;
 

@@ -107,6 +107,16 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     isSuspended = true;
   }
 
+  /**
+   * The superclass throws for null, which it passes while a leader's snapshot replaces the
+   * directory.
+   */
+  @Override
+  public @Nullable SingleFileSnapshotInfo updateLatestSnapshot(
+      @Nullable SingleFileSnapshotInfo snapshot) {
+    return snapshot == null ? latestSnapshot : super.updateLatestSnapshot(snapshot);
+  }
+
   /** The superclass lists the directory on every call until there is a snapshot. */
   @Override
   public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {

@@ -144,6 +144,11 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   }
 
   @Override
+  public long computeDigest() {
+    return read(MonitorState::computeDigest);
+  }
+
+  @Override
   public void resetState() {
     metadata.restoreSnapshot(MonitorSnapshotProto.getDefaultInstance());
     update(locked -> locked.resetReplicatedState(System.nanoTime()));

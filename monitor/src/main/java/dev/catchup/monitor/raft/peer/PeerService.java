@@ -1,6 +1,7 @@
 package dev.catchup.monitor.raft.peer;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.NodeServiceGrpc;
@@ -9,8 +10,10 @@ import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
 import dev.catchup.protocol.v1.ReadEntriesRequest;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
+import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
@@ -70,6 +73,19 @@ public final class PeerService {
                             .withDescription("this is another node")
                             .asException());
                   }
+                }))
+        .build();
+  }
+
+  public static ServerServiceDefinition relocateWitnessService(Consumer<WitnessRecord> consumer) {
+    return ServerServiceDefinition.builder(WitnessServiceGrpc.SERVICE_NAME)
+        .addMethod(
+            relocateMethod(WitnessServiceGrpc.getMergeRecordMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) -> {
+                  consumer.accept(RecoveryCodec.decodeWitnessRecord(request));
+                  response.onNext(request);
+                  response.onCompleted();
                 }))
         .build();
   }
