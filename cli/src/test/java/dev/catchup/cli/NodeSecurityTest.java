@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
@@ -139,6 +140,7 @@ class NodeSecurityTest {
 
   @Test
   void refusesCertificateOfNodeOutsideConfiguration(@TempDir Path directory) throws IOException {
+    cluster.waitForSuccess(config.monitors().getFirst(), "reader", "status");
     Path extendedFile = directory.resolve("cluster.yaml");
     Files.writeString(
         extendedFile,
@@ -146,6 +148,8 @@ class NodeSecurityTest {
             .replace("name: monitor-2", "name: monitor-9")
             .replace("directory: security", "directory: " + cluster.certificateDirectory));
     CommandResult.runCommand("init", "certificates", "--config=" + extendedFile);
+
+    assertThat(isServed(openChannel("monitor-9", "monitor-0"), GET_PEER_STATUS)).isFalse();
 
     assertThat(
             callMethod(openChannel("monitor-9", "copy-0"), COLLECT_REPORTS, EMPTY_MESSAGE)
@@ -215,6 +219,25 @@ class NodeSecurityTest {
         .hasMessageContainingAll("copy-1.crt", "names agent 'copy-0'");
     assertThatThrownBy(() -> NodeCredentials.load(ownDirectory, identifyNode("source-0")))
         .hasMessageContainingAll("source-0.crt", "trust anchors");
+  }
+
+  @Test
+  void issuesCertificatesWithTheAppendedAuthority(@TempDir Path directory) throws IOException {
+    SecureCluster rotated = new SecureCluster(directory);
+    Path security = rotated.certificateDirectory;
+    Files.write(
+        security.resolve("ca.crt"),
+        Files.readAllBytes(otherClusterDirectory.resolve("ca.crt")),
+        StandardOpenOption.APPEND);
+    Files.write(
+        security.resolve("ca.key"), Files.readAllBytes(otherClusterDirectory.resolve("ca.key")));
+    Files.delete(security.resolve("nodes/copy-0.crt"));
+    Files.delete(security.resolve("nodes/copy-0.key"));
+
+    CommandResult.runCommand("init", "certificates", "--config=" + rotated.configFile);
+
+    assertThat(NodeCredentials.load(security, identifyNode("copy-0")).getCertificateChain())
+        .hasSize(1);
   }
 
   /** Returns whether the call reached a service, which may still reject the empty request. */

@@ -98,6 +98,7 @@ public final class ConfigLoader {
     List<MonitorConfig> monitors = parseMonitors(nodeParser);
     CopyParser copyParser = new CopyParser(views, sourceParser, storeParser);
     List<AgentConfig> agents = parseAgents(nodeParser, copyParser);
+    storeParser.setHasLocalAgent(agents.stream().map(AgentConfig::name).anyMatch(isLocalAgent));
     SourceConfig sourceConfig = parseSource(sourceParser, agents);
     List<ViewConfig> tableViews =
         agents.stream()

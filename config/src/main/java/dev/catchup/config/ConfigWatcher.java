@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,7 +29,9 @@ public final class ConfigWatcher implements AutoCloseable {
   private static final int DIGEST_BYTE_COUNT = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** How many polls, 10 s, a file that is written in place must be stable to remove view-shards. */
+  /**
+   * How many polls, 10 s, a file that is written in place must be stable if it may be incomplete.
+   */
   static final int REMOVAL_POLL_COUNT = 40;
 
   private final Path file;
@@ -42,7 +45,9 @@ public final class ConfigWatcher implements AutoCloseable {
   private Map<Path, Map<String, Object>> loadedAttributes = Map.of();
 
   private Map<Path, Map<String, Object>> polledAttributes;
+  private final WriteEvents writeEvents = new WriteEvents();
   private ClusterConfig appliedConfig;
+  private Map<Path, byte[]> appliedContents;
   private ConfigStatus status;
   private Consumer<ConfigStatus> statusConsumer = _ -> {};
   private int remainingPollCount;
@@ -59,7 +64,9 @@ public final class ConfigWatcher implements AutoCloseable {
     initialConfig = loadFiles();
     polledAttributes = loadedAttributes;
     appliedConfig = initialConfig;
-    status = readStatus();
+    appliedContents = readContents();
+    status = createStatus(appliedContents);
+    loadedAttributes.keySet().forEach(writeEvents::watchFile);
   }
 
   public ClusterConfig getInitialConfig() {
@@ -84,10 +91,12 @@ public final class ConfigWatcher implements AutoCloseable {
   @Override
   public void close() {
     executor.close();
+    writeEvents.close();
   }
 
   /** Loads a changed file once two polls agree, because a half-written file can be valid. */
   void pollFile(Consumer<ClusterConfig> consumer) {
+    writeEvents.readEvents();
     Map<Path, Map<String, Object>> attributes = readAllAttributes();
     if (!attributes.equals(polledAttributes)) {
       polledAttributes = attributes;
@@ -109,15 +118,17 @@ public final class ConfigWatcher implements AutoCloseable {
     Map<Path, Map<String, Object>> previousAttributes = loadedAttributes;
     try {
       ClusterConfig config = loadFiles();
-      ConfigStatus newStatus = readStatus();
+      Map<Path, byte[]> contents = readContents();
       if (!config.findCertificateDirectory().equals(initialConfig.findCertificateDirectory())) {
         throw new ConfigException(
             file,
             "adding or removing security, or changing its certificate_directory, needs a restart");
       }
-      // A removal archives findings, and the writer of the file may only have stalled.
-      if (isWrittenInPlace(previousAttributes) && !isRemovalDelayed && removesViewShards(config)) {
-        LOGGER.info("Delaying the reload of {}, which removes view-shards", file);
+      // An incomplete file closes findings, and the writer of the file may only have stalled.
+      if (isWrittenInPlace(previousAttributes)
+          && !isRemovalDelayed
+          && mayBeIncomplete(config, contents)) {
+        LOGGER.info("Delaying the reload of {}, which may be incomplete", file);
         loadedAttributes = previousAttributes;
         remainingPollCount = REMOVAL_POLL_COUNT;
         isRemovalDelayed = true;
@@ -125,8 +136,14 @@ public final class ConfigWatcher implements AutoCloseable {
           && loadedAttributes.equals(readAllAttributes())) {
         consumer.accept(config);
         appliedConfig = config;
-        setStatus(newStatus);
+        appliedContents = contents;
+        loadedAttributes.keySet().forEach(writeEvents::watchFile);
+        setStatus(createStatus(contents));
         LOGGER.info("Reloaded {}", file);
+      } else {
+        // The file changed after the poll, so that version is loaded again once it is stable.
+        loadedAttributes = previousAttributes;
+        polledAttributes = Map.of();
       }
     } catch (ConfigException e) {
       LOGGER.error("Keeping the previous configuration: {}", e.getMessage());
@@ -153,7 +170,8 @@ public final class ConfigWatcher implements AutoCloseable {
               Map<String, Object> previous =
                   previousAttributes.getOrDefault(entry.getKey(), Map.of());
               return !previous.equals(entry.getValue())
-                  && Objects.equals(previous.get("fileKey"), entry.getValue().get("fileKey"));
+                  && (Objects.equals(previous.get("fileKey"), entry.getValue().get("fileKey"))
+                      || writeEvents.mayBeModified(entry.getKey()));
             });
   }
 
@@ -162,34 +180,59 @@ public final class ConfigWatcher implements AutoCloseable {
         .collect(Collectors.toMap(each -> each, ConfigWatcher::readAttributes));
   }
 
-  private ConfigStatus readStatus() {
+  private static ConfigStatus createStatus(Map<Path, byte[]> contents) {
+    MessageDigest digest = TextDigests.createSha256();
+    contents.values().forEach(digest::update);
+    return new ConfigStatus(
+        HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTE_COUNT),
+        System.currentTimeMillis(),
+        null);
+  }
+
+  private Map<Path, byte[]> readContents() {
     try {
-      MessageDigest digest = TextDigests.createSha256();
+      Map<Path, byte[]> contents = new LinkedHashMap<>();
       for (Path each : loadedAttributes.keySet()) {
-        digest.update(Files.readAllBytes(each));
+        contents.put(each, Files.readAllBytes(each));
       }
-      return new ConfigStatus(
-          HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTE_COUNT),
-          System.currentTimeMillis(),
-          null);
+      return contents;
     } catch (IOException e) {
       throw new ConfigException(file, "cannot read the file: " + e.getMessage());
     }
   }
 
-  private boolean removesViewShards(ClusterConfig config) {
-    return !appliedConfig.views().stream()
-        .allMatch(
-            view ->
-                config
-                    .findView(view.name())
-                    .filter(next -> next.shards().containsAll(view.shards()))
-                    .isPresent());
+  /** Returns whether a file is a prefix of the applied one, or lacks what findings depend on. */
+  private boolean mayBeIncomplete(ClusterConfig config, Map<Path, byte[]> contents) {
+    boolean isPrefix =
+        contents.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    Arrays.mismatch(
+                            entry.getValue(),
+                            appliedContents.getOrDefault(entry.getKey(), new byte[0]))
+                        == entry.getValue().length);
+    return isPrefix
+        || (config.hashSeed() != appliedConfig.hashSeed()
+            && config.name().equals(appliedConfig.name()))
+        || appliedConfig.monitors().stream()
+            .anyMatch(monitor -> config.findMonitor(monitor.name()).isEmpty())
+        || appliedConfig.views().stream().anyMatch(view -> !keepsView(config, view));
+  }
+
+  private static boolean keepsView(ClusterConfig config, ViewConfig view) {
+    return config
+        .findView(view.name())
+        .filter(next -> next.shards().containsAll(view.shards()))
+        .filter(
+            next ->
+                next.projection().computeFingerprint(0) == view.projection().computeFingerprint(0))
+        .isPresent();
   }
 
   private static Map<String, Object> readAttributes(Path file) {
     try {
-      return Files.readAttributes(file, "lastModifiedTime,size,fileKey");
+      return Files.readAttributes(
+          file, "posix:lastModifiedTime,size,fileKey,permissions,owner,group");
     } catch (IOException e) {
       // Differs from every readable version, so the next load reports the cause.
       return Map.of();

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -120,6 +122,32 @@ class ConfigWatcherTest {
   void deliversRemovalByRenameWithoutDelay() throws IOException {
     Path stagedFile = SampleConfig.writeVariant(stagingDirectory, "0-799", "0-700");
     Files.move(stagedFile, file, StandardCopyOption.ATOMIC_MOVE);
+    pollFile(2);
+
+    assertThat(deliveredNames).hasSize(1);
+  }
+
+  @Test
+  void ignoresRemovalByStalledWriterOfANewFile() throws IOException {
+    Files.move(file, stagingDirectory.resolve("backup.yaml"));
+    SampleConfig.writeVariant(directory, "0-799", "0-700");
+
+    watcher.startPolling(config -> deliveredNames.add(config.name()));
+
+    await().during(Duration.ofSeconds(2)).until(deliveredNames::isEmpty);
+  }
+
+  @Test
+  void ignoresHalfWrittenProjection() throws IOException {
+    SampleConfig.writeVariant(directory, "title: string", "");
+    pollFile(ConfigWatcher.REMOVAL_POLL_COUNT);
+
+    assertThat(deliveredNames).isEmpty();
+  }
+
+  @Test
+  void loadsTheFileAgainAfterItsModeChanges() throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
     pollFile(2);
 
     assertThat(deliveredNames).hasSize(1);

@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectorOptionsTest {
   @TempDir Path directory;
@@ -78,6 +80,32 @@ class ConnectorOptionsTest {
     assertThatIOException()
         .isThrownBy(() -> source.openReader("copy-0", Set.of(0), Map.of()))
         .withMessageEndingWith("absent.txt: no such file");
+  }
+
+  @Test
+  void loadsOnAMonitorWithoutAnyReferencedValue() throws IOException {
+    Path file =
+        writeSourceOptions("{topic: '${file:absent.txt}', batch_size: '${file:absent.txt}'}");
+
+    assertThat(ConfigLoader.load(file, _ -> false).views()).hasSize(2);
+  }
+
+  @Test
+  void validatesTheOtherOptionsWithoutThePassword() throws IOException {
+    Path file =
+        writeSourceOptions("{topic: a, properties: {password: '${file:absent.txt}'}, timeot: 1s}");
+
+    assertThatThrownBy(() -> ConfigLoader.load(file, _ -> false))
+        .hasMessageContaining("unknown key 'timeot'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*Xk29fjq81", "Xk29,fjq81", "!Xk29!fjq81", "\"\\UXk29fjq81\""})
+  void omitsAPasswordFromASyntaxError(String password) {
+    assertThatThrownBy(() -> loadSource("{topic: a, properties: {password: " + password + " }}"))
+        .isInstanceOf(ConfigException.class)
+        .message()
+        .doesNotContain("Xk29", "fjq8");
   }
 
   @Test

@@ -62,6 +62,11 @@ public final class FakeConnectors {
     }
 
     @Override
+    public boolean hasCrossShardEntries(Options options) {
+      return options.findLong("batch_size").orElse(0L) < 0;
+    }
+
+    @Override
     public Set<String> listAccessOptionNames() {
       return Set.of("properties");
     }

@@ -55,7 +55,9 @@ class OperatorRequestTest extends ClusterFixture {
     cluster.stopMonitors(0);
     startAllMonitors(1);
 
-    assertThat(cluster.post(0, THROTTLES, pause, "a").body().get("throttles")).isEmpty();
+    waitUntilAsserted(
+        () -> assertThat(cluster.post(0, THROTTLES, pause, "a").statusCode()).isEqualTo(200));
+    assertThat(cluster.get(0, THROTTLES).body().get("throttles")).isEmpty();
     assertThat(cluster.post(0, THROTTLES, pause, "c").body().get("throttles")).hasSize(1);
   }
 

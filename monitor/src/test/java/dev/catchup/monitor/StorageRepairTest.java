@@ -26,7 +26,11 @@ class StorageRepairTest extends ClusterFixture {
     startClusterWithNote(3);
     cluster.stopMonitors(0, 1, 2);
     startAllMonitors(3);
+    saveDisk(2);
     cluster.stopMonitors(2);
+    if (listStoredFiles(2, pattern).isEmpty()) {
+      restoreOldDisk(2); // A clean stop purges the closed segments.
+    }
     Path file = listStoredFiles(2, pattern).getLast();
     byte[] content = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(content, content.length - 2));
@@ -103,6 +107,20 @@ class StorageRepairTest extends ClusterFixture {
     cluster.startMonitors(2);
 
     assertNotes(2, NOTE);
+  }
+
+  @Test
+  void countsTheNotesThatOnlyAnEarlierBackupHas() throws Exception {
+    startClusterWithNote(1);
+    Path first = writeBackup("first.json");
+    assertThat(Backup.countLostNotes(first, Files.readAllBytes(writeBackup("second.json"))))
+        .isZero();
+    cluster.stopMonitors(0);
+    wipeDisk(0);
+    startAllMonitors(1);
+
+    assertThat(Backup.countLostNotes(first, Files.readAllBytes(writeBackup("second.json"))))
+        .isOne();
   }
 
   private Path writeBackup(String name) throws Exception {

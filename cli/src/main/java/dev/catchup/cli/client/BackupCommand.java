@@ -1,6 +1,9 @@
 package dev.catchup.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.cli.terminal.CommandException;
+import dev.catchup.monitor.state.Backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +38,12 @@ public final class BackupCommand implements Runnable {
             .createClient()
             .fetchJson(new MonitorClient.Request("/api/v1/backup", Map.of(), "state"));
     try {
+      int lostCount = Backup.countLostNotes(outputFile, backup.toString().getBytes(UTF_8));
+      if (lostCount > 0) {
+        throw new CommandException(
+            "%s has notes that the monitors have lost (%d); restore it, move it away, or choose another --output"
+                .formatted(outputFile, lostCount));
+      }
       replaceOutputFile(backup + "\n");
     } catch (IOException e) {
       throw new CommandException("cannot write " + outputFile + ": " + e, e);

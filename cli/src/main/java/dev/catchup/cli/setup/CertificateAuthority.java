@@ -1,6 +1,7 @@
 package dev.catchup.cli.setup;
 
 import dev.catchup.protocol.tls.CertificateDirectory;
+import dev.catchup.protocol.tls.NodeCredentials;
 import dev.catchup.protocol.tls.NodeIdentity;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -55,9 +56,28 @@ final class CertificateAuthority {
   /** Loads the authority from {@code directory}. */
   CertificateAuthority(CertificateDirectory directory) throws IOException {
     this.directory = directory;
-    certificate =
-        CertificateDirectory.readCertificates(directory.getCaCertificateFile()).getFirst();
     privateKey = CertificateDirectory.readPrivateKey(directory.getCaKeyFile());
+    certificate = selectCertificate(directory, privateKey);
+  }
+
+  /** During a rotation, {@code ca.crt} holds several authorities. */
+  private static X509Certificate selectCertificate(CertificateDirectory directory, PrivateKey key)
+      throws IOException {
+    try {
+      for (X509Certificate candidate :
+          CertificateDirectory.readCertificates(directory.getCaCertificateFile())) {
+        if (NodeCredentials.isKeyPair(key, candidate)) {
+          return candidate;
+        }
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot use " + directory.getCaKeyFile() + ": " + e.getMessage(), e);
+    }
+    throw new IOException(
+        "no certificate in "
+            + directory.getCaCertificateFile()
+            + " matches "
+            + directory.getCaKeyFile());
   }
 
   /** Writes the key and the self-signed certificate of a new authority. */

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,7 +36,26 @@ final class SecretResolver {
       Pattern.compile(
           "(?i)(pass(word|wd|phrase)?|pwd?|secret|token|credentials?|jaas.config|api.?key|user.info)$");
 
+  private static final Pattern USER_NAME = Pattern.compile("\\.user(name)?$");
+
   private final List<String> secrets = new ArrayList<>();
+  private final boolean usesPlaceholders;
+  private final Map<String, UnavailableSecretException> placeholderCausesByPath = new HashMap<>();
+
+  /** With {@code usesPlaceholders}, an unavailable credential resolves to a fixed text. */
+  SecretResolver(boolean usesPlaceholders) {
+    this.usesPlaceholders = usesPlaceholders;
+  }
+
+  /** Throws if {@code node} contains a placeholder, which may be why its value is invalid. */
+  void requireAvailable(YamlNode node) {
+    placeholderCausesByPath.forEach(
+        (path, cause) -> {
+          if (path.startsWith(node.keyPath())) {
+            throw cause;
+          }
+        });
+  }
 
   /** Returns the text of {@code node}. A doubled dollar sign escapes a reference. */
   String resolveReferences(YamlNode node) {
@@ -44,7 +65,9 @@ final class SecretResolver {
             .replaceAll(
                 match ->
                     Matcher.quoteReplacement(
-                        match.group(1).isEmpty() ? readSecret(node, match) : match.group(2)));
+                        match.group(1).isEmpty()
+                            ? readSecretOrPlaceholder(node, match)
+                            : match.group(2)));
     if (SECRET_NAME.matcher(node.keyPath()).find()) {
       Secrets.registerSecret(text);
     }
@@ -57,6 +80,25 @@ final class SecretResolver {
         .map(String::strip)
         .filter(secret -> !secret.isEmpty())
         .reduce(message, (text, secret) -> text.replace(secret, "<secret>"));
+  }
+
+  private String readSecretOrPlaceholder(YamlNode node, MatchResult reference) {
+    try {
+      return readSecret(node, reference);
+    } catch (UnavailableSecretException e) {
+      // Any other value may decide which further options are valid.
+      boolean isCredential =
+          SECRET_NAME.matcher(node.keyPath()).find()
+              || USER_NAME.matcher(node.keyPath()).find()
+              || SECRET_NAME
+                  .matcher(node.asString().substring(0, Math.max(0, reference.start() - 1)))
+                  .find();
+      if (!usesPlaceholders || !isCredential) {
+        throw e;
+      }
+      placeholderCausesByPath.put(node.keyPath(), e);
+      return "placeholder";
+    }
   }
 
   private String readSecret(YamlNode node, MatchResult reference) {

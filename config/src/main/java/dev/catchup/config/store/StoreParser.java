@@ -30,6 +30,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Turns the {@code connector} and {@code options} keys of a mapping into a configured store. Where
@@ -45,6 +46,12 @@ public final class StoreParser {
       loadConnectors(CopyConnector.class, CopyConnector::getName);
   private final Map<String, WatermarkConnector> watermarkConnectors =
       loadConnectors(WatermarkConnector.class, WatermarkConnector::getName);
+
+  private boolean hasLocalAgent = true;
+
+  public void setHasLocalAgent(boolean newHasLocalAgent) {
+    hasLocalAgent = newHasLocalAgent;
+  }
 
   public ConfiguredStore<Source> parseSource(
       YamlMapping mapping, int shardCount, boolean requiresSecrets) {
@@ -86,13 +93,17 @@ public final class StoreParser {
   }
 
   public boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
-    return Objects.requireNonNull(sourceConnectors.get(source.connector()))
-        .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options")));
+    return readSourceProperty(
+        () ->
+            Objects.requireNonNull(sourceConnectors.get(source.connector()))
+                .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options"))));
   }
 
   public boolean distinguishesJsonNull(YamlMapping mapping, SourceConfig source) {
-    return Objects.requireNonNull(sourceConnectors.get(source.connector()))
-        .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options")));
+    return readSourceProperty(
+        () ->
+            Objects.requireNonNull(sourceConnectors.get(source.connector()))
+                .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options"))));
   }
 
   public boolean storesValueSets(CopyConfig copy) {
@@ -105,15 +116,21 @@ public final class StoreParser {
 
   public Optional<ShardRule> findShardRule(YamlMapping mapping, ConfiguredStore<Copy> copy) {
     YamlOptions options = new YamlOptions(mapping.getMappingOrEmpty("options"));
-    return options.readOptions(
-        Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule);
+    return findIfAvailable(
+            () ->
+                options.readOptions(
+                    Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule))
+        .flatMap(rule -> rule);
   }
 
   public ShardStorage getShardStorage(
       YamlMapping mapping, ConfiguredStore<Copy> copy, ViewDefinition view) {
     CopyConnector connector = Objects.requireNonNull(copyConnectors.get(copy.connector()));
-    return new YamlOptions(mapping.getMappingOrEmpty("options"))
-        .readOptions(options -> connector.getShardStorage(options, view));
+    return findIfAvailable(
+            () ->
+                new YamlOptions(mapping.getMappingOrEmpty("options"))
+                    .readOptions(options -> connector.getShardStorage(options, view)))
+        .orElse(ShardStorage.SEPARATE);
   }
 
   public ConfiguredStore<Copy> parseCopy(
@@ -217,10 +234,29 @@ public final class StoreParser {
       if (requiresSecrets) {
         throw e;
       }
+      // This node must reject what the store's agent rejects, or it would apply the file alone.
+      var _ =
+          findIfAvailable(
+              () ->
+                  new YamlOptions(optionMapping, new SecretResolver(true))
+                      .configureConnector(values -> storeFactory.apply(connector, values)));
       T store = unavailableStoreFactory.apply(String.valueOf(e.getMessage()));
       return new ConfiguredStore<>(
           name, store, UnavailableStore.SIGNATURE, UnavailableStore.SIGNATURE);
     }
+  }
+
+  private static <T> Optional<T> findIfAvailable(Supplier<T> reader) {
+    try {
+      return Optional.of(reader.get());
+    } catch (UnavailableSecretException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Every agent's audit depends on such a property of the source, and no monitor's work does. */
+  private boolean readSourceProperty(Supplier<Boolean> reader) {
+    return hasLocalAgent ? reader.get() : findIfAvailable(reader).orElse(false);
   }
 
   public static String parseConnectorName(YamlMapping mapping) {

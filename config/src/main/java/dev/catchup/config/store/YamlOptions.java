@@ -25,12 +25,17 @@ import java.util.function.Function;
 /** The options of one connector. Records what the connector reads, to reject what it does not. */
 final class YamlOptions implements Options {
   private final YamlMapping mapping;
-  private final SecretResolver secrets = new SecretResolver();
+  private final SecretResolver secrets;
   private final Set<String> requestedNames = new HashSet<>();
   private final SortedMap<String, String> digestsByName = new TreeMap<>();
 
   YamlOptions(YamlMapping mapping) {
+    this(mapping, new SecretResolver(false));
+  }
+
+  YamlOptions(YamlMapping mapping, SecretResolver secrets) {
     this.mapping = mapping;
+    this.secrets = secrets;
   }
 
   /** Like {@link #readOptions}, and rejects each option that {@code connector} does not read. */
@@ -143,6 +148,7 @@ final class YamlOptions implements Options {
     try {
       return parser.apply(secrets.resolveReferences(node));
     } catch (IllegalArgumentException e) {
+      secrets.requireAvailable(node);
       throw node.createError(secrets.redactSecrets(String.valueOf(e.getMessage())));
     }
   }
@@ -159,6 +165,7 @@ final class YamlOptions implements Options {
   /** A required option that is absent is usually misspelled, so the error points to that key. */
   private ConfigException locateError(InvalidOptionException error) {
     String name = error.getOptionName();
+    mapping.findValue(name).ifPresent(secrets::requireAvailable);
     String cause = secrets.redactSecrets(String.valueOf(error.getMessage()));
     List<String> unreadNames = new ArrayList<>(mapping.entries().keySet());
     unreadNames.removeAll(requestedNames);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.Mark;
@@ -31,6 +32,10 @@ public final class YamlFile {
           .setCodePointLimit(MAX_BYTE_COUNT)
           .setMaxAliasesForCollections(100_000)
           .build();
+
+  /** The end of a problem that repeats a token of the file, which may be an unquoted password. */
+  private static final Pattern QUOTED_TOKEN =
+      Pattern.compile("(?s)(?:(undefined alias|tag handle|escape character)|, but found(?! '<)).*");
 
   private YamlFile() {}
 
@@ -91,7 +96,8 @@ public final class YamlFile {
 
   /** Omits the excerpt of the file that the parser's own message has; it may hold a secret. */
   private static String describeSyntaxError(MarkedYamlEngineException error) {
-    String description = "invalid YAML: " + error.getProblem().strip();
+    String description =
+        "invalid YAML: " + QUOTED_TOKEN.matcher(error.getProblem().strip()).replaceFirst("$1");
     return error.getContextMark().isEmpty()
         ? description
         : "%s (%s, line %s)"

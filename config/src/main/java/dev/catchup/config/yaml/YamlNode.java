@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
@@ -100,6 +101,7 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node, Inv
   public YamlMapping asMapping() {
     Map<String, YamlNode> entries = new LinkedHashMap<>();
     if (node instanceof MappingNode mapping) {
+      rejectSplitValues(mapping.getValue());
       mapping.getValue().forEach(tuple -> addEntry(entries, tuple));
     } else if (!isNull()) {
       throw createTypeError("a mapping of keys to values");
@@ -139,6 +141,27 @@ public record YamlNode(Path file, String keyPath, int lineNumber, Node node, Inv
   private static boolean isLoop(NodeTuple tuple) {
     return tuple.getKeyNode() instanceof ScalarNode key
         && key.getValue().equals(InventoryScope.LOOP_KEY);
+  }
+
+  /** In a flow mapping, the text after a comma becomes a key. It may be a part of a password. */
+  private void rejectSplitValues(List<NodeTuple> tuples) {
+    for (int index = 1; index < tuples.size(); index++) {
+      NodeTuple tuple = tuples.get(index);
+      Node previous = tuples.get(index - 1).getValueNode();
+      boolean isAdjacent =
+          previous
+              .getEndMark()
+              .map(mark -> mark.getIndex() + 1)
+              .equals(tuple.getKeyNode().getStartMark().map(Mark::getIndex));
+      if (isAdjacent
+          && previous instanceof ScalarNode scalar
+          && scalar.isPlain()
+          && !previous.getTag().equals(Tag.NULL)
+          && tuple.getValueNode().getTag().equals(Tag.NULL)) {
+        throw createChild(keyPath, previous, previous)
+            .createError("a comma ends an unquoted value; quote a value that contains one");
+      }
+    }
   }
 
   private void addEntry(Map<String, YamlNode> entries, NodeTuple tuple) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
@@ -134,16 +135,14 @@ final class LeaderTasks {
    */
   private void followConfig(List<PeerStatus> statuses) {
     Membership membership = replica.getMembership();
+    BiPredicate<PeerStatus, PeerStatus> hasSameAddresses =
+        (first, second) ->
+            hasSameConfig(first, second)
+                && first.getAddressFingerprint().equals(second.getAddressFingerprint());
     Optional<PeerStatus> shared =
-        statuses.stream()
-            .filter(
-                status ->
-                    membership.current().contains(status.getReplica().getName())
-                        && membership.isQuorum(
-                            PeerStatuses.selectNames(
-                                statuses, other -> hasSameConfig(status, other))))
-            .findFirst();
-    if (shared.isEmpty() || hasSameConfig(statuses.getFirst(), shared.get())) {
+        findMajorityMember(statuses, hasSameAddresses)
+            .or(() -> findMajorityMember(statuses, LeaderTasks::hasSameConfig));
+    if (shared.isEmpty() || shared.get().equals(statuses.getFirst())) {
       lastUpToDateNanos = System.nanoTime();
       if (shared.isPresent() && membership.previous().isEmpty()) {
         changeOneMember(membership.current(), shared.get().getConfiguredMonitorsList(), statuses);
@@ -154,6 +153,19 @@ final class LeaderTasks {
       LOG.warn("A majority has another configuration; transferring leadership to {}", successor);
       trackChange(replica.requests.transferLeadership(successor));
     }
+  }
+
+  /** Returns the first member that {@code isEqual} to a majority. */
+  private Optional<PeerStatus> findMajorityMember(
+      List<PeerStatus> statuses, BiPredicate<PeerStatus, PeerStatus> isEqual) {
+    Membership membership = replica.getMembership();
+    return statuses.stream()
+        .filter(
+            status ->
+                membership.current().contains(status.getReplica().getName())
+                    && membership.isQuorum(
+                        PeerStatuses.selectNames(statuses, other -> isEqual.test(status, other))))
+        .findFirst();
   }
 
   /** Adds before it removes, and makes no change that needs a monitor that does not respond. */

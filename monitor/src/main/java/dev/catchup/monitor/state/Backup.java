@@ -2,6 +2,8 @@ package dev.catchup.monitor.state;
 
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.Annotation;
 import dev.catchup.monitor.raft.RatisStorage;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.ByteArrayInputStream;
@@ -12,6 +14,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
@@ -68,6 +72,35 @@ public final class Backup {
     RatisStorage.createFromSnapshot(
         config, node, snapshot.toBuilder().clearLossPosition().build().toByteArray());
     return findingCount;
+  }
+
+  /**
+   * Counts the notes of open findings that the backup {@code file} has and {@code newBackup} lacks,
+   * as after the loss of the monitors' disks. Returns 0 if {@code file} is no readable backup.
+   */
+  public static int countLostNotes(Path file, byte[] newBackup) throws IOException {
+    Snapshot previous;
+    try (InputStream input = Files.newInputStream(file)) {
+      previous = decodeBackup(input);
+    } catch (IOException | JacksonException | IllegalArgumentException e) {
+      return 0;
+    }
+    Set<Annotation.Note> notes = new HashSet<>();
+    previous
+        .openFindings()
+        .forEach(
+            finding ->
+                notes.addAll(
+                    previous.annotations().getOrDefault(finding.id(), Annotation.EMPTY).notes()));
+    decodeBackup(new ByteArrayInputStream(newBackup))
+        .annotations()
+        .values()
+        .forEach(annotation -> annotation.notes().forEach(notes::remove));
+    return notes.size();
+  }
+
+  private static Snapshot decodeBackup(InputStream input) throws IOException {
+    return StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(readSnapshot(input)));
   }
 
   private static byte[] readSnapshot(InputStream input) throws IOException {

@@ -16,6 +16,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -145,15 +146,28 @@ public final class NodeCredentials {
   }
 
   private void verifyKeyPair() throws GeneralSecurityException {
+    if (!isKeyPair(privateKey, certificateChain.getFirst())) {
+      throw new CertificateException("it does not match the node's key file");
+    }
+    // BoringSSL offers no signature algorithm for other curves, so every handshake would fail.
+    if (privateKey instanceof ECPrivateKey key
+        && !List.of(256, 384).contains(key.getParams().getCurve().getField().getFieldSize())) {
+      throw new CertificateException("an EC key must be on the curve P-256 or P-384");
+    }
+  }
+
+  public static boolean isKeyPair(PrivateKey privateKey, X509Certificate certificate)
+      throws GeneralSecurityException {
+    if (!privateKey.getAlgorithm().equals(certificate.getPublicKey().getAlgorithm())) {
+      return false;
+    }
     Signature signature =
         Signature.getInstance(
             privateKey.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
     signature.initSign(privateKey);
     byte[] signedBytes = signature.sign();
-    signature.initVerify(certificateChain.getFirst());
-    if (!signature.verify(signedBytes)) {
-      throw new CertificateException("it does not match the node's key file");
-    }
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signedBytes);
   }
 
   private record EngineVerifier(PeerVerifier verifier) implements SslSocketAndEnginePeerVerifier {
