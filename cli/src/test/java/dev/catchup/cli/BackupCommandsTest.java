@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,5 +51,42 @@ class BackupCommandsTest {
       assertThat(result.errorOutput()).contains("no quorum");
     }
     assertThat(backup).hasContent("previous");
+  }
+
+  @Test
+  void keepsABackupWhoseNotesTheMonitorsLack() throws IOException {
+    Path file = Files.copy(FIXTURE, directory.resolve("backup.json"));
+    assertThat(runBackup(file, "\"a\", \"b\"", "").exitCode()).isZero();
+    assertThat(directory.resolve("backup.json.v1")).hasSameBinaryContentAs(FIXTURE);
+    assertThat(runBackup(file, "\"a\"", "\"b\"").exitCode()).isZero();
+    String content = Files.readString(file);
+
+    CommandResult result = runBackup(file, "\"c\"", "");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errorOutput()).contains("has notes that the monitors lack (1)");
+    assertThat(file).content().isEqualTo(content);
+  }
+
+  private static CommandResult runBackup(Path file, String openIds, String closedIds)
+      throws IOException {
+    String body =
+        "{\"open_note_ids\": [%s], \"closed_note_ids\": [%s], \"state\": []}"
+            .formatted(openIds, closedIds);
+    try (FakeMonitor monitor = new FakeMonitor(200, body)) {
+      return runCommand("backup", "--url", monitor.getUrl(), "--output", file.toString());
+    }
+  }
+
+  @Test
+  void restrictsAnExistingExportFileToItsOwner() throws IOException {
+    Path file = Files.writeString(directory.resolve("keys"), "");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    try (FakeMonitor monitor = new FakeMonitor(200, "{\"summary\":{\"problems\":[]}}\n")) {
+      runCommand("findings", "export", "--url", monitor.getUrl(), "--output", file.toString());
+    }
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 }

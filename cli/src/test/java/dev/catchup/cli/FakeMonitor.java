@@ -21,6 +21,7 @@ final class FakeMonitor implements AutoCloseable {
         exchange -> {
           try (exchange) {
             requestTargets.add(exchange.getRequestURI().toString());
+            exchange.getResponseHeaders().set("Content-Disposition", "attachment");
             exchange.sendResponseHeaders(statusCode, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
           }

@@ -734,4 +734,6 @@ components:
       properties:
         backup_version: {type: integer}
         cluster: {type: string}
+        open_note_ids: {type: array, items: {type: string}, description: One for each note of an open finding}
+        closed_note_ids: {type: array, items: {type: string}, description: One for each note of a closed finding}
         state: {type: array, items: {type: string}, description: Opaque}

@@ -96,7 +96,7 @@ class OperatorRequestTest extends ClusterFixture {
   private List<String> addNotesConcurrently(int index, String id, int noteCount, Duration interval)
       throws InterruptedException {
     List<String> acceptedNotes = new CopyOnWriteArrayList<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (int number = 0; number < noteCount; number++) {
         String text = "note " + number;
         var _ =

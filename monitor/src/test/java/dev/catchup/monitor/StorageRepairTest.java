@@ -1,6 +1,7 @@
 package dev.catchup.monitor;
 
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.monitor.state.Backup;
@@ -13,6 +14,7 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A monitor returns unaided from stored files that Ratis cannot use, or that are of another log.
@@ -24,8 +26,12 @@ class StorageRepairTest extends ClusterFixture {
   @ValueSource(strings = {"log_inprogress_.*", "log_[0-9].*", SNAPSHOT})
   void appendsAgainAfterTheEndOfAFileIsDamaged(String pattern) throws Exception {
     startClusterWithNote(3);
+    // A monitor can answer before its own log has the entries.
+    waitForStoredText(2, NOTE);
     cluster.stopMonitors(0, 1, 2);
     startAllMonitors(3);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(2, "f-1", "restarted")).isEqualTo(200));
+    waitForStoredText(2, "restarted");
     saveDisk(2);
     cluster.stopMonitors(2);
     if (listStoredFiles(2, pattern).isEmpty()) {
@@ -36,7 +42,7 @@ class StorageRepairTest extends ClusterFixture {
     Files.write(file, Arrays.copyOf(content, content.length - 2));
 
     cluster.startMonitors(2);
-    assertNotes(2, NOTE);
+    assertNotes(2, NOTE, "restarted");
     cluster.stopMonitors(0);
 
     waitUntilAsserted(() -> assertThat(cluster.addNote(2, "f-1", "later")).isEqualTo(200));
@@ -110,17 +116,17 @@ class StorageRepairTest extends ClusterFixture {
   }
 
   @Test
-  void countsTheNotesThatOnlyAnEarlierBackupHas() throws Exception {
+  void listsTheSameNoteIdsInEachBackup() throws Exception {
     startClusterWithNote(1);
-    Path first = writeBackup("first.json");
-    assertThat(Backup.countLostNotes(first, Files.readAllBytes(writeBackup("second.json"))))
-        .isZero();
-    cluster.stopMonitors(0);
-    wipeDisk(0);
-    startAllMonitors(1);
+    JsonNode noteIds = cluster.get(0, "/api/v1/backup").body().get("open_note_ids");
+    assertThat(noteIds).hasSize(1);
 
-    assertThat(Backup.countLostNotes(first, Files.readAllBytes(writeBackup("second.json"))))
-        .isOne();
+    cluster.getAgent().setGaps(1);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.get(0, "/api/v1/backup").body().get("closed_note_ids"))
+                .isEqualTo(noteIds));
   }
 
   private Path writeBackup(String name) throws Exception {
@@ -131,5 +137,12 @@ class StorageRepairTest extends ClusterFixture {
   private void restoreBackup(int index, Path backup) throws IOException {
     wipeDisk(index);
     Backup.restoreBackup(backup, cluster.createConfig(), cluster.getNode(index));
+  }
+
+  private void waitForStoredText(int index, String text) {
+    waitUntilAsserted(
+        () ->
+            assertThat(listStoredFiles(index, "log_.*"))
+                .anySatisfy(log -> assertThat(log).content(ISO_8859_1).contains(text)));
   }
 }

@@ -1,25 +1,29 @@
 package dev.catchup.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.catchup.cli.terminal.CommandException;
-import dev.catchup.monitor.state.Backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Saves the monitors' replicated state. */
 @Command(name = "backup", description = "Saves findings and acknowledgements to a file.")
 public final class BackupCommand implements Runnable {
+  private static final String OPEN_NOTE_IDS = "open_note_ids";
+
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Mixin ClientOptions options = new ClientOptions();
@@ -28,7 +32,8 @@ public final class BackupCommand implements Runnable {
       names = "--output",
       paramLabel = "FILE",
       required = true,
-      description = "The backup. An existing file is replaced only by a complete one.")
+      description =
+          "The backup. An existing file is replaced only by one with all of its open notes.")
   Path outputFile = Path.of("");
 
   @Override
@@ -38,17 +43,52 @@ public final class BackupCommand implements Runnable {
             .createClient()
             .fetchJson(new MonitorClient.Request("/api/v1/backup", Map.of(), "state"));
     try {
-      int lostCount = Backup.countLostNotes(outputFile, backup.toString().getBytes(UTF_8));
-      if (lostCount > 0) {
-        throw new CommandException(
-            "%s has notes that the monitors have lost (%d); restore it, move it away, or choose another --output"
-                .formatted(outputFile, lostCount));
-      }
+      protectNotes(backup);
       replaceOutputFile(backup + "\n");
     } catch (IOException e) {
       throw new CommandException("cannot write " + outputFile + ": " + e, e);
     }
     spec.commandLine().getErr().println("Wrote " + outputFile + ".");
+  }
+
+  /** After the loss of the monitors' disks, the existing file has the only copy of the notes. */
+  private void protectNotes(JsonNode backup) throws IOException {
+    JsonNode previous = readPreviousBackup();
+    if (!previous.has("state")) {
+      return;
+    }
+    if (!previous.has(OPEN_NOTE_IDS)) {
+      if (backup.has(OPEN_NOTE_IDS)) {
+        Path archive = Path.of(outputFile + ".v1");
+        Files.copy(
+            outputFile,
+            archive,
+            StandardCopyOption.REPLACE_EXISTING,
+            StandardCopyOption.COPY_ATTRIBUTES);
+        spec.commandLine()
+            .getErr()
+            .println("Kept the earlier release's backup as " + archive + ".");
+      }
+      return;
+    }
+    Set<JsonNode> lostIds = new HashSet<>(previous.path(OPEN_NOTE_IDS).values());
+    backup.path(OPEN_NOTE_IDS).forEach(lostIds::remove);
+    backup.path("closed_note_ids").forEach(lostIds::remove);
+    if (!lostIds.isEmpty()) {
+      throw new CommandException(
+          "%s has notes that the monitors lack (%d); restore it, move it away, or choose another --output"
+              .formatted(outputFile, lostIds.size()));
+    }
+  }
+
+  private JsonNode readPreviousBackup() throws IOException {
+    try {
+      return Files.isRegularFile(outputFile)
+          ? JsonMapper.shared().readTree(Files.readAllBytes(outputFile))
+          : MissingNode.getInstance();
+    } catch (JacksonException e) {
+      return MissingNode.getInstance();
+    }
   }
 
   /** A temporary file is readable by its owner only, which suits the key names in a backup. */

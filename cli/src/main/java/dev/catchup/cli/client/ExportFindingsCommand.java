@@ -124,6 +124,9 @@ final class ExportFindingsCommand implements Runnable {
 
   /** Bypasses {@code System.out}, which hides write errors and uses the locale's encoding. */
   private Writer openOutput() throws IOException {
+    if (outputFile != null && Files.isRegularFile(outputFile)) {
+      Files.setPosixFilePermissions(outputFile, Set.of(OWNER_READ, OWNER_WRITE));
+    }
     return outputFile == null
         ? new BufferedWriter(
             new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))

@@ -1,9 +1,14 @@
 package dev.catchup.monitor.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.core.command.Snapshot;
 import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.ClosedFinding;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.RatisStorage;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.ByteArrayInputStream;
@@ -14,8 +19,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
@@ -37,6 +42,8 @@ public final class Backup {
 
   /** Writes the properties of a backup. The caller must have passed the read barrier. */
   public static void writeBackup(JsonGenerator json, String clusterName, SharedState state) {
+    // Precedes the capture, so that the state has every listed note.
+    Snapshot snapshot = state.read(MonitorState::createSnapshot);
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     try (OutputStream output = new GZIPOutputStream(buffer)) {
       state.captureState().writeTo(output);
@@ -46,6 +53,12 @@ public final class Backup {
     byte[] compressed = buffer.toByteArray();
     json.writeNumberProperty("backup_version", FORMAT_VERSION);
     json.writeStringProperty("cluster", clusterName);
+    writeNoteIds(json, "open_note_ids", snapshot, snapshot.openFindings().stream());
+    writeNoteIds(
+        json,
+        "closed_note_ids",
+        snapshot,
+        snapshot.closedFindings().stream().map(ClosedFinding::finding));
     json.writeArrayPropertyStart("state");
     for (int offset = 0; offset < compressed.length; offset += CHUNK_BYTES) {
       json.writeBinary(compressed, offset, Math.min(CHUNK_BYTES, compressed.length - offset));
@@ -75,32 +88,23 @@ public final class Backup {
   }
 
   /**
-   * Counts the notes of open findings that the backup {@code file} has and {@code newBackup} lacks,
-   * as after the loss of the monitors' disks. Returns 0 if {@code file} is no readable backup.
+   * Lets a client tell, without decoding the state, that a backup lacks notes of an earlier one.
    */
-  public static int countLostNotes(Path file, byte[] newBackup) throws IOException {
-    Snapshot previous;
-    try (InputStream input = Files.newInputStream(file)) {
-      previous = decodeBackup(input);
-    } catch (IOException | JacksonException | IllegalArgumentException e) {
-      return 0;
-    }
-    Set<Annotation.Note> notes = new HashSet<>();
-    previous
-        .openFindings()
-        .forEach(
+  private static void writeNoteIds(
+      JsonGenerator json, String name, Snapshot snapshot, Stream<Finding> findings) {
+    json.writeArrayPropertyStart(name);
+    findings
+        .flatMap(
             finding ->
-                notes.addAll(
-                    previous.annotations().getOrDefault(finding.id(), Annotation.EMPTY).notes()));
-    decodeBackup(new ByteArrayInputStream(newBackup))
-        .annotations()
-        .values()
-        .forEach(annotation -> annotation.notes().forEach(notes::remove));
-    return notes.size();
-  }
-
-  private static Snapshot decodeBackup(InputStream input) throws IOException {
-    return StateCodec.decodeSnapshot(MonitorSnapshotProto.parseFrom(readSnapshot(input)));
+                snapshot
+                    .annotations()
+                    .getOrDefault(finding.id(), Annotation.EMPTY)
+                    .notes()
+                    .stream())
+        .distinct()
+        .map(note -> note.timeMillis() + "\n" + note.author() + "\n" + note.text())
+        .forEach(text -> json.writeString(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString()));
+    json.writeEndArray();
   }
 
   private static byte[] readSnapshot(InputStream input) throws IOException {
