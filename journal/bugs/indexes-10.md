@@ -1,7 +1,7 @@
 # indexes-10: a released watermark is not withheld again after a rewind or an alias switch
 
 - IDs: indexes-10
-- Status: open, fixed for rewinds only
+- Status: fixed
 - Test: PendingWatermarksTest.withholdsWatermarkAgainAfterRewind
 
 Found by a model-run test of 73584b5f. Replayed or unrefreshed writes were `MISSING`.

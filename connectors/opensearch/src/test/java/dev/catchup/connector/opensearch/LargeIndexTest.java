@@ -25,7 +25,7 @@ class LargeIndexTest extends IndexTestBase {
         () -> {
           long searchCount = countSearches();
           follower.readChanges();
-          assertThat(countSearches()).isEqualTo(searchCount);
+          assertThat(countSearches()).as("one probe of each shard").isEqualTo(searchCount + 2);
         });
 
     sendRequest("DELETE", "/_doc/5", "");

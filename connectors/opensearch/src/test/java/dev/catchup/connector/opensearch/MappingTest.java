@@ -81,6 +81,73 @@ class MappingTest extends IndexTestBase {
         .doesNotContain(createRow("before", json));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          match_only_text    | "a b"
+          match_only_text    | ""
+          search_as_you_type | "a b"
+          search_as_you_type | ""
+          wildcard           | ["a", "a*b?c d"]
+          wildcard           | ""
+          date_nanos         | "2020-01-01"
+          geo_point          | {"lat": 1, "lon": 2}
+          geo_shape          | "POINT (1 2)"
+          flat_object        | {"a": {"b": 1}}
+          flat_object        | {"a": ""}
+          token_count        | "a b"
+          completion         | "a"
+          rank_feature       | 2
+          integer_range      | {"gte": 1}
+          long_range         | {"gte": 1}
+          float_range        | {"gte": 1}
+          double_range       | {"gte": 1}
+          date_range         | {"gte": 1}
+          ip_range           | "10.0.0.0/8"
+          """)
+  void probesFieldOfEachType(String type, String value) throws Exception {
+    index = createIndex("{\"dynamic\": false}");
+    String json = "{\"f\": %s}".formatted(value);
+    sendRequest("PUT", "/_doc/before", json);
+    String analyzer = type.equals("token_count") ? ", \"analyzer\": \"standard\"" : "";
+    sendRequest(
+        "PUT",
+        "/_mapping",
+        "{\"properties\": {\"f\": {\"type\": \"%s\"%s}}}".formatted(type, analyzer));
+    sendRequest("PUT", "/_doc/after?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .hasSize(2)
+        .contains(createRow("after", json))
+        .doesNotContain(createRow("before", json));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          3 | 9 | ["a", "ABCD"]     | false
+          3 | 9 | "ABCD"            | false
+          9 | 3 | ["a", "ABCD"]     | true
+          9 | 3 | [1.50000, "ABCD"] | true
+          9 | 3 | "ABCD"            | true
+          """)
+  void judgesLengthByLimitAtTimeOfWrite(int oldLimit, int newLimit, String value, boolean isIntact)
+      throws Exception {
+    String mapping =
+        "{\"properties\": {\"f\": {\"type\": \"keyword\", \"normalizer\": \"lowercase\", \"ignore_above\": %d}}}";
+    index = createIndex(mapping.formatted(oldLimit));
+    String json = "{\"f\": %s}".formatted(value);
+    sendRequest("PUT", "/_doc/1?refresh", json);
+    sendRequest("PUT", "/_mapping", mapping.formatted(newLimit));
+
+    assertThat(readRows(followIndex(index, Map.of())).contains(createRow("1", json)))
+        .isEqualTo(isIntact);
+  }
+
   /** An exists query misses such a document, although a search by its value finds it. */
   @Test
   void refusesFieldWhoseNormsWereDisabledAfterTheWrite() throws Exception {

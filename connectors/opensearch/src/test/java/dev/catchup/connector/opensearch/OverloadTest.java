@@ -35,6 +35,22 @@ class OverloadTest extends IndexTestBase {
   }
 
   @Test
+  void boundsResponsesWithEscapedCharacters() throws Exception {
+    index = cluster.createIndex(DEFINITION);
+    writeDocuments(0, 40, "{\"body\": \"%s\"}".formatted("\\u6587".repeat(50_000)));
+    sendRequest("POST", "/_refresh", "");
+    try (StoreProxy proxy = cluster.startProxy()) {
+      String url = "http://127.0.0.1:" + proxy.getPort();
+      CopyFollower follower =
+          followIndex(index, Map.of("stored_only_fields", List.of("body"), "url", url));
+      follower.completeScrubPass();
+
+      assertThat(readRows(follower)).hasSize(40);
+      assertThat(proxy.getMaxResponseByteCount()).isLessThan(5 << 20);
+    }
+  }
+
+  @Test
   void readsSmallPagesIfClusterRefusesScripts() throws Exception {
     index = cluster.createIndex(DEFINITION);
     writeDocuments(0, 100, "{\"body\": \"%s\"}".formatted("x".repeat(100_000)));

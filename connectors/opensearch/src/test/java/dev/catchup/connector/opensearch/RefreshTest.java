@@ -73,6 +73,33 @@ class RefreshTest extends IndexTestBase {
     assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
   }
 
+  /** Like a flush in progress, this force merge writes a segment that no API lists. */
+  @Test
+  void claimsNoUnlistedWriteThatNestedObjectsOutnumber() throws Exception {
+    index =
+        cluster.createIndex(
+            """
+            {"settings": {"refresh_interval": -1, "number_of_replicas": 0},
+             "mappings": {"properties": {"items": {"type": "nested"}}}}
+            """);
+    sendRequest("PUT", "/_doc/1?refresh", "{\"items\": [{\"a\": 1}, {\"a\": 2}]}");
+    sendRequest("PUT", "/_doc/2", "{}");
+    sendRequest("POST", "/_forcemerge?flush=false&only_expunge_deletes", "");
+    long writeNanos = System.nanoTime();
+
+    CopyFollower follower = followIndex(index, Map.of());
+    assertThat(readRows(follower)).hasSize(1);
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+    sendRequest("POST", "/_refresh", "");
+    assertThat(readRows(follower)).hasSize(2);
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+
+    sendRequest("DELETE", "/_doc/2?refresh", "");
+    long deleteNanos = System.nanoTime();
+    follower.readUntil(
+        () -> assertThat(follower.getReader().hasReadWritesBefore(deleteNanos)).isTrue());
+  }
+
   @Test
   void waitsForRefreshUnderClusterDefaultInterval() throws Exception {
     cluster.updateSetting(DEFAULT_INTERVAL, "\"1h\"");

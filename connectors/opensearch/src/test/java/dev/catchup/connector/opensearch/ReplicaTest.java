@@ -64,15 +64,7 @@ class ReplicaTest extends IndexTestBase {
             .collect(Collectors.joining());
     String json = "{\"title\": \"" + title + "\"}";
     sendRequest("PUT", "/_doc/1?refresh", json);
-    String node =
-        cluster
-            .sendRequest("GET", "/_cat/shards/" + index + "?format=json&s=prirep", "")
-            .at("/1/node")
-            .asString();
-    CopyFollower follower =
-        followIndex(
-            index,
-            Map.of("replica", 1, "data_path", cluster.getDirectory().resolve(node + "/data")));
+    CopyFollower follower = followReplicaFiles();
     long fetchCount =
         sendRequest("GET", "/_stats/search", "").at("/_all/total/search/fetch_total").asLong();
     assertThat(follower.completeScrubPass()).isGreaterThan(json.length());
@@ -94,6 +86,36 @@ class ReplicaTest extends IndexTestBase {
             .withMessageContaining("fail their checksums");
       }
     }
+  }
+
+  @Test
+  void findsSecondDamageInFileWhoseFirstIsExplained() throws Exception {
+    index =
+        cluster.createIndex("{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{\"title\": \"QZXJVKWPFYHB\"}");
+    CopyFollower follower = followReplicaFiles();
+    corruptReplicaText("JVKWPF");
+    follower.completeScrubPass();
+    assertThat(readRows(follower)).hasSize(1);
+
+    corruptReplicaText("jvkwpf");
+    follower.completeScrubPass();
+
+    assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("_0.cfs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_0.cfs", "_0.si"})
+  void findsLostFileOfLastCommit(String name) throws Exception {
+    index = cluster.createIndex("{}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+    sendRequest("POST", "/_flush", "");
+    CopyFollower follower = followReplicaFiles();
+    String uuid = sendRequest("GET", "/_settings", "").findValue("uuid").asString();
+    Files.delete(findReplicaDataPath().resolve("nodes/0/indices", uuid, "0/index", name));
+    follower.completeScrubPass();
+
+    assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("are lost");
   }
 
   @Test
@@ -160,12 +182,19 @@ class ReplicaTest extends IndexTestBase {
     assertMismatch(Map.of("replica", 1), "segment replication");
   }
 
-  private void corruptReplicaText(String text) throws Exception {
+  private CopyFollower followReplicaFiles() throws Exception {
+    return followIndex(index, Map.of("replica", 1, "data_path", findReplicaDataPath()));
+  }
+
+  private Path findReplicaDataPath() throws Exception {
     JsonNode shard =
         cluster.sendRequest("GET", "/_cat/shards/" + index + "?format=json&s=prirep", "").get(1);
+    return cluster.getDirectory().resolve(shard.path("node").asString(), "data");
+  }
+
+  private void corruptReplicaText(String text) throws Exception {
     List<Path> files;
-    try (Stream<Path> paths =
-        Files.walk(cluster.getDirectory().resolve(shard.path("node").asString()))) {
+    try (Stream<Path> paths = Files.walk(findReplicaDataPath())) {
       String uuid = sendRequest("GET", "/_settings", "").findValue("uuid").asString();
       files = paths.filter(path -> path.toString().matches(".*" + uuid + "/0/index/_.*")).toList();
     }

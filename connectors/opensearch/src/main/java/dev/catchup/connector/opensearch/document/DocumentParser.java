@@ -5,11 +5,14 @@ import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.RecordLayout;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -41,8 +44,40 @@ public final class DocumentParser {
     return probes;
   }
 
-  public Document parseHit(JsonNode hit) throws ConfigurationMismatchException {
-    ObjectNode source = (ObjectNode) hit.required("_source");
+  /**
+   * Returns, by path, the longest value of each field whose exists probe a shorter value could
+   * satisfy. If {@code ignore_above} has dropped any value, it has dropped that one.
+   */
+  public Map<String, String> listProbedTerms(JsonNode hit) {
+    Map<String, String> longestValues = new HashMap<>();
+    Set<String> ambiguousPaths = new HashSet<>();
+    BiConsumer<String, JsonNode> collector =
+        (path, value) -> {
+          // The index holds the original text of a fraction, which parsing has lost.
+          String text = value.isFloatingPointNumber() ? "" : value.asString("");
+          String longest = longestValues.putIfAbsent(path, text);
+          if (longest != null && longest.length() != text.length()) {
+            ambiguousPaths.add(path);
+            longestValues.put(path, text.length() > longest.length() ? text : longest);
+          }
+        };
+    hit.path("_source")
+        .forEachEntry((name, value) -> MemberPaths.forEachScalar(name, value, collector));
+    ambiguousPaths.removeIf(
+        path ->
+            !mapping.hasField(path)
+                || !mapping.hasProbedLengthLimit(mapping.findEnclosingField(path).orElseThrow()));
+    longestValues.keySet().retainAll(ambiguousPaths);
+    return longestValues;
+  }
+
+  /** Takes as {@code missedPaths} those of {@link #listProbedTerms} whose term misses the hit. */
+  public Document parseHit(JsonNode hit, Set<String> missedPaths)
+      throws ConfigurationMismatchException {
+    ObjectNode source =
+        hit.get("_source") instanceof ObjectNode stored
+            ? stored
+            : RestClient.JSON.createObjectNode();
     String id = hit.required(DocumentFormat.ID_FIELD).asString();
     RecordLayout.Identity identity = identifyDocument(id, source);
     boolean isMisrouted = isMisrouted(hit, id, source);
@@ -54,8 +89,13 @@ public final class DocumentParser {
         format.positionField().equals(DocumentFormat.VERSION_FIELD)
             ? hit.required(DocumentFormat.VERSION_FIELD)
             : MemberPaths.removeMember(source, format.positionField());
-    ValueCheck check = new ValueCheck(mapping.findIgnoredPaths(hit));
-    source.forEachEntry((name, value) -> check.checkValue(name, name, value));
+    Set<String> ignoredPaths = mapping.findIgnoredPaths(hit);
+    ignoredPaths.addAll(missedPaths);
+    ValueCheck check = new ValueCheck(ignoredPaths);
+    source.forEachEntry(
+        (name, member) ->
+            MemberPaths.forEachScalar(
+                name, member, (path, value) -> check.checkValue(name, path, value)));
     if (!position.isMissingNode()) {
       // The row hasher looks for the position at the top level.
       source.set(format.positionField(), position);
@@ -151,18 +191,12 @@ public final class DocumentParser {
     }
 
     void checkValue(String topLevelName, String path, JsonNode value) {
-      if (value.isArray()) {
-        value.forEach(element -> checkValue(topLevelName, path, element));
-      } else if (value.isObject()) {
-        value.forEachEntry((name, member) -> checkValue(topLevelName, path + "." + name, member));
-      } else if (!value.isNull()) {
-        format
-            .findSearchedField(path)
-            .ifPresent(
-                name ->
-                    checkScalar(
-                        format.comparedFields().isEmpty() ? topLevelName : name, path, value));
-      }
+      format
+          .findSearchedField(path)
+          .ifPresent(
+              name ->
+                  checkScalar(
+                      format.comparedFields().isEmpty() ? topLevelName : name, path, value));
     }
 
     /** A mapping that indexes no value of a field is a setting of the index, not damage. */
@@ -187,7 +221,8 @@ public final class DocumentParser {
             field != null && field.path().length() > comparedName.length()
                 ? field.path()
                 : comparedName);
-      } else if (field.exceedsLengthLimit(value) || field.losesFraction(value)) {
+      } else if ((field.exceedsLengthLimit(value) && !mapping.hasProbedLengthLimit(field))
+          || field.losesFraction(value)) {
         defectiveField = comparedName;
       } else if (!field.isNull(value) && ignoredPaths.contains(field.path())) {
         if (mapping.hasIncompleteProbe(field)) {

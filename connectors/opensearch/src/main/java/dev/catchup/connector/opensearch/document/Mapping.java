@@ -60,7 +60,23 @@ final class Mapping {
 
   /** The types for which an exists query matches exactly the documents with an indexed value. */
   private static final Set<String> PROBED_TYPES =
-      addTypes(NUMBER_TYPES, "keyword", "text", "date", "boolean", "ip");
+      addTypes(
+          DOC_VALUE_TYPES,
+          "text",
+          "match_only_text",
+          "search_as_you_type",
+          "wildcard",
+          "flat_object",
+          "token_count",
+          "completion",
+          "rank_feature",
+          "geo_shape",
+          "integer_range",
+          "long_range",
+          "float_range",
+          "double_range",
+          "date_range",
+          "ip_range");
 
   /** Stays below the default limit of 1,024 clauses. */
   private static final int MAX_PROBE_COUNT = 1000;
@@ -100,9 +116,21 @@ final class Mapping {
    * values it reads {@code _field_names}, which lacks what was written while the field had norms.
    */
   boolean hasIncompleteProbe(MappedField field) {
-    return field.getType().equals("text")
-        ? !field.definition().path("norms").asBoolean(true)
-        : !hasFieldNames && !field.definition().path("doc_values").asBoolean(true);
+    return switch (field.getType()) {
+      case "text", "search_as_you_type" -> !field.definition().path("norms").asBoolean(true);
+      case "match_only_text", "completion" -> !hasFieldNames;
+      default -> !hasFieldNames && !field.definition().path("doc_values").asBoolean(true);
+    };
+  }
+
+  /**
+   * Returns whether probes tell which values of {@code field} exceeded {@code ignore_above}. The
+   * mapping cannot, because a change of that limit applies only to later writes.
+   */
+  boolean hasProbedLengthLimit(MappedField field) {
+    return (field.getType().equals("keyword") || field.getType().equals("wildcard"))
+        && probedPaths.contains(field.path())
+        && !hasIncompleteProbe(field);
   }
 
   /** Returns whether a terms query on {@code path} finds exactly the given shard numbers. */

@@ -1,5 +1,6 @@
 package dev.catchup.connector.opensearch.document;
 
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -31,6 +32,17 @@ final class MemberPaths {
   /** Like {@link #findMember}, and removes the member and the objects that it leaves empty. */
   static JsonNode removeMember(JsonNode object, String path) {
     return locateMember(object, path, true);
+  }
+
+  /** Passes each value within {@code value} that is neither a container nor null, with its path. */
+  static void forEachScalar(String path, JsonNode value, BiConsumer<String, JsonNode> consumer) {
+    if (value.isArray()) {
+      value.forEach(element -> forEachScalar(path, element, consumer));
+    } else if (value.isObject()) {
+      value.forEachEntry((name, member) -> forEachScalar(path + "." + name, member, consumer));
+    } else if (!value.isNull()) {
+      consumer.accept(path, value);
+    }
   }
 
   private static JsonNode locateMember(JsonNode parent, String path, boolean isRemoved) {

@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,10 +32,18 @@ public final class FileVerifier {
   private static final Pattern MAY_BE_UNFINISHED =
       Pattern.compile(".*\\.(si|tmp)|_[0-9a-z]+_[0-9a-z]+[._].*");
 
+  /** A file and the checksum of its present content, which is -1 if it is lost or has no footer. */
+  public record DamagedFile(String name, long checksum) {
+    /** Returns whether the damage may be confined to the documents' {@code _source}. */
+    public boolean mayBeInSource() {
+      return checksum >= 0 && (name.endsWith(".cfs") || name.endsWith(".fdt"));
+    }
+  }
+
   private record SizedFile(Path path, long byteCount) {}
 
   private final Queue<SizedFile> files = new ArrayDeque<>();
-  private final Set<String> damagedNames = new TreeSet<>();
+  private final Set<DamagedFile> damagedFiles = new HashSet<>();
 
   private final CRC32 checksum = new CRC32();
   private final long totalByteCount;
@@ -57,6 +65,8 @@ public final class FileVerifier {
         files.add(new SizedFile(path, path.toFile().length()));
       }
     }
+    CommitFiles.listLostNames(directory)
+        .forEach(name -> damagedFiles.add(new DamagedFile(name, -1)));
     totalByteCount = files.stream().mapToLong(SizedFile::byteCount).sum();
   }
 
@@ -68,9 +78,9 @@ public final class FileVerifier {
     return files.isEmpty();
   }
 
-  /** Returns the files whose content differs from their checksum, or that have lost it. */
-  public Set<String> getDamagedNames() {
-    return damagedNames;
+  /** Returns the files whose content differs from their checksum, or that are lost. */
+  public Set<DamagedFile> getDamagedFiles() {
+    return damagedFiles;
   }
 
   /** Returns the number of bytes that it has read. */
@@ -97,7 +107,7 @@ public final class FileVerifier {
         || channel.read(footer, file.byteCount() - FOOTER_BYTE_COUNT) < FOOTER_BYTE_COUNT
         || footer.getInt(0) != FOOTER_MAGIC) {
       if (!MAY_BE_UNFINISHED.matcher(name).matches()) {
-        damagedNames.add(name);
+        damagedFiles.add(new DamagedFile(name, -1));
       }
       finishFile();
       return 0;
@@ -114,7 +124,7 @@ public final class FileVerifier {
     long byteCount = offset - start;
     if (offset == end) {
       if (footer.getLong(Long.BYTES) != checksum.getValue()) {
-        damagedNames.add(name);
+        damagedFiles.add(new DamagedFile(name, checksum.getValue()));
       }
       finishFile();
     }

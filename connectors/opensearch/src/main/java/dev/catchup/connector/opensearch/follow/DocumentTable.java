@@ -6,19 +6,27 @@ import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
 import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SeqNoRange.Summary;
 import dev.catchup.spi.KeyId;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.objects.ObjectAVLTreeSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of one replica that have been read. Thread-safe, because the scrub reads it. */
 final class DocumentTable {
-  private final Long2ObjectSortedMap<Row> rowsBySeqNo = new Long2ObjectAVLTreeMap<>();
+  private static final KeyId MIN_ROW_ID = new KeyId(Long.MIN_VALUE, Long.MIN_VALUE);
+
+  /** A shrink joins shards and keeps their sequence numbers, so several rows can share one. */
+  private final SortedSet<Row> sortedRows =
+      new ObjectAVLTreeSet<>(
+          Comparator.comparingLong(Row::seqNo)
+              .thenComparingLong(row -> row.rowId().high())
+              .thenComparingLong(row -> row.rowId().low()));
+
   private final Map<KeyId, Row> rowsByRowId = new HashMap<>();
   private long seqNoSum;
   private long byteCount;
@@ -27,22 +35,18 @@ final class DocumentTable {
   synchronized void putRow(Row row) {
     Row previous = rowsByRowId.get(row.rowId());
     if (previous != null) {
-      removeRow(previous.seqNo());
+      removeRow(previous);
     }
-    rowsBySeqNo.put(row.seqNo(), row);
+    sortedRows.add(row);
     rowsByRowId.put(row.rowId(), row);
     seqNoSum += row.seqNo();
     byteCount += row.byteCount();
   }
 
-  synchronized @Nullable Row removeRow(long seqNo) {
-    Row row = rowsBySeqNo.remove(seqNo);
-    if (row != null) {
-      rowsByRowId.remove(row.rowId());
-      seqNoSum -= seqNo;
-      byteCount -= row.byteCount();
-    }
-    return row;
+  synchronized List<Row> removeRows(long seqNo) {
+    List<Row> rows = List.copyOf(selectRows(seqNo, seqNo + 1));
+    rows.forEach(this::removeRow);
+    return rows;
   }
 
   synchronized @Nullable Row findRow(KeyId rowId) {
@@ -50,16 +54,19 @@ final class DocumentTable {
   }
 
   synchronized List<Row> listRows() {
-    return List.copyOf(rowsBySeqNo.values());
+    return List.copyOf(sortedRows);
   }
 
   /** Returns the first documents of {@code range} that reach {@code maxByteCount}, or all. */
   synchronized List<DocumentSize> listDocuments(SeqNoRange range, long maxByteCount) {
     List<DocumentSize> documents = new ArrayList<>();
     long listedByteCount = 0;
-    Iterator<Row> rows = rowsBySeqNo.subMap(range.start(), range.end()).values().iterator();
-    while (listedByteCount < maxByteCount && rows.hasNext()) {
-      documents.add(rows.next().getSize());
+    for (Row row : selectRows(range.start(), range.end())) {
+      if (listedByteCount >= maxByteCount
+          && (documents.isEmpty() || row.seqNo() != documents.getLast().seqNo())) {
+        break;
+      }
+      documents.add(row.getSize());
       listedByteCount += documents.getLast().byteCount();
     }
     return documents;
@@ -67,8 +74,14 @@ final class DocumentTable {
 
   /** Returns whether other content was read under the sequence number of {@code document}. */
   synchronized boolean hasConflict(Document document) {
-    Row row = rowsBySeqNo.get(document.seqNo());
-    return row != null && row.checksum() != document.computeChecksum();
+    Set<Row> rows = selectRows(document.seqNo(), document.seqNo() + 1);
+    long checksum = document.computeChecksum();
+    return !rows.isEmpty() && rows.stream().noneMatch(row -> row.checksum() == checksum);
+  }
+
+  /** Returns 0 for an empty table. */
+  synchronized long getLastSeqNo() {
+    return sortedRows.isEmpty() ? 0 : sortedRows.last().seqNo();
   }
 
   synchronized long getByteCount() {
@@ -76,19 +89,33 @@ final class DocumentTable {
   }
 
   synchronized Summary getSummary() {
-    return new Summary(rowsBySeqNo.size(), seqNoSum);
+    return new Summary(sortedRows.size(), seqNoSum);
   }
 
   /** The local counterpart of {@link ReplicaSnapshot#summarizeBuckets}. */
   synchronized Map<Long, Summary> summarizeBuckets(List<SeqNoRange> ranges, long width) {
     Map<Long, Summary> summaries = new HashMap<>();
     for (SeqNoRange range : ranges) {
-      LongIterator seqNos = rowsBySeqNo.subMap(range.start(), range.end()).keySet().iterator();
-      while (seqNos.hasNext()) {
-        long seqNo = seqNos.nextLong();
+      for (Row row : selectRows(range.start(), range.end())) {
+        long seqNo = row.seqNo();
         summaries.merge(seqNo - seqNo % width, new Summary(1, seqNo), Summary::addSummary);
       }
     }
     return summaries;
+  }
+
+  private void removeRow(Row row) {
+    sortedRows.remove(row);
+    rowsByRowId.remove(row.rowId());
+    seqNoSum -= row.seqNo();
+    byteCount -= row.byteCount();
+  }
+
+  private Set<Row> selectRows(long startSeqNo, long endSeqNo) {
+    return sortedRows.subSet(createBound(startSeqNo), createBound(endSeqNo));
+  }
+
+  private static Row createBound(long seqNo) {
+    return new Row(seqNo, MIN_ROW_ID, MIN_ROW_ID, 0, 0, 0, false, null, 0, 0);
   }
 }

@@ -56,6 +56,7 @@ public final class IndexReader implements CopyReader {
   private @Nullable SourceSchema sourceSchema;
   private @Nullable SavedIndex checkpoint;
   private boolean isLastReadComplete;
+  private boolean hasSwitchedStorage;
   private Duration reorderingWindow = Duration.ZERO;
   private @Nullable ScrubPass scrubPass;
 
@@ -89,6 +90,9 @@ public final class IndexReader implements CopyReader {
       // An exception would close this reader, and make the next one read every document again.
       emitter.reportFailure(e, sink);
       return;
+    } finally {
+      hasSwitchedStorage = false;
+      shards.forEach(shard -> hasSwitchedStorage |= shard.takeNewReplicaFlag());
     }
     emitter.reportMismatches(sink);
   }
@@ -103,6 +107,11 @@ public final class IndexReader implements CopyReader {
     return isLastReadComplete
         && listReplicas().stream()
             .allMatch(replica -> replica.getRefreshTracker().areWritesSearchableBefore(nanos));
+  }
+
+  @Override
+  public boolean hasSwitchedStorage() {
+    return hasSwitchedStorage;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch.follow;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.catchup.connector.opensearch.files.FileVerifier.DamagedFile;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
 import dev.catchup.spi.ConfigurationMismatchException;
@@ -12,10 +13,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ final class LocalFiles {
   /** The node whose commits have been found there. */
   private @Nullable String nodeId;
 
-  private final Map<Replica, Set<String>> explainedNames = new HashMap<>();
+  private final Map<Replica, Set<DamagedFile>> explainedFiles = new HashMap<>();
   private final Map<Replica, Set<String>> unexplainedNames = new ConcurrentHashMap<>();
 
   LocalFiles(@Nullable Path dataPath) {
@@ -58,11 +61,23 @@ final class LocalFiles {
    *
    * @param hasChangedDocument whether a re-read has found a document that accounts for them
    */
-  void recordDamage(Replica replica, Set<String> names, boolean hasChangedDocument) {
-    explainedNames.compute(
-        replica, (_, previous) -> names.isEmpty() ? null : hasChangedDocument ? names : previous);
-    boolean isExplained = explainedNames.getOrDefault(replica, Set.of()).containsAll(names);
-    unexplainedNames.compute(replica, (_, _) -> isExplained ? null : names);
+  void recordDamage(Replica replica, Set<DamagedFile> files, boolean hasChangedDocument) {
+    Set<DamagedFile> wereExplained = explainedFiles.getOrDefault(replica, Set.of());
+    Set<String> wereUnexplained = unexplainedNames.getOrDefault(replica, Set.of());
+    Set<DamagedFile> explained = new HashSet<>();
+    Set<String> unexplained = new TreeSet<>();
+    for (DamagedFile file : files) {
+      if (wereExplained.contains(file)
+          || (hasChangedDocument
+              && file.mayBeInSource()
+              && !wereUnexplained.contains(file.name()))) {
+        explained.add(file);
+      } else {
+        unexplained.add(file.name());
+      }
+    }
+    explainedFiles.compute(replica, (_, _) -> explained.isEmpty() ? null : explained);
+    unexplainedNames.compute(replica, (_, _) -> unexplained.isEmpty() ? null : unexplained);
   }
 
   /** Fails for damage that names no document, such as that of postings. */
@@ -77,7 +92,7 @@ final class LocalFiles {
       Set<String> names = unexplainedNames.get(replica);
       if (names != null) {
         throw new IOException(
-            "the files %s of shard %s on node %s fail their checksums; allocate that replica again"
+            "the files %s of shard %s on node %s are lost or fail their checksums; allocate that replica again"
                 .formatted(names, replica.formatShardName(), replica.node()));
       }
     }

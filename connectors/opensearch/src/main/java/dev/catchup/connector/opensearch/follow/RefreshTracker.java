@@ -1,6 +1,8 @@
 package dev.catchup.connector.opensearch.follow;
 
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.connector.opensearch.metadata.SegmentListing.UncommittedDocuments;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,12 @@ final class RefreshTracker {
   /** Statistics that were requested after {@code nanos}. */
   record Sample(long nanos, ReplicaStats stats) {}
 
+  /** How long the statistics must stay the same if only counts suggest that deletes are visible. */
+  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The first sample with the present commit and operations whose segments lacked nothing. */
+  private @Nullable Sample stableSample;
+
   /** The oldest sample that waits for a later refresh. */
   private @Nullable Sample pendingSample;
 
@@ -20,6 +28,32 @@ final class RefreshTracker {
   boolean isUnchanged(ReplicaStats stats) {
     return searchableSample != null
         && searchableSample.stats().localCheckpoint() == stats.maxSeqNo();
+  }
+
+  /**
+   * Returns whether the last read saw every operation of a drained {@code sample}. No API lists a
+   * segment while a flush or a refresh writes it, and merges and nested objects inflate the counts
+   * of the others. So the last operations themselves must be accounted for.
+   *
+   * @param documents counted between {@code sample} and that read
+   * @param highestSeqNo the highest sequence number that a read has returned
+   */
+  boolean confirmSample(Sample sample, UncommittedDocuments documents, long highestSeqNo) {
+    ReplicaStats stats = sample.stats();
+    long unseenCount = Math.min(stats.maxSeqNo() - highestSeqNo, stats.uncommittedCount());
+    // A searchable operation that no search returns has left a deleted document.
+    if (documents.deletedCount() < unseenCount) {
+      return false;
+    }
+    if (unseenCount <= 0 || documents.totalCount() == stats.uncommittedCount()) {
+      return true;
+    }
+    if (stableSample == null
+        || !stableSample.stats().commitId().equals(stats.commitId())
+        || stableSample.stats().maxSeqNo() != stats.maxSeqNo()) {
+      stableSample = sample;
+    }
+    return sample.nanos() - stableSample.nanos() >= STABLE_NANOS;
   }
 
   /**

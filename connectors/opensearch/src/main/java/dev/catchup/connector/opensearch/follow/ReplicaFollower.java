@@ -20,7 +20,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Follows one replica of one index shard. Each live document has a sequence number of its own, so
+ * Follows one replica of one index shard. Each write gives its document a new sequence number, so
  * the follower is current exactly when it holds the same set of sequence numbers as the replica. A
  * failed read therefore loses nothing: the next one continues from the set that it left.
  */
@@ -48,6 +48,8 @@ final class ReplicaFollower {
 
   /** No document at or below it can still appear. */
   private long settledSeqNo = -1;
+
+  private long primaryTerm = -1;
 
   /** Creates a follower that passes the ID of each changed row to {@code changeListener}. */
   ReplicaFollower(ReplicaStats stats, RowEmitter emitter, Consumer<KeyId> changeListener) {
@@ -114,8 +116,16 @@ final class ReplicaFollower {
     }
   }
 
-  boolean canContinue(ReplicaStats newStats) {
-    return !isRetired && newStats.isSuccessorOf(stats);
+  /**
+   * Records the primary term of the replica's newest document. Returns false if a new primary may
+   * have given the sequence numbers in the table to other operations.
+   */
+  boolean acceptPrimaryTerm(long term) {
+    if (primaryTerm >= 0 && term > primaryTerm && highestSeqNo >= 0) {
+      return false;
+    }
+    primaryTerm = Math.max(primaryTerm, term);
+    return true;
   }
 
   /** Reads the changes of a {@code snapshot} that was opened after {@code newStats}. */
@@ -204,9 +214,6 @@ final class ReplicaFollower {
   }
 
   private void deleteDocument(long seqNo) {
-    Row row = table.removeRow(seqNo);
-    if (row != null) {
-      changeListener.accept(row.rowId());
-    }
+    table.removeRows(seqNo).forEach(row -> changeListener.accept(row.rowId()));
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.opensearch.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.opensearch.document.Document;
+import dev.catchup.connector.opensearch.search.DocumentSize;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.ExpiringHashes;
@@ -78,7 +79,7 @@ final class RowEmitter {
         document.defectiveField() != null,
         document.mismatch(),
         document.computeChecksum(),
-        document.json().length);
+        DocumentSize.estimateByteCount(document.json()));
   }
 
   RowFields hashFields(Document document) {

@@ -39,7 +39,7 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     T readValue(DataInput input) throws IOException;
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public static SavedIndex readIndex(DataInput input) throws IOException {
     int version = input.readInt();

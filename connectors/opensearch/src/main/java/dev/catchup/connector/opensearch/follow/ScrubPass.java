@@ -1,6 +1,7 @@
 package dev.catchup.connector.opensearch.follow;
 
 import dev.catchup.connector.opensearch.files.FileVerifier;
+import dev.catchup.connector.opensearch.files.FileVerifier.DamagedFile;
 import dev.catchup.connector.opensearch.search.DocumentSize;
 import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
 import dev.catchup.connector.opensearch.search.SearchScope;
@@ -28,7 +29,7 @@ final class ScrubPass {
   private final Queue<Task> tasks = new ArrayDeque<>();
   private long passByteCount;
   private long nextSeqNo;
-  private Set<String> damagedNames = Set.of();
+  private Set<DamagedFile> damagedFiles = Set.of();
   private boolean hasChangedDocument;
 
   ScrubPass(SnapshotFactory snapshots, LocalFiles localFiles, List<ShardFollower> shards)
@@ -57,9 +58,9 @@ final class ScrubPass {
       FileVerifier files = task.files();
       if (files != null && !files.isComplete()) {
         byteCount = files.verifyBytes(maxByteCount);
-      } else if (files != null && damagedNames.isEmpty()) {
-        damagedNames = task.replica().isRetired() ? Set.of() : files.getDamagedNames();
-        if (damagedNames.isEmpty()) {
+      } else if (files != null && damagedFiles.isEmpty()) {
+        damagedFiles = task.replica().isRetired() ? Set.of() : files.getDamagedFiles();
+        if (damagedFiles.isEmpty()) {
           finishTask();
         }
       } else {
@@ -102,9 +103,9 @@ final class ScrubPass {
   private void finishTask() {
     ReplicaFollower replica = tasks.remove().replica();
     replica.requestFullComparison();
-    localFiles.recordDamage(replica.getReplica(), damagedNames, hasChangedDocument);
+    localFiles.recordDamage(replica.getReplica(), damagedFiles, hasChangedDocument);
     nextSeqNo = 0;
-    damagedNames = Set.of();
+    damagedFiles = Set.of();
     hasChangedDocument = false;
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.opensearch.follow;
 import dev.catchup.connector.opensearch.document.Document;
 import dev.catchup.connector.opensearch.metadata.IndexState;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.connector.opensearch.metadata.SegmentListing.UncommittedDocuments;
 import dev.catchup.connector.opensearch.search.DocumentSize;
 import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
 import dev.catchup.connector.opensearch.search.SearchScope;
@@ -35,6 +36,7 @@ final class ShardFollower {
   private volatile List<ReplicaFollower> replicas = List.of();
 
   private volatile SearchScope scope;
+  private boolean hasNewReplica;
 
   ShardFollower(int indexShard, SearchScope scope, RowEmitter emitter, SnapshotFactory snapshots) {
     this.scope = scope;
@@ -50,6 +52,13 @@ final class ShardFollower {
 
   SearchScope getScope() {
     return scope;
+  }
+
+  /** Returns whether a replica has joined or restarted since the last call. */
+  boolean takeNewReplicaFlag() {
+    boolean wasSet = hasNewReplica;
+    hasNewReplica = false;
+    return wasSet;
   }
 
   SavedIndex.SavedShard saveState() {
@@ -115,14 +124,21 @@ final class ShardFollower {
   void listKeys(int sourceShard, Consumer<String> consumer) throws IOException {
     for (int i = 0; i < replicas.size(); i++) {
       List<ReplicaFollower> earlierReplicas = replicas.subList(0, i);
+      DocumentTable table = replicas.get(i).getTable();
       List<DocumentSize> documents =
-          replicas.get(i).getTable().listRows().stream()
+          table.listRows().stream()
               .filter(row -> row.sourceShard() == sourceShard)
               .filter(
                   row ->
                       earlierReplicas.stream()
                           .allMatch(replica -> replica.getTable().findRow(row.rowId()) == null))
-              .map(Row::getSize)
+              .map(Row::seqNo)
+              .distinct()
+              .flatMap(
+                  seqNo ->
+                      table
+                          .listDocuments(new SeqNoRange(seqNo, seqNo + 1), Long.MAX_VALUE)
+                          .stream())
               .toList();
       if (!documents.isEmpty()) {
         try (ReplicaSnapshot snapshot =
@@ -191,8 +207,11 @@ final class ShardFollower {
     return documents;
   }
 
-  private void replaceFollowers(List<ReplicaStats> stats) {
-    List<ReplicaFollower> nextReplicas = stats.stream().map(this::findOrCreateFollower).toList();
+  private void replaceFollowers(List<ReplicaStats> stats) throws IOException {
+    List<ReplicaFollower> nextReplicas = new ArrayList<>();
+    for (ReplicaStats replicaStats : stats) {
+      nextReplicas.add(findOrCreateFollower(replicaStats));
+    }
     if (!nextReplicas.equals(replicas)) {
       for (ReplicaFollower replica : replicas) {
         // Also a replica that stays may hold a document which a new one lacks.
@@ -205,11 +224,24 @@ final class ShardFollower {
     }
   }
 
-  private ReplicaFollower findOrCreateFollower(ReplicaStats stats) {
-    return replicas.stream()
-        .filter(replica -> replica.canContinue(stats))
-        .findFirst()
-        .orElseGet(() -> new ReplicaFollower(stats, emitter, merger::markChanged));
+  /** Searches in every round, which also proves that an idle replica still answers. */
+  private ReplicaFollower findOrCreateFollower(ReplicaStats stats) throws IOException {
+    ReplicaFollower previous =
+        replicas.stream()
+            .filter(replica -> stats.isSuccessorOf(replica.getStats()))
+            .findFirst()
+            .orElse(null);
+    long primaryTerm =
+        snapshots.fetchLastPrimaryTerm(
+            stats.replica(), previous == null ? 0 : previous.getTable().getLastSeqNo());
+    if (previous == null || !previous.acceptPrimaryTerm(primaryTerm)) {
+      hasNewReplica = true;
+    } else if (!previous.isRetired()) {
+      return previous;
+    }
+    ReplicaFollower follower = new ReplicaFollower(stats, emitter, merger::markChanged);
+    follower.acceptPrimaryTerm(primaryTerm);
+    return follower;
   }
 
   private void readReplica(ReplicaFollower replica, ReplicaStats stats, IndexState state)
@@ -217,10 +249,11 @@ final class ShardFollower {
     RefreshTracker tracker = replica.getRefreshTracker();
     boolean copiesSegments =
         state.getSettings().hasSegmentReplication() && !stats.replica().isPrimary();
-    boolean isSearchable =
-        !copiesSegments
-            && (tracker.isUnchanged(stats)
-                || (stats.isDrained() && state.getSegments().areSegmentsSearchable(stats)));
+    boolean isUnchanged = tracker.isUnchanged(stats);
+    Optional<UncommittedDocuments> searchedDocuments =
+        copiesSegments || isUnchanged || !stats.isDrained()
+            ? Optional.empty()
+            : state.getSegments().findSearchedDocuments(stats);
     if (state.getSettings().hasAliasFilter()) {
       replica.requestFullComparison();
     }
@@ -236,10 +269,13 @@ final class ShardFollower {
           primary.getTable().getSummary().equals(replica.getTable().getSummary()),
           replica.getHighestSeqNo());
     } else {
-      tracker.addSample(
-          new RefreshTracker.Sample(state.getStartNanos(), stats),
-          isSearchable,
-          replica.getHighestSeqNo());
+      var sample = new RefreshTracker.Sample(state.getStartNanos(), stats);
+      boolean isSearchable =
+          isUnchanged
+              || (searchedDocuments.isPresent()
+                  && tracker.confirmSample(
+                      sample, searchedDocuments.get(), replica.getHighestSeqNo()));
+      tracker.addSample(sample, isSearchable, replica.getHighestSeqNo());
     }
   }
 }

@@ -2,11 +2,15 @@ package dev.catchup.connector.opensearch.metadata;
 
 import dev.catchup.connector.opensearch.http.RestClient;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The segments of an index, fetched on first use. Create it after the statistics were fetched. */
 public final class SegmentListing {
+  /** The Lucene documents in the segments that searches see and no commit has. */
+  public record UncommittedDocuments(long totalCount, long deletedCount) {}
+
   private final RestClient client;
   private final String index;
   private @Nullable JsonNode shards;
@@ -17,11 +21,12 @@ public final class SegmentListing {
   }
 
   /**
-   * Returns whether searches see all that had left the indexing buffer at {@code stats}. Otherwise
-   * a new document is in a segment that is not searched or not listed, or a deleted one is still
+   * Returns empty if searches lack something that had left the indexing buffer at {@code stats}: a
+   * new document is in a segment that is not searched or not listed, or a deleted one is still
    * counted.
    */
-  public synchronized boolean areSegmentsSearchable(ReplicaStats stats) throws IOException {
+  public synchronized Optional<UncommittedDocuments> findSearchedDocuments(ReplicaStats stats)
+      throws IOException {
     if (shards == null) {
       shards =
           client
@@ -34,13 +39,15 @@ public final class SegmentListing {
         .path(Integer.toString(stats.replica().shard()))
         .valueStream()
         .filter(node -> ReplicaStats.getNodeId(node).equals(stats.replica().node()))
-        .anyMatch(node -> showsAllDocuments(node.path("segments"), stats));
+        .map(node -> node.path("segments"))
+        .filter(segments -> showsAllDocuments(segments, stats))
+        .map(SegmentListing::countUncommittedDocuments)
+        .findFirst();
   }
 
   /** Each operation, also a delete, adds a Lucene document that no merge drops before a flush. */
   static boolean showsAllDocuments(JsonNode segments, ReplicaStats stats) {
     long searchedCount = 0;
-    long uncommittedCount = 0;
     long searchedGeneration = -1;
     long hiddenGeneration = -1;
     for (JsonNode segment : segments) {
@@ -49,16 +56,25 @@ public final class SegmentListing {
       if (segment.required("search").asBoolean()) {
         searchedCount += liveCount;
         searchedGeneration = Math.max(searchedGeneration, generation);
-        if (!segment.required("committed").asBoolean()) {
-          uncommittedCount += liveCount + segment.required("deleted_docs").asLong();
-        }
       } else if (liveCount > 0) {
         hiddenGeneration = Math.max(hiddenGeneration, generation);
       }
     }
     // A segment that has been merged or emptied is older than a searched one.
     return searchedCount == stats.documentCount()
-        && uncommittedCount >= stats.uncommittedCount()
+        && countUncommittedDocuments(segments).totalCount() >= stats.uncommittedCount()
         && hiddenGeneration <= searchedGeneration;
+  }
+
+  private static UncommittedDocuments countUncommittedDocuments(JsonNode segments) {
+    long liveCount = 0;
+    long deletedCount = 0;
+    for (JsonNode segment : segments) {
+      if (segment.required("search").asBoolean() && !segment.required("committed").asBoolean()) {
+        liveCount += segment.required("num_docs").asLong();
+        deletedCount += segment.required("deleted_docs").asLong();
+      }
+    }
+    return new UncommittedDocuments(liveCount + deletedCount, deletedCount);
   }
 }

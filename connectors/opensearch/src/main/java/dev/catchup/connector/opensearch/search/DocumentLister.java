@@ -17,8 +17,13 @@ final class DocumentLister {
   record Listing(List<DocumentSize> documents, boolean isTruncated) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DocumentLister.class);
+
+  /**
+   * Approximates {@link DocumentSize#estimateByteCount}. Only Base64 gives a script the UTF-8 size.
+   */
   private static final String SIZE_SCRIPT =
-      ", \"script_fields\": {\"size\": {\"script\": \"params._source.toString().length()\"}}";
+      ", \"script_fields\": {\"size\": {\"script\": \"String s = params._source.toString();"
+          + " return s.length() + 5L * (s.encodeBase64().length() / 4 * 3 - s.length())\"}}";
 
   /** Stands for the size on a cluster that refuses scripts, and gives pages of 16 documents. */
   private static final int ASSUMED_BYTE_COUNT = 256 << 10;
@@ -33,8 +38,29 @@ final class DocumentLister {
   private volatile int limit = 64;
   private volatile boolean areScriptsAllowed = true;
 
+  /** A listing has all documents of each sequence number in it. */
   Listing listDocuments(PointInTime pointInTime, String query, int maxHitCount) throws IOException {
-    int requestedCount = Math.min(limit, maxHitCount);
+    int requestedCount = Math.min(Math.max(2, limit), maxHitCount);
+    while (true) {
+      Listing listing = fetchListing(pointInTime, query, requestedCount);
+      if (!listing.isTruncated()) {
+        return listing;
+      }
+      long lastSeqNo = listing.documents().getLast().seqNo();
+      List<DocumentSize> documents =
+          listing.documents().stream().filter(document -> document.seqNo() < lastSeqNo).toList();
+      if (!documents.isEmpty()) {
+        return new Listing(documents, true);
+      }
+      if (requestedCount == maxHitCount) {
+        return listing;
+      }
+      requestedCount = Math.min(LIMIT_FACTOR * requestedCount, maxHitCount);
+    }
+  }
+
+  private Listing fetchListing(PointInTime pointInTime, String query, int requestedCount)
+      throws IOException {
     JsonNode hits;
     try {
       hits = fetchHits(pointInTime, query, requestedCount).requiredAt("/hits/hits");

@@ -50,6 +50,16 @@ record PointInTime(RestClient client, String id, List<String> filters, Semaphore
         filters.isEmpty()
             ? query
             : "{\"bool\": {\"must\": %s, \"filter\": %s}}".formatted(query, filters);
+    return sendWithPermit(
+        client,
+        searchPermits,
+        "/_search?allow_partial_search_results=false&search_pipeline=_none",
+        "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": %s, \"query\": %s, %s}"
+            .formatted(id, KEEP_ALIVE, countsHits, filteredQuery, members));
+  }
+
+  static JsonNode sendWithPermit(
+      RestClient client, Semaphore searchPermits, String path, String body) throws IOException {
     try {
       searchPermits.acquire();
     } catch (InterruptedException _) {
@@ -57,11 +67,7 @@ record PointInTime(RestClient client, String id, List<String> filters, Semaphore
       throw new InterruptedIOException("interrupted");
     }
     try {
-      return client.sendRequest(
-          "POST",
-          "/_search?allow_partial_search_results=false&search_pipeline=_none",
-          "{\"pit\": {\"id\": \"%s\", \"keep_alive\": \"%s\"}, \"track_total_hits\": %s, \"query\": %s, %s}"
-              .formatted(id, KEEP_ALIVE, countsHits, filteredQuery, members));
+      return client.sendRequest("POST", path, body);
     } finally {
       searchPermits.release();
     }

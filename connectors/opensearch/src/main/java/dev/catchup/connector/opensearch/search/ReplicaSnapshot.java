@@ -5,10 +5,12 @@ import dev.catchup.connector.opensearch.document.DocumentFormat;
 import dev.catchup.connector.opensearch.document.DocumentParser;
 import dev.catchup.connector.opensearch.http.MalformedResponseException;
 import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.http.StatusException;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** The searches of one replica at one point in time. Each response is bounded in bytes. */
 public final class ReplicaSnapshot implements AutoCloseable {
   private static final String STORED_SOURCE = "true";
+  private static final String NO_SOURCE = "false";
 
   /** Any filter makes the node parse a _source and serialize it again. */
   private static final String REWRITTEN_SOURCE = "[\"*\"]";
@@ -130,8 +133,7 @@ public final class ReplicaSnapshot implements AutoCloseable {
 
   /** Unlike a real-time get, this causes no refresh, and needs no routing value. */
   public List<Document> fetchDocumentsWithId(String id) throws IOException {
-    return fetchOneHit(
-        RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", List.of(id)))));
+    return fetchOneHit(formatIdQuery(List.of(id)));
   }
 
   /** Passes the keys of those of {@code documents} that are still live to {@code consumer}. */
@@ -142,11 +144,7 @@ public final class ReplicaSnapshot implements AutoCloseable {
       return;
     }
     for (LongList page : splitIntoPages(documents)) {
-      String request = "\"size\": %d, \"_source\": false".formatted(page.size());
-      for (JsonNode hit :
-          pointInTime.sendSearch(formatQuery(page), request).requiredAt("/hits/hits")) {
-        consumer.accept(hit.required("_id").asString());
-      }
+      fetchIds(page).forEach(consumer);
     }
   }
 
@@ -228,8 +226,16 @@ public final class ReplicaSnapshot implements AutoCloseable {
     try {
       fetchHits(formatQuery(page), page.size(), STORED_SOURCE).forEach(consumer);
     } catch (MalformedResponseException _) {
-      fetchPage(page.subList(0, page.size() / 2), consumer);
-      fetchPage(page.subList(page.size() / 2, page.size()), consumer);
+      int middle = page.indexOf(page.getLong(page.size() / 2));
+      int splitIndex = middle > 0 ? middle : page.lastIndexOf(page.getLong(0)) + 1;
+      if (splitIndex < page.size()) {
+        fetchPage(page.subList(0, splitIndex), consumer);
+        fetchPage(page.subList(splitIndex, page.size()), consumer);
+      } else {
+        for (String id : fetchIds(page)) {
+          fetchDocumentsWithId(id).forEach(consumer);
+        }
+      }
     }
   }
 
@@ -237,10 +243,32 @@ public final class ReplicaSnapshot implements AutoCloseable {
     try {
       return fetchHits(query, 1, STORED_SOURCE);
     } catch (MalformedResponseException _) {
-      return fetchHits(query, 1, REWRITTEN_SOURCE).stream()
-          .map(Document::markSourceMalformed)
-          .toList();
+      return fetchMalformedHit(query).stream().map(Document::markSourceMalformed).toList();
     }
+  }
+
+  /** Omits a _source that the node cannot parse either, or cannot rewrite as JSON. */
+  private List<Document> fetchMalformedHit(String query) throws IOException {
+    try {
+      return fetchHits(query, 1, REWRITTEN_SOURCE);
+    } catch (MalformedResponseException _) {
+      return fetchHits(query, 1, NO_SOURCE);
+    } catch (StatusException e) {
+      if (!String.valueOf(e.getMessage()).contains("Failed to parse content")) {
+        throw e;
+      }
+      return fetchHits(query, 1, NO_SOURCE);
+    }
+  }
+
+  private List<String> fetchIds(LongList page) throws IOException {
+    String request = "\"size\": %d, \"_source\": false".formatted(page.size());
+    return pointInTime
+        .sendSearch(formatQuery(page), request)
+        .requiredAt("/hits/hits")
+        .valueStream()
+        .map(hit -> hit.required("_id").asString())
+        .toList();
   }
 
   private List<Document> fetchHits(String query, int maxCount, String sourceFilter)
@@ -254,8 +282,13 @@ public final class ReplicaSnapshot implements AutoCloseable {
         """
             .formatted(maxCount, sourceFilter);
     List<Document> documents = new ArrayList<>();
-    for (JsonNode hit : pointInTime.sendSearch(probedQuery, request).requiredAt("/hits/hits")) {
-      documents.add(hitParser.parseHit(hit));
+    JsonNode hits = pointInTime.sendSearch(probedQuery, request).requiredAt("/hits/hits");
+    TermProbes probes = new TermProbes();
+    hits.forEach(
+        hit -> probes.addTerms(hit.required("_id").asString(), hitParser.listProbedTerms(hit)));
+    probes.runProbes(pointInTime);
+    for (JsonNode hit : hits) {
+      documents.add(hitParser.parseHit(hit, probes.getMissedPaths(hit.required("_id").asString())));
     }
     documents.sort(Comparator.comparingLong(Document::seqNo));
     return documents;
@@ -263,5 +296,9 @@ public final class ReplicaSnapshot implements AutoCloseable {
 
   private static String formatQuery(LongList seqNos) {
     return "{\"terms\": {\"_seq_no\": " + Arrays.toString(seqNos.toLongArray()) + "}}";
+  }
+
+  static String formatIdQuery(Collection<String> ids) {
+    return RestClient.JSON.writeValueAsString(Map.of("ids", Map.of("values", ids)));
   }
 }

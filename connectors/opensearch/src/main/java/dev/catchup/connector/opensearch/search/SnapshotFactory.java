@@ -1,11 +1,14 @@
 package dev.catchup.connector.opensearch.search;
 
 import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import java.io.IOException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Opens snapshots whose searches share one limit. A point in time that could not be deleted is
@@ -38,6 +41,30 @@ public final class SnapshotFactory implements AutoCloseable {
             undeleted.add(pointInTime);
           }
         });
+  }
+
+  /**
+   * Returns the primary term of the newest searchable document, or 1 if there is none.
+   *
+   * @param expectedMinSeqNo makes the search cheap if that document is not below it
+   */
+  public long fetchLastPrimaryTerm(Replica replica, long expectedMinSeqNo) throws IOException {
+    String path =
+        "%s/_search?allow_partial_search_results=false&search_pipeline=_none&%s"
+            .formatted(IndexSettings.formatPath(replica.index()), replica.formatPreference());
+    String request =
+        """
+        {"query": %s, "size": 1, "sort": {"_seq_no": {"order": "desc", "unmapped_type": "long"}},
+         "track_total_hits": false, "seq_no_primary_term": true, "_source": false}
+        """
+            .formatted(
+                SeqNoRange.formatQuery(List.of(new SeqNoRange(expectedMinSeqNo, Long.MAX_VALUE))));
+    JsonNode hits =
+        PointInTime.sendWithPermit(client, searchPermits, path, request).requiredAt("/hits/hits");
+    if (hits.isEmpty()) {
+      return expectedMinSeqNo > 0 ? fetchLastPrimaryTerm(replica, 0) : 1;
+    }
+    return hits.requiredAt("/0/_primary_term").asLong();
   }
 
   @Override

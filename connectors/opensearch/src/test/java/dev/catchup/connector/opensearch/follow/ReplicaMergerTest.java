@@ -106,7 +106,7 @@ class ReplicaMergerTest {
             replica.getTable().putRow(row);
             merger.markChanged(row.rowId());
           } else if (previous != null) {
-            replica.getTable().removeRow(previous.seqNo());
+            replica.getTable().removeRows(previous.seqNo());
             merger.markChanged(row.rowId());
           }
         });
