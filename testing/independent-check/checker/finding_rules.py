@@ -144,13 +144,21 @@ def _may_be_finding(truth, view, history, key, listing):
 
 
 def _check_overdue_records(truth, view, history, listings):
-    """Only a copy without a watermark has overdue records, and lag makes one only before the start of the history."""
+    """Only a copy without a watermark has overdue records, and lag makes one only before the history or in a stall."""
     for listing in listings:
         for key in {record["first_key"] for record in listing.overdue_records} - {None}:
             is_founded = _may_have_timed_out(truth, view, history, key, *listing.evidence_window)
             is_founded = is_founded or may_be_undecidable(truth, history, key, *listing.evidence_window)
+            is_founded = is_founded or _may_be_stalled(history, key, *listing.evidence_window)
             if has_watermark(truth.plan, view) or not is_founded:
                 yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
+
+
+def _may_be_stalled(history, key, start, end):
+    """The key ends the verified prefix, and its pending entry is gap_timeout old."""
+    limit = history.get_lowest_key_limit(key, start, end)
+    is_oldest = limit <= history.get_verified_position(start, end)
+    return is_oldest and end - history.source_log.get_entry_above(limit).earliest >= GAP_TIMEOUT_SECONDS
 
 
 def _may_have_timed_out(truth, view, history, key, start, end):

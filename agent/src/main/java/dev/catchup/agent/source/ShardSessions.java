@@ -66,6 +66,10 @@ final class ShardSessions {
     if (session == null || !session.audit.getPolicy().equals(policy)) {
       discardSession(key);
       session = new Session(state, policy);
+      RequiredPositions.Report report = requiredPositions.getReportsByView().get(key.view());
+      if (report != null) {
+        session.audit.restoreRequiredPosition(report.position());
+      }
       sessions.put(key, session);
     }
     session.lastUseNanos = environment.readNanos();
@@ -80,11 +84,12 @@ final class ShardSessions {
     session.isBusy = true;
     session.slice.beginSlice();
     try {
+      long previousPosition = session.audit.getRequiredPosition();
       SourceMessage reply = call.apply(session.audit);
-      if (reply instanceof SourceMessage.Evaluation) {
+      long position = session.audit.getRequiredPosition();
+      if (reply instanceof SourceMessage.Evaluation || position != previousPosition) {
         requiredPositions.addReport(
-            key.view(),
-            new RequiredPositions.Report(session.audit.getLastWatermark(), session.lastUseNanos));
+            key.view(), new RequiredPositions.Report(position, session.lastUseNanos));
       }
       return reply;
     } catch (CancellationException _) {
@@ -141,7 +146,7 @@ final class ShardSessions {
   /** Returns the position above which a copy needs the history, on this agent or on a peer. */
   long getRequiredPosition() {
     return streamSessions()
-        .mapToLong(AuditSession::getLastWatermark)
+        .mapToLong(AuditSession::getRequiredPosition)
         .reduce(requiredPositions.getLowestPosition(), Math::min);
   }
 

@@ -5,11 +5,10 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.SharedLimit;
+import dev.catchup.core.gap.WatermarkHistory;
 import dev.catchup.core.inference.WatermarkInference;
-import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
-import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
@@ -23,6 +22,7 @@ import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +58,9 @@ public final class AuditSession {
   /** The heap that one incorrect key occupies, with its deviation and its last state. */
   private static final long BYTES_PER_KEY = 400;
 
+  /** Added to {@code gap_timeout}, so that a gap is confirmed before its versions are dropped. */
+  private static final Duration HISTORY_MARGIN = Duration.ofSeconds(15);
+
   private final SourceShard source;
   private final ViewPolicy policy;
   private final SharedLimit.Share keyShare;
@@ -65,7 +68,9 @@ public final class AuditSession {
   private final LagMeter lagMeter;
   private final LagMeter applierLagMeter;
   private final ExpiryRule expiry;
+  private final ProblemFinder problems;
   private final LogChecks logChecks = new LogChecks();
+  private final WatermarkHistory watermarks = new WatermarkHistory();
   private Map<KeyId, SentState> sentStates = new HashMap<>();
   private @Nullable WatermarkInference inference;
   private @Nullable SessionStart start;
@@ -101,6 +106,7 @@ public final class AuditSession {
     this.policy = policy;
     keyShare = keyLimit.new Share();
     expiry = new ExpiryRule(policy.ttlClockTolerance());
+    problems = new ProblemFinder(source, policy);
     lagMeter = new LagMeter(source);
     applierLagMeter = new LagMeter(source);
   }
@@ -114,9 +120,20 @@ public final class AuditSession {
     return policy;
   }
 
-  /** Returns the position after which this copy needs the history. */
-  public long getLastWatermark() {
-    return lastWatermark;
+  /**
+   * Returns the position above which this copy needs the history. It trails the watermark, below
+   * which a slow worker may still write.
+   */
+  public long getRequiredPosition() {
+    return Math.min(
+        lastWatermark, Math.max(watermarks.getSettledPosition(), source.getHistoryFloor()));
+  }
+
+  /**
+   * Continues from the {@link #getRequiredPosition} of an earlier session, before the first round.
+   */
+  public void restoreRequiredPosition(long position) {
+    watermarks.resetTo(position);
   }
 
   public LogChecks getLogChecks() {
@@ -169,6 +186,7 @@ public final class AuditSession {
   public SourceMessage acceptSnapshot(Snapshot snapshot, RoundContext context) {
     if (canRenew(snapshot, context)) {
       sequence++;
+      recordWatermark(lastWatermark, context);
       return new Renewal(context.headTimeMillis());
     }
     exactModelHead = Positions.NONE;
@@ -291,6 +309,28 @@ public final class AuditSession {
     }
   }
 
+  private void recordWatermark(long watermark, RoundContext context) {
+    if (watermarks.getSettledPosition() == Positions.NONE) {
+      watermarks.resetTo(watermark);
+    }
+    watermarks.recordWatermark(
+        watermark, context.arrivalNanos(), policy.gapTimeout().plus(HISTORY_MARGIN));
+    lastWatermark = watermark;
+  }
+
+  /** See {@link KeyEvaluator#minThreshold}. */
+  private long findMinThreshold(Round current, long watermark) {
+    SessionStart newStart = current.snapshot().start();
+    boolean isPastFloor =
+        inference == null
+            && source.getHistoryFloor() == source.getSnapshotPosition()
+            && (newStart == null || newStart.historyId().equals(source.getHistoryId()))
+            && current.snapshot().request().verifiedPosition() >= source.getHistoryFloor();
+    return isPastFloor
+        ? Math.clamp(source.getHistoryFloor(), watermark, current.context().head())
+        : watermark;
+  }
+
   private long getKeyLimit(Round current) {
     return Math.min(keyShare.getAllowance(), current.snapshot().request().keyLimit());
   }
@@ -310,6 +350,7 @@ public final class AuditSession {
             context,
             watermark,
             current.heldPosition(),
+            findMinThreshold(current, watermark),
             evaluated.getCursor());
     Set<KeyId> sampledKeys =
         current.snapshot().request().sampledRecords().stream()
@@ -333,19 +374,23 @@ public final class AuditSession {
     }
     long recordCount = current.snapshot().root().count();
     hasMatched |= reporter.hasMatch(isProven ? recordCount : current.narrowing().getAgreedCount());
-    lastWatermark = watermark;
+    recordWatermark(watermark, context);
     lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
+    Progress progress = measureProgress(current, watermark);
+    if (inference != null && progress.lag().millis() >= policy.gapTimeout().toMillis()) {
+      reporter.reportOldestPendingKey(progress.verifiedPosition());
+    }
     // Behind the history, the remaining differences may all be lag.
-    boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= watermark;
+    boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= evaluator.minThreshold();
     KeyReport keys =
         reporter.createReport(
             current.snapshot().request(),
             hasOverflow ? current.narrowing().findRemainingMismatches(context.head()) : null,
             recordCount,
             hasMatched);
-    Progress progress = measureProgress(current, watermark);
-    Problem problem = findProblem(progress, context, reporter.getUndecidableState());
+    Problem problem =
+        problems.findProblem(progress, context, reporter.getUndecidableState(), differingCount);
     isSettled =
         progress.verifiedPosition() == context.head()
             && problem == null
@@ -357,7 +402,7 @@ public final class AuditSession {
 
   private Progress measureProgress(Round current, long watermark) {
     RoundContext context = current.context();
-    long verified = isTrimmedWithoutScope() ? Positions.NONE : lastVerifiedPosition;
+    long verified = problems.isTrimmedWithoutScope() ? Positions.NONE : lastVerifiedPosition;
     LagMeter.Lag lag =
         lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
     LagMeter.Lag applierLag = applierLagMeter.measureLag(Math.max(watermark, verified), context);
@@ -365,7 +410,7 @@ public final class AuditSession {
     boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || differingCount == 0);
     return new Progress(
         source.getHistoryId(),
-        source.getFirstPosition(),
+        source.getScopePosition(),
         context.head(),
         context.headTimeMillis(),
         inference == null ? current.watermark() : watermark,
@@ -374,67 +419,6 @@ public final class AuditSession {
             isLagKnown ? lag.millis() : -1,
             isLagKnown ? lag.entryCount() : -1,
             applierLag.isExact() ? applierLag.millis() : -1));
-  }
-
-  private boolean isTrimmedWithoutScope() {
-    return source.getFirstPosition() > 0 && !policy.isScopeRetained();
-  }
-
-  private @Nullable Problem findProblem(
-      Progress progress, RoundContext context, @Nullable KeyState undecidable) {
-    if (progress.watermark() > context.getLastPosition()) {
-      return new Problem(
-          Reason.WATERMARK_AHEAD_OF_SOURCE,
-          "the copy claims position %d, but the source head is %d"
-              .formatted(progress.watermark(), progress.head()));
-    }
-    if (isTrimmedWithoutScope()) {
-      return new Problem(
-          Reason.HISTORY_UNAVAILABLE,
-          ("the source log was trimmed below position %d before an agent read it; set 'scope:"
-                  + " retained' on the source to audit the keys that the log still has")
-              .formatted(source.getFirstPosition()));
-    }
-    if (context.measureHeldBackTime().compareTo(policy.maxLag()) > 0) {
-      return new Problem(
-          Reason.OPEN_TRANSACTION,
-          context.describeTransaction()
-              + " has held back committed records for longer than max_lag");
-    }
-    if (undecidable != null) {
-      return describeUndecidable(undecidable, context);
-    }
-    boolean hasPosition = progress.verifiedPosition() != Positions.NONE || differingCount == 0;
-    return hasPosition && progress.lag().millis() < 0
-        ? new Problem(
-            Reason.HISTORY_UNAVAILABLE,
-            "the lag is unknown, because the source agent's history starts after position %d"
-                .formatted(source.getHistoryFloor()))
-        : null;
-  }
-
-  private Problem describeUndecidable(KeyState state, RoundContext context) {
-    byte[] bytes = source.findKeyBytes(state.getKey());
-    String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
-    if (state.hasTrait(KeyState.Trait.UNCOMMITTED)) {
-      return new Problem(
-          Reason.OPEN_TRANSACTION,
-          "the copy holds an uncommitted write of %s, which cannot be checked until %s ends; the applier should read committed entries only"
-              .formatted(key, context.describeTransaction()));
-    }
-    return state.hasTrait(KeyState.Trait.BEFORE_HISTORY)
-        ? new Problem(
-            Reason.HISTORY_UNAVAILABLE,
-            ("%s cannot be checked until the copy reaches position %d, where the source agent's"
-                    + " history starts")
-                .formatted(key, source.getHistoryFloor()))
-        : new Problem(
-            Reason.UNDECODABLE_RECORD,
-            "%s at position %d cannot be checked: %s"
-                .formatted(
-                    key,
-                    state.position(),
-                    source.describeUndecodable(state.getKey(), policy.projection())));
   }
 
   /** Each key is evaluated from one state of the source, but different keys need not share it. */

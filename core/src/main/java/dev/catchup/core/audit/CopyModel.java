@@ -72,8 +72,8 @@ final class CopyModel {
     return cursor;
   }
 
-  long getOffloadedCount() {
-    return offloadedKeys.getSize();
+  long getOffloadedRecordCount() {
+    return offloadedKeys.getRecordCount();
   }
 
   BucketDigests getDigests() {

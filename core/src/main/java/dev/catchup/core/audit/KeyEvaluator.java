@@ -12,14 +12,17 @@ import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Compares stored records with the source's history, for one round. Pure: a state depends only on
  * the held record, the history and the watermark.
  *
  * @param watermark at most the head
- * @param heldPosition a copy without a watermark has been correct through this position, so it once
- *     held each record that existed then; {@link Positions#NONE} for any other copy
+ * @param heldPosition the copy has been correct through this position, so it once held each record
+ *     that existed then; {@link Positions#NONE} for a copy with a stored watermark
+ * @param minThreshold every key must be correct through it: the watermark, or the snapshot that
+ *     begins the history if the copy was verified there under its present stored watermark
  * @param cursor of the model that the keys come from; at least {@code watermark}
  */
 record KeyEvaluator(
@@ -29,6 +32,7 @@ record KeyEvaluator(
     RoundContext context,
     long watermark,
     long heldPosition,
+    long minThreshold,
     long cursor) {
   /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
   private static final int MAX_IRRELEVANT_ENTRY_COUNT = 64;
@@ -71,12 +75,33 @@ record KeyEvaluator(
         KeyState.Type.INCORRECT,
         isUnexplainedContent(key) ? findIntendedVersion(key, latest) : due,
         traits
-            | Trait.LATER_WRITE.getMaskIf(latest.position() > watermark)
+            | Trait.LATER_WRITE.getMaskIf(Math.max(latest.position(), minThreshold) > watermark)
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
 
-  /** Returns whether compaction may excuse the entry of an incorrect key; never a tombstone. */
+  /** Adds the key's latest entry to a correct state, which locates its gap in a new history. */
+  KeyState locateCorrectKey(KeyState state) {
+    SourceVersion latest = source.getLatestVersion(state.getKey(), policy.projection());
+    SourceVersion version = source.findVersionAsOf(latest, policy.projection(), context.head());
+    return version.isWritten()
+        ? state.withPosition(version.position())
+        : state
+            .withPosition(source.getSnapshotPosition())
+            .addTraits(Trait.UNWRITTEN.getMaskIf(true));
+  }
+
+  /** Returns the state of a correct key, with the first entry that it lacks. */
+  Optional<KeyState> describePendingKey(Deviation key) {
+    if (key.validUntil < minThreshold) {
+      return Optional.empty();
+    }
+    int traits = Trait.OLDEST_PENDING.getMaskIf(true) | Trait.ASSUMED.getMaskIf(key.isAssumed());
+    SourceVersion pending = findVersionAsOf(key, key.validUntil + 1);
+    return Optional.of(createState(key, KeyState.Type.CORRECT, pending, traits));
+  }
+
+  /** Returns whether compaction may have removed the entry that an incorrect key lacks. */
   boolean mayBeCompacted(Deviation key, KeyState state) {
     Duration minAge = context.compactionAge();
     if (minAge == null || !state.hasTrait(Trait.LATER_WRITE) || state.position() > watermark) {
@@ -87,20 +112,36 @@ record KeyEvaluator(
     boolean mayBeDroppedVersion =
         Math.max(key.heldPosition, 0) <= source.getHistoryFloor()
             && (key.heldPosition < 0 || !key.oldestVersion.isWritten());
-    return (!isUnexplainedContent(key) || mayBeDroppedVersion)
-        && isOlderThan(findVersionAsOf(key, watermark), minAge)
-        && !(state.kind() == GapKind.UNEXPECTED && isDeletedAtWatermark(key));
+    boolean mayBeUndecodableVersion = key.undecodableUntil != Positions.NONE;
+    return (!isUnexplainedContent(key) || mayBeDroppedVersion || mayBeUndecodableVersion)
+        && isOlderThan(findVersionAsOf(key, watermark), minAge);
   }
 
-  /** Asks the first entry above the watermark, because the history may have dropped the delete. */
-  private boolean isDeletedAtWatermark(Deviation key) {
-    SourceVersion version = source.getLatestVersion(key.key, policy.projection());
-    boolean isDeleted = false;
-    while (version.position() > watermark && source.hasPreviousVersion(version)) {
-      isDeleted = source.getHistory().wasDeleted(version.entryIndex());
-      version = source.getReplacedVersion(version.entryIndex(), policy.projection());
+  /**
+   * Returns whether the source deleted the held record at or below the watermark. It asks the entry
+   * after each version, because the history may have dropped the delete.
+   */
+  boolean isDeletedSinceHeldVersion(Deviation key) {
+    if (key.heldFingerprint == ABSENT) {
+      return false;
     }
-    return isDeleted || !version.isWritten();
+    SourceVersion due = findVersionAsOf(key, watermark);
+    SourceVersion version =
+        due.fingerprint() == ABSENT ? source.getLatestVersion(key.key, policy.projection()) : due;
+    while (source.hasPreviousVersion(version) && version.position() > key.validUntil) {
+      SourceVersion replaced = source.getReplacedVersion(version.entryIndex(), policy.projection());
+      boolean isAfterHeldVersion =
+          replaced.isWritten()
+              ? replaced.position() > Math.max(key.validUntil, key.heldPosition)
+              : key.validUntil == Positions.NONE && key.undecodableUntil == Positions.NONE;
+      if (isAfterHeldVersion
+          && replaced.position() <= watermark
+          && source.getHistory().wasDeleted(version.entryIndex())) {
+        return true;
+      }
+      version = replaced;
+    }
+    return false;
   }
 
   /** Returns whether the state stays the same under any higher watermark, until a write. */
@@ -118,13 +159,17 @@ record KeyEvaluator(
    */
   private long findThreshold(Deviation key, boolean wasRemoved) {
     boolean isNotInserted =
-        key.heldFingerprint == ABSENT
+        (key.isAssumed() ? isAssumptionRefuted(key) : key.heldFingerprint == ABSENT)
             && key.validUntil != Positions.NONE
             && !key.isWrittenVersion
-            && !key.isAssumed()
             && source.getHistoryFloor() <= Math.max(watermark, heldPosition);
     long heldThrough = wasRemoved ? Math.max(heldPosition, key.validUntil + 1) : heldPosition;
-    return isNotInserted ? Math.clamp(heldThrough, watermark, context.head()) : watermark;
+    return isNotInserted ? Math.clamp(heldThrough, watermark, context.head()) : minThreshold;
+  }
+
+  /** A copy that has reflected a key's first retained entry is past the key's trimmed versions. */
+  private boolean isAssumptionRefuted(Deviation key) {
+    return key.validUntil < heldPosition;
   }
 
   /**
@@ -166,7 +211,10 @@ record KeyEvaluator(
         classifyGap(key, expected, isOlderVersion),
         position,
         findPreviousPosition(expected, position),
-        traits | Trait.OLDER_VERSION.getMaskIf(isOlderVersion));
+        traits
+            | Trait.OLDER_VERSION.getMaskIf(isOlderVersion)
+            | Trait.INEXACT_POSITION.getMaskIf(
+                !expected.isWritten() || position <= source.getSnapshotPosition()));
   }
 
   /** Content that no version explains may be a pending entry of several rows, half applied. */
@@ -179,18 +227,18 @@ record KeyEvaluator(
                 .mayExplainRecord(key.key, projectionId, key.heldFingerprint));
   }
 
-  private static boolean isUnexplainedContent(Deviation key) {
+  private boolean isUnexplainedContent(Deviation key) {
     return key.heldFingerprint != ABSENT && !isOlderVersion(key);
   }
 
-  private static boolean isOlderVersion(Deviation key) {
+  private boolean isOlderVersion(Deviation key) {
     if (key.validUntil != Positions.NONE && !key.isAssumed()) {
       return key.isWrittenVersion;
     }
     // Content from before the history cannot be compared, so its position decides.
     return key.heldFingerprint != ABSENT
         && (key.isAssumed()
-            ? key.heldPosition <= key.validUntil
+            ? key.heldPosition <= key.validUntil && !isAssumptionRefuted(key)
             : key.heldPosition >= 0 && key.heldPosition < key.oldestVersion.position());
   }
 

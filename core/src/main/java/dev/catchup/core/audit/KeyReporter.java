@@ -12,6 +12,7 @@ import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,8 @@ final class KeyReporter {
   }
 
   void evaluateKeys(Runnable yieldPoint) {
+    // The keys that this round offloads are counted as deviations.
+    unmatchedRecordCount = model.getOffloadedRecordCount();
     model.releaseUnusedMemory();
     model.invalidateStableKeys(evaluator.watermark());
     List<Deviation> removed = new ArrayList<>();
@@ -138,9 +141,23 @@ final class KeyReporter {
         : Positions.NONE;
   }
 
+  /** Adds the state of a key that is only late, and ends the verified prefix. */
+  void reportOldestPendingKey(long verifiedPosition) {
+    model.getDeviations().stream()
+        .filter(key -> key.validUntil == verifiedPosition && verifiedPosition != Positions.NONE)
+        .filter(key -> !sentStates.containsKey(key.key))
+        .min(Comparator.comparingLong(key -> key.key.high()))
+        .flatMap(evaluator::describePendingKey)
+        .ifPresent(
+            state -> {
+              states.add(state);
+              newKeys.add(state.getKey());
+            });
+  }
+
   /** Returns whether a record matches a version, if the model has {@code agreedCount} right. */
   boolean hasMatch(long agreedCount) {
-    return hasMatch || agreedCount > unmatchedRecordCount + model.getOffloadedCount();
+    return hasMatch || agreedCount > unmatchedRecordCount;
   }
 
   /**
@@ -158,7 +175,9 @@ final class KeyReporter {
         states,
         names,
         isProven,
-        isModelExact() ? Math.min(evaluator.watermark(), lowestOmittedValidUntil) : Positions.NONE,
+        isModelExact()
+            ? Math.min(evaluator.minThreshold(), lowestOmittedValidUntil)
+            : Positions.NONE,
         Stream.of(overflow, unnarrowed)
             .filter(Objects::nonNull)
             .reduce(Overflow::addOverflow)
@@ -185,7 +204,7 @@ final class KeyReporter {
     }
     if (state.type() == KeyState.Type.CORRECT) {
       if (sent != null) {
-        states.add(state);
+        states.add(evaluator.locateCorrectKey(state));
         sentStates.remove(key.key);
       }
       return KeyState.Type.CORRECT;
@@ -220,7 +239,10 @@ final class KeyReporter {
   private KeyState evaluateKey(Deviation key, boolean wasRemoved, boolean isKnown) {
     KeyState state = evaluator.evaluateKey(key, wasRemoved);
     return state.type() == KeyState.Type.INCORRECT && evaluator.mayBeCompacted(key, state)
-        ? state.addTraits(logChecks.findTraitMask(key, state.position(), isKnown))
+        ? state.addTraits(
+            logChecks.findTraitMask(key, state.position(), isKnown)
+                | KeyState.Trait.SUPERSEDED_DELETE.getMaskIf(
+                    evaluator.isDeletedSinceHeldVersion(key)))
         : state;
   }
 

@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import java.util.function.Consumer;
@@ -22,7 +23,11 @@ final class OffloadedKeys {
    */
   private @Nullable KeyTable table;
 
+  private long recordCount;
+
   void addDeviation(Deviation deviation) {
+    removeKey(deviation.key);
+    recordCount += deviation.heldFingerprint == Fingerprints.ABSENT ? 0 : 1;
     if (table == null) {
       table = new KeyTable(2);
     }
@@ -42,8 +47,9 @@ final class OffloadedKeys {
     }
   }
 
-  long getSize() {
-    return table == null ? 0 : table.getSize();
+  /** Returns the number of keys for which the copy holds a record. */
+  long getRecordCount() {
+    return recordCount;
   }
 
   boolean containsKey(KeyId key) {
@@ -52,7 +58,9 @@ final class OffloadedKeys {
 
   void removeKey(KeyId key) {
     if (table != null && containsKey(key)) {
-      table.removeSlot(table.findSlot(key.low(), key.high()));
+      long slot = table.findSlot(key.low(), key.high());
+      recordCount -= table.getColumn(slot, FINGERPRINT) == Fingerprints.ABSENT ? 0 : 1;
+      table.removeSlot(slot);
       if (table.getSize() == 0) {
         table.clear();
         table = null;

@@ -176,6 +176,9 @@ public final class CopySession {
       }
     }
     changes.frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
+    if (hasStoredWatermark) {
+      table.recordStoredWatermark(watermark);
+    }
     TableRequest request =
         table.createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()));
     Summary previous = summary;

@@ -4,6 +4,7 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 
@@ -34,10 +35,24 @@ record Coverage(
     return new Coverage(historyId, watermark, Positions.NONE, Positions.NONE, hasMatched);
   }
 
-  Coverage advance(Progress progress, KeyReport keys, boolean hasStoredWatermark) {
-    // Under a stored watermark, an entry above it may legally be in flight again.
+  /** An applier that moves its stored watermark may write any entry above the previous one. */
+  Coverage limitToWatermark(long storedWatermark) {
+    long limit = Math.min(watermark, storedWatermark);
+    return storedWatermark == watermark || verifiedPosition <= limit
+        ? this
+        : new Coverage(historyId, watermark, limit, accountedPosition, hasMatched);
+  }
+
+  Coverage advance(Evaluation evaluation, boolean hasStoredWatermark) {
+    Progress progress = evaluation.progress();
+    KeyReport keys = evaluation.keys();
+    // Under a stored watermark, an entry above it may legally be in flight again. But that of an
+    // idle shard never reaches the snapshot with which the history begins.
+    boolean isPastFloor =
+        progress.watermark() < evaluation.historyFloor()
+            && evaluation.historyFloor() <= progress.verifiedPosition();
     long covered =
-        hasStoredWatermark
+        hasStoredWatermark && !isPastFloor
             ? keys.coveredPosition()
             : Math.max(keys.coveredPosition(), progress.verifiedPosition());
     return new Coverage(

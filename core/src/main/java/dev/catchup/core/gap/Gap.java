@@ -2,25 +2,27 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.round.KeyState;
 
 /**
- * A key that was read incorrect. Its kind and position no longer change once it has a group.
+ * A key that was read incorrect.
  *
  * @param validUntil as of the last incorrect read
  * @param fingerprint of the record that this read found
  * @param heldPosition which that record claims; negative without one
  * @param isOlderVersion that record was once seen to be an older version, which the history may
  *     have dropped since
+ * @param isUnmatched no record of the view had matched at that read
  * @param groupId {@link GapGroup#NO_ID} until the gap is confirmed
  */
 record Gap(
     Stage stage,
-    GapKind kind,
-    long position,
+    Target target,
     long validUntil,
     long fingerprint,
     long heldPosition,
     boolean isOlderVersion,
+    boolean isUnmatched,
     long ageNanos,
     long groupId) {
   /** How far a gap is from being a finding. The order is part of the stored format. */
@@ -34,6 +36,29 @@ record Gap(
     CONFIRMED
   }
 
+  /**
+   * The entry that the copy must reflect, and how the record differs.
+   *
+   * @param fixedNanos for how much longer {@code position} does not follow the source; not saved
+   */
+  record Target(GapKind kind, long position, long fixedNanos) {
+    Target(GapKind kind, long position) {
+      this(kind, position, 0);
+    }
+  }
+
+  GapKind kind() {
+    return target.kind();
+  }
+
+  long position() {
+    return target.position();
+  }
+
+  boolean hasRecordOf(KeyState state) {
+    return fingerprint == state.held().fingerprint();
+  }
+
   boolean hasGroup() {
     return groupId != GapGroup.NO_ID;
   }
@@ -41,12 +66,12 @@ record Gap(
   Gap withStage(Stage newStage) {
     return new Gap(
         newStage,
-        kind,
-        position,
+        target,
         validUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
+        isUnmatched,
         ageNanos,
         groupId);
   }
@@ -54,12 +79,12 @@ record Gap(
   Gap withGroupId(long newGroupId) {
     return new Gap(
         stage,
-        kind,
-        position,
+        target,
         validUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
+        isUnmatched,
         ageNanos,
         newGroupId);
   }
@@ -67,12 +92,12 @@ record Gap(
   Gap withPosition(long newPosition, long newValidUntil) {
     return new Gap(
         stage,
-        kind,
-        newPosition,
+        new Target(kind(), newPosition),
         newValidUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
+        isUnmatched,
         ageNanos,
         groupId);
   }

@@ -6,6 +6,7 @@ import static dev.catchup.core.round.KeyState.Trait.LATER_WRITE;
 import static dev.catchup.core.round.KeyState.Trait.LOG_REMOVED;
 import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
 import static dev.catchup.core.round.KeyState.Trait.OLDER_VERSION;
+import static dev.catchup.core.round.KeyState.Trait.UNWRITTEN;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.Gap.Stage;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param visiblePosition the claim does not cover later entries, whose writes the store may hide
  * @param historyFloor a store that hides writes up to here may show versions that nobody knows
  * @param isUnmatched no record has ever matched, so a wrong configuration would explain every gap
- * @param firstPosition the position below which the source's log was trimmed before it was read
+ * @param settledPosition the watermark has not been below it for {@code gap_timeout}
+ * @param stalledPosition where the verified position of a copy without a watermark has stood for
+ *     {@code gap_timeout}, or NONE
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
  * @param elapsedNanos from the start of the previous round's read to the start of this one's
  * @param readNanos how long this round's read took; a new gap may have begun at its very end
@@ -31,7 +34,9 @@ record GapRule(
     long visiblePosition,
     long historyFloor,
     boolean isUnmatched,
-    long firstPosition,
+    RepairRule repairRule,
+    long settledPosition,
+    long stalledPosition,
     boolean hasHiddenEntries,
     long elapsedNanos,
     long readNanos) {
@@ -41,11 +46,13 @@ record GapRule(
    * <pre>
    * Gap                         Key state                     Result
    * --------------------------  ----------------------------  ------------------------------------
-   * with a group                correct through its position  repaired; continue as without a gap
+   * with a group                repaired, by RepairRule       continue as without a gap
+   * confirmed                   incorrect                     follows the key, by RepairRule
    * confirmed                   any other                     unchanged
    * moved forward               undecidable                   no gap
    * any other                   undecidable                   unchanged; it does not age
    * with a group                correct at a lower watermark  unchanged
+   * without a group             only assumed correct          unchanged; it does not age
    * without a group             correct                       no gap
    * none, or moved forward      incorrect                     a new gap, unless compaction excuses it
    * provisional                 incorrect, removed from log   no gap
@@ -53,13 +60,18 @@ record GapRule(
    * </pre>
    */
   @Nullable Gap advanceGap(@Nullable Gap previous, KeyState state, KeyFacts facts) {
-    Gap gap = previous != null && isRepaired(previous, state) ? null : previous;
+    boolean isRepaired =
+        previous != null && previous.hasGroup() && repairRule.isRepaired(previous, state);
+    Gap gap = isRepaired ? null : previous;
     if (gap != null && gap.stage() == Stage.CONFIRMED) {
-      return gap;
+      return state.type() == KeyState.Type.INCORRECT
+          ? updateGap(gap, state, Stage.CONFIRMED, 0)
+          : gap;
     }
     return switch (state.type()) {
-      case UNDECIDABLE -> gap != null && hasMovedForward(gap, state, facts) ? null : gap;
-      case CORRECT -> gap != null && gap.hasGroup() ? gap : null;
+      case UNDECIDABLE -> gap != null && hasNewerVersion(gap, state, facts) ? null : gap;
+      case CORRECT ->
+          gap != null && (gap.hasGroup() || repairRule.isEntryTrimmed(gap, state)) ? gap : null;
       case INCORRECT -> {
         boolean isNew = gap == null || hasMovedForward(gap, state, facts);
         boolean mayBeCompacted =
@@ -76,35 +88,41 @@ record GapRule(
     };
   }
 
-  private boolean isRepaired(Gap gap, KeyState state) {
-    // A trimmed log may have lost the gap's entry. If the source agent read that entry and no
-    // longer has the key, the key was deleted.
-    boolean isKnown =
-        !state.hasTrait(ASSUMED) || (state.isAbsent() && gap.position() >= firstPosition);
-    return gap.hasGroup() && isKnown && state.validUntil() >= gap.position();
+  private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
+    return hasNewerVersion(gap, state, facts)
+        || (!gap.hasGroup() && facts.wasWritten() && mayBeHiddenVersion(gap, state));
+  }
+
+  private boolean mayBeHiddenVersion(Gap gap, KeyState state) {
+    long heldPosition = state.held().position();
+    return hasHiddenEntries
+        && (heldPosition < 0 || heldPosition > gap.heldPosition())
+        && !gap.hasRecordOf(state)
+        && state.position() > gap.position();
   }
 
   /** Contents cannot replace {@code wasWritten}: a key can go from A to B to A between reads. */
-  private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
-    long heldPosition = state.held().position();
-    boolean mayBeHiddenVersion =
-        hasHiddenEntries
-            && (heldPosition < 0 || heldPosition > gap.heldPosition())
-            && state.held().fingerprint() != gap.fingerprint();
+  private static boolean hasNewerVersion(Gap gap, KeyState state, KeyFacts facts) {
+    // Another source agent may know more about the same record, or assume more.
+    boolean isReevaluated =
+        gap.hasRecordOf(state)
+            && (state.hasTrait(ASSUMED)
+                || (gap.validUntil() == Positions.NONE && state.validUntil() < gap.position()));
     return !gap.hasGroup()
         && facts.wasWritten()
-        && (state.validUntil() > gap.validUntil() || mayBeHiddenVersion);
+        && state.validUntil() > gap.validUntil()
+        && !isReevaluated;
   }
 
   private Gap openGap(KeyState state, boolean isProvisional) {
     return new Gap(
         isProvisional ? Stage.PROVISIONAL : Stage.OPEN,
-        state.kind(),
-        state.position(),
+        new Gap.Target(state.kind(), state.position()),
         state.validUntil(),
         state.held().fingerprint(),
         state.held().position(),
         isKnownVersion(state),
+        isUnmatched,
         -readNanos,
         GapGroup.NO_ID);
   }
@@ -113,19 +131,7 @@ record GapRule(
     // A key that was written during an outage may have been correct for most of it.
     long stepNanos =
         facts.wasWritten() ? Math.min(elapsedNanos, policy.getMaxStepNanos()) : elapsedNanos;
-    boolean isSameRecord = gap.fingerprint() == state.held().fingerprint();
-    Gap aged =
-        new Gap(
-            isProvisional ? Stage.PROVISIONAL : Stage.OPEN,
-            gap.hasGroup() ? gap.kind() : state.kind(),
-            gap.hasGroup() ? gap.position() : state.position(),
-            // Another source agent may know less about the same record.
-            isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
-            state.held().fingerprint(),
-            state.held().position(),
-            isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),
-            gap.ageNanos() + stepNanos,
-            gap.groupId());
+    Gap aged = updateGap(gap, state, isProvisional ? Stage.PROVISIONAL : Stage.OPEN, stepNanos);
     boolean isSecondRead = !isProvisional && gap.stage() != Stage.RESTORED;
     boolean isConfirmed =
         isSecondRead
@@ -134,9 +140,34 @@ record GapRule(
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
   }
 
+  private Gap updateGap(Gap gap, KeyState state, Stage stage, long stepNanos) {
+    boolean isSameRecord = gap.hasRecordOf(state);
+    return new Gap(
+        stage,
+        gap.hasGroup()
+            ? repairRule.advanceTarget(gap, state, mayBeHiddenVersion(gap, state))
+            : new Gap.Target(state.kind(), state.position()),
+        // Another source agent may know less about the same record.
+        isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
+        state.held().fingerprint(),
+        state.held().position(),
+        isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),
+        isUnmatched && (gap.isUnmatched() || !gap.hasGroup()),
+        gap.ageNanos() + stepNanos,
+        gap.groupId());
+  }
+
   /** An old position alone explains no content: after a snapshot, most records have one. */
   private static boolean isKnownVersion(KeyState state) {
     return state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE;
+  }
+
+  /** Returns whether the key keeps the verified position from rising, so it may be skipped. */
+  boolean isStalledKey(KeyState state) {
+    return stalledPosition != Positions.NONE
+        && state.validUntil() == stalledPosition
+        && (state.type() == KeyState.Type.INCORRECT
+            || state.hasTrait(KeyState.Trait.OLDEST_PENDING));
   }
 
   boolean hasTimedOut(Gap gap) {
@@ -172,7 +203,17 @@ record GapRule(
         && !state.hasTrait(LATER_WRITE)
         && !mayBeReplay(state, facts)
         && (claim == WatermarkClaim.CONTIGUOUS
-            || (wasVerified(state, facts) && state.hasTrait(AT_REST)));
+            || (wasVerified(state, facts) && isAtRest(state, facts)));
+  }
+
+  /**
+   * A key that seems unwritten may have been deleted by the last entry that the history dropped.
+   */
+  private boolean isAtRest(KeyState state, KeyFacts facts) {
+    long lastWritePosition = state.hasTrait(UNWRITTEN) ? historyFloor : state.position();
+    return state.hasTrait(AT_REST)
+        && (facts.wasUnreadable()
+            || lastWritePosition <= Math.max(settledPosition, Positions.BEFORE_FIRST));
   }
 
   /** A record whose rows are unreadable only looks like the version that a delete wrote. */

@@ -40,16 +40,20 @@ public final class GapTable {
   /** Bounds the time of a round, which reads every row, and the size of its reply. */
   private static final long MAX_KEY_COUNT = 1 << 20;
 
+  /** Version 1 lacks a flag, which reads as false. A table without its rows has 0 here. */
+  private static final int ROW_FORMAT_VERSION = 2;
+
   private final long id;
   private final SharedLimit.Share keyShare;
   private final SharedLimit.Share groupShare;
   private final KeyNameCache names = new KeyNameCache();
   private final Map<Long, Orphan> pendingOrphans = new LinkedHashMap<>();
-  private final OverflowSample overflowSample = new OverflowSample();
+  private final OverflowTracker overflow = new OverflowTracker();
+  private final WatermarkHistory watermarks = new WatermarkHistory();
+  private StallTimer stallTimer = new StallTimer();
   private TrackedKeyStore rows = new TrackedKeyStore();
   private GroupRegistry groups;
   private Coverage coverage = Coverage.NONE;
-  private @Nullable OverflowGroup overflow;
 
   /** Continues across restorations, so that the newer of two saved tables has the higher one. */
   private long roundNumber;
@@ -85,7 +89,7 @@ public final class GapTable {
 
   /** Returns whether a round has no key to advance or to adopt. */
   public boolean isEmpty() {
-    return rows.getSize() == 0 && overflow == null && pendingOrphans.isEmpty();
+    return rows.getSize() == 0 && !overflow.hasOverflow() && pendingOrphans.isEmpty();
   }
 
   /** Returns the history of {@link #getWatermark}; empty before the first round. */
@@ -154,6 +158,11 @@ public final class GapTable {
         });
   }
 
+  /** Records the stored watermark of the next round, before {@link #createRequest}. */
+  public void recordStoredWatermark(long watermark) {
+    coverage = coverage.limitToWatermark(watermark);
+  }
+
   /** Makes the next round adopt {@code orphan}, whose key ID must be valid in this store. */
   public void offerOrphan(Orphan orphan) {
     // An unmatched finding does not state the kind of its gap.
@@ -183,7 +192,7 @@ public final class GapTable {
     return new TableRequest(
         recordFinder.apply(keys),
         removedKeys,
-        recordFinder.apply(overflowSample.listKeys()),
+        recordFinder.apply(overflow.getSample().listKeys()),
         names.listKeysToRequest(),
         coverage.verifiedPosition(),
         getKeyLimit());
@@ -203,16 +212,23 @@ public final class GapTable {
       boolean hasViewMatched) {
     Progress progress = evaluation.progress();
     KeyReport keys = evaluation.keys();
+    boolean isNewHistory = !coverage.historyId().equals(progress.historyId());
     if (coverage.isRewoundBy(progress)) {
-      forgetPositions(progress);
+      forgetPositions(isNewHistory);
     }
     for (KeyState state : keys.states()) {
       recordState(state, isHeld.test(state), read);
     }
+    if (isNewHistory || keys.states().stream().anyMatch(PositionReset::isUnknownKey)) {
+      PositionReset.abandonUnknownKeys(rows, groups, isNewHistory);
+    }
+    if (isNewHistory) {
+      PositionReset.moveGaps(rows, progress.head());
+    }
     pendingOrphans.values().forEach(orphan -> adoptOrphan(orphan, progress.historyId()));
     pendingOrphans.clear();
     Coverage previous = coverage;
-    coverage = coverage.advance(progress, keys, read.hasStoredWatermark());
+    coverage = coverage.advance(evaluation, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
     // Emptying a misconfigured copy, as for a reindex, does not turn its groups into loss.
     boolean wasUnmatched = lastRule != null && lastRule.isUnmatched() && groups.getGroupCount() > 0;
@@ -221,6 +237,9 @@ public final class GapTable {
             && !coverage.hasMatched()
             && !hasViewMatched;
     long watermark = progress.getEvaluatedPosition();
+    watermarks.recordWatermark(watermark, read.endNanos(), policy.gapTimeout());
+    stallTimer.recordProgress(progress, read.startNanos());
+    long elapsedNanos = lastRead == null ? 0 : read.startNanos() - lastRead.startNanos();
     GapRule rule =
         new GapRule(
             policy,
@@ -228,9 +247,13 @@ public final class GapTable {
             read.visiblePosition(),
             evaluation.historyFloor(),
             isUnmatched,
-            progress.firstPosition(),
+            new RepairRule(policy, progress.firstPosition(), progress.head(), elapsedNanos),
+            watermarks.getSettledPosition(),
+            read.hasStoredWatermark()
+                ? Positions.NONE
+                : stallTimer.findStalledPosition(progress, read.startNanos(), policy.gapTimeout()),
             evaluation.historyFloor() > previous.watermark(),
-            lastRead == null ? 0 : read.startNanos() - lastRead.startNanos(),
+            elapsedNanos,
             read.endNanos() - read.startNanos());
     lastRead = read;
     lastRule = rule;
@@ -301,10 +324,10 @@ public final class GapTable {
   public void writeTable(CheckpointOutput output, long maxKeyCount) throws IOException {
     boolean hasRows = rows.getSize() <= maxKeyCount;
     output.writeLong(roundNumber);
-    output.writeBoolean(hasRows);
+    output.writeByte(hasRows ? ROW_FORMAT_VERSION : 0);
     (hasRows ? coverage : coverage.forgetPositions()).writeCoverage(output);
     groups.writeGroups(output, hasRows);
-    overflowSample.writeSample(output);
+    overflow.getSample().writeSample(output);
     if (hasRows) {
       rows.writeRows(output);
     }
@@ -319,12 +342,14 @@ public final class GapTable {
   public Optional<GapTable> readIfNewer(CheckpointInput input, long newId, GapLimits limits)
       throws IOException {
     long savedRoundNumber = input.readLong();
-    boolean hasRows = input.readBoolean();
+    int rowFormat = input.readUnsignedByte();
+    CheckpointInput.checkValue(rowFormat <= ROW_FORMAT_VERSION, "row format", rowFormat);
+    boolean hasRows = rowFormat > 0;
     GapTable table = new GapTable(newId, limits);
     table.roundNumber = savedRoundNumber;
     table.coverage = Coverage.readCoverage(input);
     table.groups = GroupRegistry.readGroups(input, newId);
-    table.overflowSample.readSample(input);
+    table.overflow.getSample().readSample(input);
     if (hasRows) {
       table.rows = TrackedKeyStore.readRows(input);
     }
@@ -349,40 +374,27 @@ public final class GapTable {
     return new KeyFacts(coverage.verifiedPosition(), false, false, hasUnreadableRows, isInitial);
   }
 
-  /** After a rewind no key counts as verified. In a new history, old positions mean nothing. */
-  private void forgetPositions(Progress progress) {
-    boolean isNewHistory = !coverage.historyId().equals(progress.historyId());
+  private void forgetPositions(boolean isNewHistory) {
     coverage = coverage.forgetPositions();
-    rows.updateRows(
-        row -> {
-          Gap gap = row.gap();
-          if (isNewHistory && gap != null) {
-            gap =
-                gap.hasGroup()
-                    ? gap.withPosition(progress.getEvaluatedPosition(), Positions.NONE)
-                    : null;
-          }
-          KeyFacts facts =
-              row.facts()
-                  .withVerifiedPosition(Positions.NONE, true)
-                  .withWrite(row.facts().wasWritten(), row.facts().wasRemoved() && !isNewHistory);
-          return new TrackedKey(row.state(), row.isStateCurrent(), gap, facts);
-        });
+    PositionReset.forgetPositions(rows, isNewHistory);
     if (isNewHistory) {
       groups.endRuns();
-      endOverflow();
+      overflow.endOverflow();
+      watermarks.resetTo(Positions.NONE);
+      stallTimer = new StallTimer();
     }
   }
 
   private void recordState(KeyState state, boolean isHeld, StoreRead read) {
     TrackedKey row = rows.findRow(state.getKey());
     if (row == null) {
-      TrackedKey sampled = overflowSample.findRow(state.getKey());
+      TrackedKey sampled = overflow.getSample().findRow(state.getKey());
       row = sampled == null ? null : sampled.withGapStage(Stage.RESTORED);
     }
     if (row != null) {
       rows.putRow(new TrackedKey(isHeld ? state : row.state(), isHeld, row.gap(), row.facts()));
-    } else if (state.type() != KeyState.Type.CORRECT) {
+    } else if (state.type() != KeyState.Type.CORRECT
+        || state.hasTrait(KeyState.Trait.OLDEST_PENDING)) {
       // A state of another record decides nothing, but the row makes the next round correct it.
       rows.putRow(new TrackedKey(state, isHeld, null, createFacts(read.hasUnreadableRows())));
     }
@@ -431,7 +443,9 @@ public final class GapTable {
       if (previous != null && !previous.hasGroup() && rule.isClaimed(previous, row.facts())) {
         transientGapCount++;
       }
-      return null;
+      return rule.isStalledKey(state)
+          ? new TrackedKey(state, true, null, createFacts(false))
+          : null;
     }
     boolean wasWritten = row.facts().wasWritten() && state.type() == KeyState.Type.UNDECIDABLE;
     boolean wasRemoved = row.facts().wasRemoved() && state.isAbsent();
@@ -442,42 +456,24 @@ public final class GapTable {
 
   private void updateOverflow(
       KeyReport keys, long watermark, Predicate<KeyState> isHeld, KeyFacts facts, GapRule rule) {
-    KeyReport.Overflow range = keys.overflow();
     if (keys.coveredPosition() >= watermark) {
-      endOverflow();
-    } else if (range != null) {
-      boolean isTimedOut = overflowSample.advanceGaps(keys.overflowSample(), isHeld, facts, rule);
-      overflow =
-          overflow == null
-              ? new OverflowGroup(groups.createGroupId(), range, isTimedOut)
-              : overflow.advance(range, isTimedOut);
+      overflow.endOverflow();
+    } else if (keys.overflow() != null) {
+      boolean isTimedOut =
+          overflow.getSample().advanceGaps(keys.overflowSample(), isHeld, facts, rule);
+      overflow.advanceOverflow(keys.overflow(), isTimedOut, groups::createGroupId);
       changeCount++;
     }
-  }
-
-  private void endOverflow() {
-    overflow = null;
-    overflowSample.clear();
   }
 
   private GapSummary summarizeGaps(TableScan scan, Evaluation evaluation, GapRule rule) {
     groups.retainGroups(scan.getListing().getGroupIds(), rule.elapsedNanos());
     groupShare.setUsedCount(groups.getGroupCount());
     List<GapGroup> listed = scan.getListing().listGroups(groups::getAddedCount);
-    Optional<GapGroup> overflowGroup =
-        Optional.ofNullable(overflow)
-            .filter(OverflowGroup::hasTimedOut)
-            .flatMap(
-                range ->
-                    listed.stream()
-                        .filter(GapGroup::isConfirmed)
-                        .findFirst()
-                        .map(range::describeGroup));
+    Optional<GapGroup> overflowGroup = overflow.describeOverflow(listed, this::describeKey);
     overflowGroup.ifPresent(listed::add);
-    if (rule.isUnmatched()) {
-      listed.replaceAll(
-          group -> group.id() == GapGroup.NO_ID ? group : group.withKind(GapKind.UNMATCHED));
-    }
+    listed.replaceAll(
+        group -> scan.isUnmatched(group.id()) ? group.withKind(GapKind.UNMATCHED) : group);
     boolean isComplete =
         evaluation.keys().coveredPosition() >= evaluation.progress().getEvaluatedPosition();
     boolean hasSeenEveryGap = evaluation.keys().isProven() || overflowGroup.isPresent();

@@ -70,6 +70,11 @@ final class GroupRegistry {
         && addedCounts.putIfAbsent(groupId, addedCount) == null;
   }
 
+  /** Ends a group without reporting it repaired, so that its finding closes by position. */
+  void abandonGroup(long groupId) {
+    addedCounts.put(groupId, 0L);
+  }
+
   int getGroupCount() {
     return addedCounts.size();
   }

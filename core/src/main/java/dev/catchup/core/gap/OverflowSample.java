@@ -3,11 +3,15 @@ package dev.catchup.core.gap;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.gap.Gap.Stage;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,13 @@ final class OverflowSample {
     List<KeyId> keys = new ArrayList<>();
     rows.forEachRow(row -> keys.add(row.state().getKey()));
     return keys;
+  }
+
+  /** Returns the key with the oldest gap, as a group of one. */
+  Optional<GapGroup> findOldestGap(Function<TrackedKey, @Nullable GapGroup> describer) {
+    List<GapGroup> gaps = new ArrayList<>();
+    rows.forEachRow(row -> Optional.ofNullable(describer.apply(row)).ifPresent(gaps::add));
+    return gaps.stream().max(Comparator.comparingLong(GapGroup::ageMillis));
   }
 
   /** Returns the row that a key continues with when the table gets room for it. */

@@ -11,6 +11,8 @@ import dev.catchup.core.report.Round;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.Positions;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the result of one round from the rows of a gap table. */
@@ -24,9 +26,11 @@ final class TableScan {
   private final GapRule rule;
   private final StoreRead read;
   private final GroupListing listing = new GroupListing();
+  private final Map<Long, Boolean> isUnmatchedByGroupId = new HashMap<>();
   private long accountedPosition;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
+  private long removedEntryPosition = Positions.MAX;
   private boolean needsSecondRead;
 
   /** Creates a scan; every key outside the table was correct through {@code coveredPosition}. */
@@ -40,6 +44,13 @@ final class TableScan {
     GapGroup key = row.describeKey(rule, read.hasStoredWatermark());
     if (key != null) {
       listing.addKey(key);
+      if (row.isEntryRemoved()) {
+        removedEntryPosition = Math.min(removedEntryPosition, key.fromPosition());
+      }
+    }
+    Gap gap = row.gap();
+    if (gap != null && gap.hasGroup()) {
+      isUnmatchedByGroupId.merge(gap.groupId(), gap.isUnmatched(), Boolean::logicalAnd);
     }
     KeyFacts facts = row.facts();
     if (row.getGroupId() == GapGroup.NO_ID) {
@@ -57,6 +68,12 @@ final class TableScan {
     hasUndecidedInitialGap |= facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent());
     needsSecondRead |= row.gap() != null && rule.needsSecondRead(row.gap(), row.state(), facts);
     hasDamage |= row.getGroupId() != GapGroup.NO_ID || (row.gap() != null && facts.wasUnreadable());
+  }
+
+  /** Returns whether no key of a group has been read incorrect since the view first matched. */
+  boolean isUnmatched(long groupId) {
+    return groupId != GapGroup.NO_ID
+        && (rule.isUnmatched() || isUnmatchedByGroupId.getOrDefault(groupId, false));
   }
 
   boolean needsSecondRead() {
@@ -83,8 +100,27 @@ final class TableScan {
           progress.withVerifiedPosition(
               Positions.NONE, new Progress.Lag(-1, -1, progress.lag().applierMillis()));
     }
+    Problem problem = findProblem(evaluation.problem(), progress, gaps);
     return new AuditResult(
-        round, progress, gaps, findProblem(evaluation.problem(), progress, gaps));
+        round, progress, gaps, problem != null ? problem : findAmbiguousLag(progress));
+  }
+
+  /** Returns why the copy's lag cannot be told from loss. */
+  private @Nullable Problem findAmbiguousLag(Progress progress) {
+    if (removedEntryPosition != Positions.MAX) {
+      return new Problem(
+          Reason.HISTORY_UNAVAILABLE,
+          "the copy lacks the entry at position %d, and the log no longer shows whether it is late or lost"
+              .formatted(removedEntryPosition));
+    }
+    // The key is not listed if its gap is young, or the source agent is of an older release.
+    return rule.stalledPosition() != Positions.NONE && !hasDamage
+        ? new Problem(
+            Reason.RECORD_OVERDUE,
+            ("the first entry above position %d has been pending for gap_timeout; the copy has no"
+                    + " watermark, so it may be late or lost")
+                .formatted(progress.verifiedPosition()))
+        : null;
   }
 
   private @Nullable Problem findProblem(

@@ -26,15 +26,17 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
 
   /** Returns this row as the only key of another table's {@code group}; a gap keeps its age. */
   TrackedKey joinGroup(GapGroup group) {
+    // No stored record has the fingerprint UNDECODABLE, so an unread one counts as changed.
+    long fingerprint = isStateCurrent ? state.held().fingerprint() : Fingerprints.UNDECODABLE;
     return withGap(
         new Gap(
             Gap.Stage.RESTORED,
-            group.kind(),
-            group.toPosition(),
+            new Gap.Target(group.kind(), group.toPosition()),
             gap == null ? Positions.NONE : gap.validUntil(),
-            gap == null ? Fingerprints.ABSENT : gap.fingerprint(),
+            gap == null ? fingerprint : gap.fingerprint(),
             gap == null ? Positions.NONE : gap.heldPosition(),
             gap != null && gap.isOlderVersion(),
+            false,
             gap == null ? 0 : gap.ageNanos(),
             group.id()));
   }
@@ -90,6 +92,14 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
         getGroupId(), status, key, Math.max(validUntil, Positions.NONE), ageMillis);
   }
 
+  /** Returns whether the log has lost the entry that would tell a gap of this key from lag. */
+  boolean isEntryRemoved() {
+    return gap == null
+        ? state.hasTrait(KeyState.Trait.SUPERSEDED_DELETE)
+            && state.hasTrait(KeyState.Trait.LOG_REMOVED)
+        : !gap.hasGroup() && state.type() == KeyState.Type.CORRECT;
+  }
+
   private @Nullable GapStatus findStatus(GapRule rule, boolean hasStoredWatermark) {
     if (gap != null && gap.hasGroup()) {
       return gap.stage() == Gap.Stage.CONFIRMED ? GapStatus.CONFIRMED : GapStatus.UNCONFIRMED;
@@ -99,12 +109,13 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
           ? GapStatus.OVERDUE
           : GapStatus.UNDECIDABLE;
     }
-    if (gap == null) {
-      return null;
+    if (isEntryRemoved()) {
+      return GapStatus.UNDECIDABLE;
     }
-    if (rule.isClaimed(gap, facts)) {
+    if (gap != null && rule.isClaimed(gap, facts)) {
       return GapStatus.UNCONFIRMED;
     }
-    return rule.hasTimedOut(gap) ? GapStatus.OVERDUE : null;
+    boolean isOverdue = rule.isStalledKey(state) || (gap != null && rule.hasTimedOut(gap));
+    return isOverdue ? GapStatus.OVERDUE : null;
   }
 }

@@ -36,7 +36,9 @@ final class TrackedKeyStore {
   private static final int GAP_AGE = 10;
   private static final int GAP_GROUP_ID = 11;
   private static final int GAP_HELD_POSITION = 12;
-  private static final int COLUMN_COUNT = 13;
+  private static final int SAVED_COLUMN_COUNT = 13;
+  private static final int GAP_FIXED_NANOS = 13;
+  private static final int COLUMN_COUNT = 14;
 
   /** With the key ID, and the empty slots of the hash table. */
   static final long BYTES_PER_ROW = (COLUMN_COUNT + 2L) * Long.BYTES * 4 / 3;
@@ -54,6 +56,7 @@ final class TrackedKeyStore {
   private static final long WAS_REMOVED = 1L << 36;
   private static final long WAS_UNREADABLE = 1L << 37;
   private static final long IS_INITIAL = 1L << 38;
+  private static final long IS_UNMATCHED = 1L << 39;
 
   private static final KeyState.Type[] TYPES = KeyState.Type.values();
   private static final GapKind[] KINDS = GapKind.values();
@@ -113,7 +116,7 @@ final class TrackedKeyStore {
     for (long slot = table.findNextSlot(0); slot != NO_SLOT; slot = table.findNextSlot(slot + 1)) {
       output.writeLong(table.getKeyHigh(slot));
       output.writeLong(table.getKeyLow(slot));
-      for (int column = 0; column < COLUMN_COUNT; column++) {
+      for (int column = 0; column < SAVED_COLUMN_COUNT; column++) {
         output.writeLong(table.getColumn(slot, column));
       }
     }
@@ -121,11 +124,12 @@ final class TrackedKeyStore {
 
   static TrackedKeyStore readRows(CheckpointInput input) throws IOException {
     TrackedKeyStore store = new TrackedKeyStore();
-    store.peakSize = input.readCount((COLUMN_COUNT + 2L) * Long.BYTES);
+    store.peakSize = input.readCount((SAVED_COLUMN_COUNT + 2L) * Long.BYTES);
     store.table.reserveCapacity(store.peakSize);
     for (long remaining = store.peakSize; remaining > 0; remaining--) {
       long slot = store.table.findOrInsertSlot(input.readLong(), input.readLong());
-      for (int column = 0; column < COLUMN_COUNT; column++) {
+      store.table.setColumn(slot, GAP_FIXED_NANOS, 0);
+      for (int column = 0; column < SAVED_COLUMN_COUNT; column++) {
         store.table.setColumn(slot, column, input.readLong());
       }
       long flags = store.table.getColumn(slot, FLAGS);
@@ -181,12 +185,15 @@ final class TrackedKeyStore {
   private Gap readGap(long slot, long flags) {
     return new Gap(
         STAGES[getOrdinal(flags, STAGE_SHIFT)],
-        KINDS[getOrdinal(flags, GAP_KIND_SHIFT)],
-        table.getColumn(slot, GAP_POSITION),
+        new Gap.Target(
+            KINDS[getOrdinal(flags, GAP_KIND_SHIFT)],
+            table.getColumn(slot, GAP_POSITION),
+            table.getColumn(slot, GAP_FIXED_NANOS)),
         table.getColumn(slot, GAP_VALID_UNTIL),
         table.getColumn(slot, GAP_FINGERPRINT),
         table.getColumn(slot, GAP_HELD_POSITION),
         (flags & IS_OLDER_VERSION) != 0,
+        (flags & IS_UNMATCHED) != 0,
         table.getColumn(slot, GAP_AGE),
         table.getColumn(slot, GAP_GROUP_ID));
   }
@@ -220,7 +227,9 @@ final class TrackedKeyStore {
     table.setColumn(slot, GAP_HELD_POSITION, gap.heldPosition());
     table.setColumn(slot, GAP_AGE, gap.ageNanos());
     table.setColumn(slot, GAP_GROUP_ID, gap.groupId());
+    table.setColumn(slot, GAP_FIXED_NANOS, gap.target().fixedNanos());
     return HAS_GAP
+        | (gap.isUnmatched() ? IS_UNMATCHED : 0)
         | (long) gap.stage().ordinal() << STAGE_SHIFT
         | (long) gap.kind().ordinal() << GAP_KIND_SHIFT
         | (gap.isOlderVersion() ? IS_OLDER_VERSION : 0);

@@ -13,7 +13,8 @@ import dev.catchup.spi.Positions;
  * @param validUntil the highest position at which the source had the held content, or {@link
  *     Positions#NONE}
  * @param kind how the record differs; meaningless if it is correct
- * @param position of the entry that the copy should reflect; meaningless if the record is correct
+ * @param position of the entry that the copy should reflect; of the key's latest entry if the
+ *     record is correct, or {@link Positions#NONE} if that is not stated
  * @param previousPosition of the last entry below {@code position} that matters to the copy. Gaps
  *     that are linked by it form a run
  * @param traitMask the masks of its {@link Trait}s
@@ -51,8 +52,17 @@ public record KeyState(
     BEFORE_HISTORY(64),
     /** The key is undecidable because the copy may hold a write of an open transaction. */
     UNCOMMITTED(128),
-    /** The source knows no entry of the key, so {@code position} is only a bound. */
-    UNWRITTEN(256);
+    /**
+     * The source knows no entry of the key, so {@code position} is only a bound: for a correct
+     * record, that of the source agent's snapshot.
+     */
+    UNWRITTEN(256),
+    /** {@code position} is that of a snapshot or of the history's floor, and not of an entry. */
+    INEXACT_POSITION(512),
+    /** The source deleted the held record at or below the watermark, and inserted the key again. */
+    SUPERSEDED_DELETE(1024),
+    /** A correct key that ends the verified prefix; {@code position} is the entry that it lacks. */
+    OLDEST_PENDING(2048);
 
     private final int mask;
 
@@ -69,6 +79,10 @@ public record KeyState(
   public static KeyState createCorrect(StoredRecord held, long validUntil, int traitMask) {
     return new KeyState(
         held, Type.CORRECT, validUntil, GapKind.ABSENT, Positions.NONE, Positions.NONE, traitMask);
+  }
+
+  public KeyState withPosition(long newPosition) {
+    return new KeyState(held, type, validUntil, kind, newPosition, newPosition, traitMask);
   }
 
   public KeyId getKey() {

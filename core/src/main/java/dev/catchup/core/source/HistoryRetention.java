@@ -5,12 +5,22 @@ import static dev.catchup.core.index.KeyTable.NO_SLOT;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a shard's history begins. It drops the oldest entries, and the keys that they deleted. */
 final class HistoryRetention {
+  /** Bounds the deleted keys that outlast their entries on a trimmed log. */
+  static final int MAX_DELETED_KEY_COUNT = 1 << 19;
+
   private final KeyIndex index;
   private final ChangeHistory history;
+
+  /** On a trimmed log, a key that is not in the index may have any content. */
+  private final boolean keepsDeletedKeys;
+
+  private long scopePosition;
+  private long uncountedDeleteCount;
   private long floor = Positions.BEFORE_FIRST;
   private long floorCommitNanos;
 
@@ -20,13 +30,19 @@ final class HistoryRetention {
   /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
   private @Nullable Long retainedDeleteNanos;
 
-  HistoryRetention(KeyIndex index, ChangeHistory history) {
+  HistoryRetention(KeyIndex index, ChangeHistory history, long firstPosition) {
+    keepsDeletedKeys = firstPosition > 0;
+    scopePosition = firstPosition;
     this.index = index;
     this.history = history;
   }
 
   long getFloor() {
     return floor;
+  }
+
+  long getScopePosition() {
+    return scopePosition;
   }
 
   boolean startsAfterHole() {
@@ -57,6 +73,7 @@ final class HistoryRetention {
   void markCompacted(long position) {
     long end = history.findIndexAbove(position);
     if (end > history.getFirstIndex()) {
+      uncountedDeleteCount += end - history.getFirstIndex();
       raiseFloor(end);
       retainedDeleteNanos = floorCommitNanos;
     }
@@ -73,7 +90,9 @@ final class HistoryRetention {
       end++;
     }
     dropHistoryBefore(end);
-    if (retainedDeleteNanos != null && retainedDeleteNanos - cutoffNanos < 0) {
+    if (keepsDeletedKeys) {
+      limitDeletedKeys();
+    } else if (retainedDeleteNanos != null && retainedDeleteNanos - cutoffNanos < 0) {
       purgeDeletedKeys(Long.MAX_VALUE);
       retainedDeleteNanos = null;
     }
@@ -96,6 +115,12 @@ final class HistoryRetention {
       history.readEntries(input, shiftNanos, () -> raiseFloor(history.getOldestChunkEnd()));
     } while (input.readBoolean());
     retainedDeleteNanos = floorCommitNanos;
+    // The scope is not saved. An index with this many deleted keys may have dropped older ones.
+    long[] positions = keepsDeletedKeys ? listDeletePositions() : new long[0];
+    if (positions.length >= MAX_DELETED_KEY_COUNT / 2) {
+      scopePosition = Math.max(scopePosition, positions[0]);
+      uncountedDeleteCount = positions.length;
+    }
   }
 
   /** Forgets the keys that a dropped entry at or below {@code maxPosition} deleted. */
@@ -116,12 +141,39 @@ final class HistoryRetention {
       return;
     }
     for (long entry = history.getFirstIndex(); entry < end; entry++) {
-      if (history.isDelete(entry)) {
+      if (history.isDelete(entry) && keepsDeletedKeys) {
+        uncountedDeleteCount++;
+      } else if (history.isDelete(entry)) {
         purgeIfLatest(entry);
       }
     }
     raiseFloor(end);
     index.compactKeyNames();
+  }
+
+  /** Forgets the oldest deleted keys beyond the limit, and narrows the scope to match. */
+  private void limitDeletedKeys() {
+    if (uncountedDeleteCount < MAX_DELETED_KEY_COUNT / 4) {
+      return;
+    }
+    uncountedDeleteCount = 0;
+    long[] positions = listDeletePositions();
+    int excessCount = positions.length - MAX_DELETED_KEY_COUNT * 3 / 4;
+    if (excessCount > 0) {
+      purgeDeletedKeys(positions[excessCount - 1]);
+      scopePosition = Math.max(scopePosition, positions[excessCount - 1] + 1);
+    }
+  }
+
+  /** Returns the ascending positions of the deleted keys whose entries were dropped. */
+  private long[] listDeletePositions() {
+    return LongStream.iterate(
+            index.findNextSlot(0), slot -> slot != NO_SLOT, slot -> index.findNextSlot(slot + 1))
+        .filter(
+            slot -> index.isDeleted(slot) && index.getEntryIndex(slot) < history.getFirstIndex())
+        .map(index::getPosition)
+        .sorted()
+        .toArray();
   }
 
   private void raiseFloor(long end) {

@@ -46,7 +46,7 @@ public final class SourceShard {
     this.projectionIds = List.copyOf(projectionIds);
     index = new KeyIndex(projectionIds.size());
     history = new ChangeHistory(pool, projectionIds.size());
-    retention = new HistoryRetention(index, history);
+    retention = new HistoryRetention(index, history, firstPosition);
   }
 
   /** Creates an empty shard in which the ID of a projection is its index. */
@@ -107,6 +107,11 @@ public final class SourceShard {
 
   public long getFirstPosition() {
     return firstPosition;
+  }
+
+  /** Returns the position from which each written key is known; at least the first position. */
+  public long getScopePosition() {
+    return retention.getScopePosition();
   }
 
   public ChangeHistory getHistory() {

@@ -119,7 +119,7 @@ final class FindingRule {
    * <pre>
    * The owner has its group, with keys           it follows the group
    * The owner has its group, empty               closes as repaired
-   * It is of another history                     its range becomes the present watermark
+   * It is of another history                     its range becomes the present head
    * Its entries were trimmed from the log        unchanged
    * The verified position has passed it          closes as repaired
    * The accounted position has passed it         closes as merged into the findings below its end
@@ -143,7 +143,10 @@ final class FindingRule {
     if (progress.firstPosition() > Math.max(0, recorded.fromPosition())) {
       return Optional.empty();
     }
-    if (progress.verifiedPosition() >= recorded.toPosition()) {
+    // A gap's position is at least 0, which an empty source never verifies.
+    long toPosition =
+        progress.head() == Positions.BEFORE_FIRST ? progress.head() : recorded.toPosition();
+    if (progress.verifiedPosition() >= toPosition) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
     }
     boolean wouldEndAlert =
@@ -247,9 +250,9 @@ final class FindingRule {
         && recorded.firstKey().equals(normalizeGroup(listed, recorded.firstKey()).firstKey());
   }
 
-  /** Positions of different histories do not compare. */
+  /** Positions of different histories do not compare, and only the head is above every key. */
   private GapGroup moveGroup(GapGroup recorded) {
-    long position = progress.getEvaluatedPosition();
+    long position = progress.head();
     GapKey key = recorded.firstKey();
     return new GapGroup(
         recorded.id(),

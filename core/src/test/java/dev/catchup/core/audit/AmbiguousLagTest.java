@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Lag must not become a finding when content repeats or the history lacks a version. */
 class AmbiguousLagTest {
   @Test
-  void reportsCompactedDeleteThatLeftTheHistory() {
+  void namesCompactedDeleteThatLeftTheHistory() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.removedPositions.addAll(List.of(5L, 100L));
@@ -30,7 +31,7 @@ class AmbiguousLagTest {
 
     assertThat(fixture.runRounds(60).gaps().groups())
         .extracting(GapGroup::status, GapGroup::fromPosition)
-        .containsExactly(tuple(GapStatus.CONFIRMED, 100L));
+        .containsExactly(tuple(GapStatus.UNDECIDABLE, 100L));
   }
 
   @Test
@@ -71,7 +72,7 @@ class AmbiguousLagTest {
     }
 
     AuditResult result = fixture.runRounds(60);
-    assertThat(result.gaps().groups()).as("watermark %d", result.progress().watermark()).isEmpty();
+    assertOnlyStalledAt(result, 101);
   }
 
   @Test
@@ -89,7 +90,7 @@ class AmbiguousLagTest {
     fixture.putRecord(99, Positions.NONE, 77);
 
     AuditResult result = fixture.runRounds(60);
-    assertThat(result.gaps().groups()).as("watermark %d", result.progress().watermark()).isEmpty();
+    assertOnlyStalledAt(result, 100);
   }
 
   @ParameterizedTest
@@ -176,6 +177,35 @@ class AmbiguousLagTest {
     assertThat(listConfirmed(fixture.runRounds(20)))
         .singleElement()
         .matches(range -> range.recordCount() == skippedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 101})
+  void takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved(long watermark) {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.compactionAge = Duration.ofSeconds(10);
+    fixture.commitEntry(100, 5, null);
+    fixture.commitEntry(101, 5, 77);
+    fixture.commitEntry(102, 5, 78);
+    fixture.removedPositions.addAll(List.of(5L, 100L, 101L));
+    fixture.advanceTime(Duration.ofSeconds(20));
+    fixture.copy.setWatermark(watermark);
+
+    AuditResult result = fixture.runRounds(60);
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.UNDECIDABLE);
+    assertThat(result.problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+
+    fixture.copy.setWatermark(102);
+    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(1);
+  }
+
+  private static void assertOnlyStalledAt(AuditResult result, long watermark) {
+    assertThat(result.progress().watermark()).isEqualTo(watermark);
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.OVERDUE, watermark + 1));
   }
 
   private static AuditFixture createPositionlessCopy() {

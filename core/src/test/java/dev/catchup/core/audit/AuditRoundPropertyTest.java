@@ -144,10 +144,18 @@ class AuditRoundPropertyTest {
     return result;
   }
 
-  /** A confirmed gap outlives a rewind, so it is held against its own position too. */
+  /**
+   * A confirmed gap outlives a rewind, so it is held against its own position too; and against the
+   * head while the copy has not changed its record.
+   */
   private static void assertGapsAreIncorrect(
       RandomPipeline pipeline, Map<KeyId, Long> validUntil, long watermark) {
     for (GapGroup gap : pipeline.fixture.listGaps()) {
+      KeyId key = gap.firstKey().id();
+      List<Integer> heldRows = pipeline.auditedRows.getOrDefault(key, List.of());
+      if (validUntil.getOrDefault(key, Positions.MAX) < watermark) {
+        pipeline.lastIncorrectRows.put(key, heldRows);
+      }
       if (gap.status() == GapStatus.UNDECIDABLE) {
         continue;
       }
@@ -156,13 +164,17 @@ class AuditRoundPropertyTest {
         // A finding closes only on proof, and the source has none for versions below its floor.
         position = Math.max(position, pipeline.fixture.source.getHistoryFloor());
       }
-      assertThat(validUntil.getOrDefault(gap.firstKey().id(), Positions.MAX))
-          .as("%s", gap)
-          .isLessThan(position);
+      if (gap.isConfirmed() && heldRows.equals(pipeline.lastIncorrectRows.get(key))) {
+        position = Math.max(position, pipeline.fixture.head);
+      }
+      assertThat(validUntil.getOrDefault(key, Positions.MAX)).as("%s", gap).isLessThan(position);
     }
   }
 
   private static Map<KeyId, Long> computeValidUntil(RandomPipeline pipeline) {
+    pipeline.auditedRows.clear();
+    pipeline.rowsByKey.forEach(
+        (key, rows) -> pipeline.auditedRows.put(AuditFixture.hashKey(key), List.copyOf(rows)));
     Map<KeyId, Long> validUntil = new HashMap<>();
     pipeline
         .oracle

@@ -113,7 +113,7 @@ class CompactedLogTest {
   }
 
   @Test
-  void reportsRecordWhoseTombstoneCompactionRemoved() {
+  void namesRecordWhoseSupersededTombstoneCompactionRemoved() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.compactionAge = Duration.ofSeconds(10);
     fixture.removedPositions.add(100L);
@@ -121,9 +121,9 @@ class CompactedLogTest {
     fixture.commitEntry(fixture.head + 1, 5, 78);
     fixture.advanceTime(Duration.ofSeconds(20));
 
-    assertThat(listConfirmed(fixture.runRounds(50)))
-        .extracting(GapGroup::kind, GapGroup::fromPosition)
-        .containsExactly(tuple(GapKind.UNEXPECTED, 100L));
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::kind, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.UNDECIDABLE, GapKind.UNEXPECTED, 100L));
   }
 
   @Test

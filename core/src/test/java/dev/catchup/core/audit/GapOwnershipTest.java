@@ -31,6 +31,7 @@ class GapOwnershipTest {
     GapGroup before = fixture.runRounds(2).gaps().groups().getFirst();
 
     fixture.replaceSource(AuditFixture.HISTORY_ID, 0);
+    fixture.source.beginSnapshot(99, null);
     for (int key = 0; key < 100; key++) {
       fixture.commitEntry(99, key, key);
     }
@@ -238,7 +239,7 @@ class GapOwnershipTest {
   }
 
   @Test
-  void movesAGroupToTheWatermarkOfANewHistory() {
+  void movesAGroupToItsKeysPositionInANewHistory() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.deleteRecord(90);
     fixture.runRounds(2);
@@ -250,7 +251,7 @@ class GapOwnershipTest {
 
     assertThat(listConfirmed(fixture.runRound()))
         .extracting(GapGroup::toPosition)
-        .containsExactly(1L);
+        .containsExactly(0L);
     fixture.putRecord(90, 0, 1);
     assertThat(fixture.runRound().gaps().groups()).isEmpty();
   }

@@ -1,6 +1,7 @@
 package dev.catchup.core.audit;
 
 import dev.catchup.core.audit.Oracle.Entry;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,13 @@ final class RandomPipeline {
   final AuditFixture fixture;
   final Oracle oracle = new Oracle();
   final Map<Integer, List<Integer>> rowsByKey = new HashMap<>();
+
+  /** The rows of each key when the last round began. */
+  final Map<KeyId, List<Integer>> auditedRows = new HashMap<>();
+
+  /** The rows of each key at the last round in which it was incorrect. */
+  final Map<KeyId, List<Integer>> lastIncorrectRows = new HashMap<>();
+
   final Random random;
   final boolean isWatermarkContiguous;
   final boolean hasSharedPositions;

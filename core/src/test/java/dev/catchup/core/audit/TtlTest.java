@@ -65,6 +65,22 @@ class TtlTest {
   }
 
   @Test
+  void matchesAlthoughMostRecordsArePurged() {
+    for (int key = 0; key < 300; key++) {
+      commitRow(key, createRow(key, key < 200 ? PAST_SECONDS : FUTURE_SECONDS));
+      if (key >= 200) {
+        putRow(key, createRow(key, FUTURE_SECONDS));
+      }
+    }
+    fixture.copy.setWatermark(fixture.head);
+    assertVerified();
+
+    fixture.deleteRecord(250);
+
+    assertFindings(GapKind.ABSENT);
+  }
+
+  @Test
   void reportsPurgeBeforeClockTolerance() {
     replicateRow(1, createRow(1, 15));
     replicateRow(2, createRow(2, 30));
@@ -149,7 +165,7 @@ class TtlTest {
         fixture.deleteRecord(key);
         copyRows.remove(key);
       } else if (action == 6) {
-        fixture.source.markCompacted(fixture.session.getLastWatermark());
+        fixture.source.markCompacted(fixture.keeper.getTable().getWatermark());
       }
       if (action < 3) {
         putRow(key, row);

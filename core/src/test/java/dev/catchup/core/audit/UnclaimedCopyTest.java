@@ -212,7 +212,7 @@ class UnclaimedCopyTest {
 
     assertThat(fixture.runRounds(40).gaps().groups())
         .extracting(GapGroup::status, GapGroup::fromPosition)
-        .containsExactly(tuple(GapStatus.CONFIRMED, 1_002L));
+        .containsExactly(tuple(GapStatus.OVERDUE, 1_001L), tuple(GapStatus.CONFIRMED, 1_002L));
   }
 
   @ParameterizedTest
@@ -232,8 +232,9 @@ class UnclaimedCopyTest {
 
     AuditResult result = fixture.runRounds(55);
 
-    assertThat(result.gaps().groups()).isEmpty();
-    assertThat(result.problem()).isNull();
+    assertThat(result.gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.OVERDUE, 1_002L));
     assertThat(result.progress().lag().millis()).isEqualTo(60_000);
   }
 
@@ -311,6 +312,35 @@ class UnclaimedCopyTest {
     }
 
     assertThat(fixture.runRounds(3).problem().reason()).isEqualTo(Reason.CONFIGURATION_MISMATCH);
+  }
+
+  @Test
+  void callsASkipOverdueThatNoLaterWritePasses() throws IOException {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 500, 1);
+    assertThat(fixture.runRounds(44).problem()).isNull();
+
+    assertThat(fixture.runRound().problem().reason()).isEqualTo(Reason.RECORD_OVERDUE);
+    fixture.restartCopyAgent(null);
+    assertThat(fixture.runRound().gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition, gap -> gap.firstKey().name())
+        .containsExactly(tuple(GapStatus.OVERDUE, 1_001L, "key-500"));
+
+    fixture.putRecord(500, Positions.NONE, 1);
+    assertThat(fixture.runRound().gaps().groups()).isEmpty();
+  }
+
+  @Test
+  void takesACopyThatAdvancesForLagging() {
+    for (int key = 500; key < 510; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 1);
+    }
+    fixture.runRounds(100);
+
+    for (int key = 500; key < 505; key++) {
+      fixture.putRecord(key, Positions.NONE, 1);
+      assertThat(fixture.runRounds(30).problem()).isNull();
+    }
   }
 
   private void replicateWrites(int firstKey, int endKey) {

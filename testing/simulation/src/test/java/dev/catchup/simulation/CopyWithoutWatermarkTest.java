@@ -30,7 +30,9 @@ class CopyWithoutWatermarkTest {
     scenario.source.commitEntry(0, Operation.WRITE, 1);
     scenario.advanceSeconds(8);
 
-    assertThat(scenario.recordStatuses(50)).containsOnly(Status.LAGGING);
+    assertThat(scenario.recordStatuses(35)).containsOnly(Status.LAGGING);
+    assertThat(scenario.recordStatuses(15)).containsOnly(Status.LAGGING, Status.UNKNOWN);
+    assertThat(scenario.getReason()).isEqualTo(Reason.RECORD_OVERDUE);
     scenario.advanceSeconds(10);
     assertThat(scenario.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
   }
@@ -53,7 +55,9 @@ class CopyWithoutWatermarkTest {
         400, count -> scenario.source.commitWrite(count % 2 == 0 ? 0 : 1 + count / 2 % 255));
     scenario.advanceSeconds(10);
 
-    assertThat(scenario.recordStatuses(180)).containsOnly(Status.LAGGING);
+    // Until the first write arrives, the applier cannot be told from one that has skipped it.
+    assertThat(scenario.recordStatuses(65)).containsOnly(Status.LAGGING, Status.UNKNOWN);
+    assertThat(scenario.recordStatuses(115)).containsOnly(Status.LAGGING);
   }
 
   @ParameterizedTest

@@ -32,6 +32,9 @@ final class DetectionClocks {
     /** The time in which the gap needed no claim. */
     long damagedMillis;
 
+    /** The time in which the copy held a record whose superseded tombstone was removed. */
+    long undecidableMillis;
+
     /** The time until a round first read the gap, which a failover can delay. */
     long unseenMillis = Long.MAX_VALUE;
 
@@ -92,6 +95,8 @@ final class DetectionClocks {
     long watermark = getWatermark();
     for (int key = 0; key < clocks.length; key++) {
       Clock clock = clocks[key];
+      clock.undecidableMillis =
+          lacksRemovedTombstone(key, watermark) ? clock.undecidableMillis + millis : 0;
       if (clock.gapStartMillis != oracle.getGapStartMillis(key)
           || (oracle.isGap(key) && isExcusedByCompaction(key, watermark))) {
         clock.gapStartMillis = oracle.getGapStartMillis(key);
@@ -116,6 +121,11 @@ final class DetectionClocks {
   /** Returns whether a key has been late for {@code millis}, with or without a claim. */
   boolean hasKeyLateFor(long millis) {
     return Stream.of(clocks).anyMatch(clock -> clock.lateMillis >= millis);
+  }
+
+  /** Returns whether a removed tombstone has left a key undecidable for {@code millis}. */
+  boolean hasKeyUndecidableFor(long millis) {
+    return Stream.of(clocks).anyMatch(clock -> clock.undecidableMillis >= millis);
   }
 
   /** Returns whether a gap was over the grace period {@code millis} ago, and still is one. */
@@ -179,9 +189,21 @@ final class DetectionClocks {
     return isLost || store.getOracle().getValidUntil(key) == Positions.NONE;
   }
 
+  private boolean lacksRemovedTombstone(int key, long watermark) {
+    SourceLog log = cluster.source.getLog();
+    long validUntil = store.getOracle().getValidUntil(key);
+    return validUntil < watermark
+        && !store.getRow(key).isAbsent()
+        && decidability.hasHistoryAbove(validUntil)
+        && log.listEntries(key).stream()
+            .filter(entry -> validUntil < entry.position() && entry.position() <= watermark)
+            .anyMatch(
+                entry -> entry.operation() == LogEntry.Operation.DELETE && log.isCompacted(entry));
+  }
+
   private boolean isExcusedByCompaction(int key, long watermark) {
     SourceLog log = cluster.source.getLog();
-    Optional<LogEntry> removed = log.findEntryAsOf(key, watermark).filter(log::isExcusable);
+    Optional<LogEntry> removed = log.findEntryAsOf(key, watermark).filter(log::isCompacted);
     Clock clock = clocks[key];
     boolean wasSeen = clock.lateMillis > LASTING_GAP_MILLIS;
     return removed.isPresent() && !wasSeen && clock.verifiedThrough < removed.get().position();

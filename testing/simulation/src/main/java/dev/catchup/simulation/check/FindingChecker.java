@@ -1,8 +1,6 @@
 package dev.catchup.simulation.check;
 
 import dev.catchup.simulation.node.CommittedFinding;
-import dev.catchup.simulation.store.SourceLog;
-import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -138,10 +136,21 @@ final class FindingChecker {
         .forEach(
             (key, position) -> {
               if (!previousKeys.containsKey(key)) {
-                openingChecker.checkAddedKey(version, read, key, position);
+                openingChecker.checkAddedKey(
+                    version, findIncorrectRead(read, key, position), key, position);
                 finding.obligations.add(new Obligation(key, position, read));
               }
             });
+  }
+
+  /** A confirmed key stays so while its record is unchanged and not the latest version. */
+  private JudgedRead findIncorrectRead(JudgedRead read, int key, long position) {
+    return reads.subList(0, reads.indexOf(read) + 1).reversed().stream()
+        .takeWhile(earlier -> earlier.hasRecordOf(read, key) && earlier.log().equals(read.log()))
+        .filter(earlier -> earlier.findValidUntil(key) < position)
+        .filter(_ -> read.findValidUntil(key) < read.outcome().head())
+        .findFirst()
+        .orElse(read);
   }
 
   /** A finding without keys stands for the missing keys in its range that no group holds. */
@@ -176,25 +185,16 @@ final class FindingChecker {
                     .findFirst());
   }
 
-  /** In another history, the position of a gap is the watermark at which that was first judged. */
   private boolean isRepaired(Obligation obligation) {
     JudgedRead origin = obligation.origin();
-    Map<SourceLog, Long> positions = new HashMap<>(Map.of(origin.log(), obligation.position()));
-    for (JudgedRead read : reads) {
-      if (read.getRead().millis() >= origin.getRead().millis()) {
-        long position =
-            read.log().equals(origin.log())
-                ? obligation.position()
-                : positions.merge(
-                    read.log(),
-                    Math.max(read.getJudgedThrough(), Positions.BEFORE_FIRST),
-                    Math::min);
-        if (read.isCorrectThrough(obligation.key(), position)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    int key = obligation.key();
+    return reads.stream()
+        .filter(read -> read.getRead().millis() >= origin.getRead().millis())
+        .anyMatch(
+            read ->
+                read.log().equals(origin.log())
+                    ? read.isCorrectThrough(key, obligation.position())
+                    : read.isRepairedInNewHistory(origin, key));
   }
 
   private static String describe(Obligation obligation) {

@@ -42,6 +42,21 @@ record JudgedRead(
     return log.findValidUntil(key, getRead().rows().get(key), Positions.MAX) >= position;
   }
 
+  boolean hasRecordOf(JudgedRead other, int key) {
+    return getRead().rows().get(key).hasContentOf(other.getRead().rows().get(key));
+  }
+
+  /**
+   * Returns whether a record that was incorrect at {@code origin}, in another history, is now the
+   * latest version, or has changed to one that an entry of this history wrote.
+   */
+  boolean isRepairedInNewHistory(JudgedRead origin, int key) {
+    return findValidUntil(key) >= outcome.head()
+        || (!hasRecordOf(origin, key)
+            && log.listEntries(key).stream()
+                .anyMatch(entry -> isCorrectThrough(key, entry.position())));
+  }
+
   long getJudgedThrough() {
     return Math.min(outcome.watermark(), outcome.head());
   }

@@ -5,6 +5,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.ClusterObserver;
@@ -36,6 +37,7 @@ public final class PromiseChecker implements ClusterObserver {
   private final FindingChecker findingChecker;
   private final TableChecker tableChecker;
   private final ClosingClocks closingClocks;
+  private final StallClock stallClock;
   private boolean areWallClocksEqual = true;
   private long lastAdvanceMillis;
   private long lastOutageMillis;
@@ -58,6 +60,7 @@ public final class PromiseChecker implements ClusterObserver {
     openingChecker = new OpeningChecker(cluster.parameters, decidability);
     findingChecker = new FindingChecker(openingChecker);
     tableChecker = new TableChecker(decidability, openingChecker);
+    stallClock = new StallClock(cluster);
     closingClocks = new ClosingClocks(cluster, decidability, findingChecker);
   }
 
@@ -105,6 +108,7 @@ public final class PromiseChecker implements ClusterObserver {
     decidability.advanceTime();
     long millis = isAuditing() ? nowMillis - lastAdvanceMillis : 0;
     clocks.advanceClocks(millis);
+    stallClock.advanceClock(millis);
     closingClocks.advanceClocks(millis, clocks.getWatermark());
     lastAdvanceMillis = nowMillis;
     lastUnknownCauseMillis = hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
@@ -192,11 +196,21 @@ public final class PromiseChecker implements ClusterObserver {
     if (measurement != null && VerdictChecker.isHealthy(verdict)) {
       Invariant.P2_LATE_KEY_IS_OVERDUE.check(
           !clocks.hasKeyLateFor(DETECTION_TIMEOUT_MILLIS), verdict::toString);
+      Invariant.P2_LATE_KEY_IS_OVERDUE.check(
+          !clocks.hasKeyUndecidableFor(TRANSIENT_UNKNOWN_MILLIS), verdict::toString);
       if (areWallClocksEqual) {
+        Invariant.P2_LATE_KEY_IS_OVERDUE.check(
+            stallClock.getStalledMillis() < DETECTION_TIMEOUT_MILLIS, verdict::toString);
         VerdictChecker.checkLag(
             verdict, measurement, findingChecker.getRead(measurement.sourceAgent()));
       }
     }
+  }
+
+  /** Without a watermark, an entry that stays the oldest pending one may be late or lost. */
+  private boolean isStalledWithoutWatermark() {
+    return stallClock.getPendingMillis() >= Parameters.GAP_TIMEOUT.toMillis()
+        || (!areWallClocksEqual && stallClock.getPendingMillis() > 0);
   }
 
   /** Returns whether anything is amiss but lag and the loss of one source agent. */
@@ -206,6 +220,7 @@ public final class PromiseChecker implements ClusterObserver {
     long inFlightSinceMillis = scheduler.getMillis() - 1_000;
     return !isAuditing()
         || !cluster.areMonitorsConnected()
+        || isStalledWithoutWatermark()
         || cluster.getStore().getWatermark() > cluster.source.getLog().getHead()
         || !decidability.hasHistoryAbove(Math.max(Positions.BEFORE_FIRST, watermark))
         || IntStream.range(0, cluster.parameters.keyCount)

@@ -39,13 +39,15 @@ final class TableChecker {
         (key, member) -> {
           Member next = after.get(key);
           Supplier<String> detail = () -> "key=%d, %s became %s".formatted(key, member, next);
-          if (!read.isCorrectThrough(
-              key, isSameHistory ? member.position() : read.getJudgedThrough())) {
+          if (last != null && !isRepaired(last, read, key, member)) {
             Invariant.TABLE_KEEPS_CONFIRMED_KEY.check(next != null, detail);
             Invariant.TABLE_IDENTIFIES_GAP_BY_KEY.check(
                 next == null
                     || (next.groupId() == member.groupId()
-                        && (!isSameHistory || next.position() == member.position())),
+                        && (!isSameHistory
+                            || next.position() == member.position()
+                            || (next.position() > member.position()
+                                && read.findValidUntil(key) < next.position()))),
                 detail);
           }
         });
@@ -64,6 +66,18 @@ final class TableChecker {
             openingChecker.checkConfirmation(read, key, member.position());
           }
         });
+  }
+
+  /** A record that the copy has not changed must be the latest version. */
+  private static boolean isRepaired(JudgedRead last, JudgedRead read, int key, Member member) {
+    if (!last.log().equals(read.log())) {
+      return read.isRepairedInNewHistory(last, key);
+    }
+    boolean wasIncorrect = member.isConfirmed() && !last.isCorrectThrough(key, member.position());
+    long head = read.outcome().head();
+    return read.findValidUntil(key) >= head
+        || read.isCorrectThrough(
+            key, wasIncorrect && last.hasRecordOf(read, key) ? head : member.position());
   }
 
   private void checkState(JudgedRead read, KeyState state) {

@@ -127,7 +127,7 @@ public final class Applier {
       if (source.getLog().isDiscarded(entry)) {
         store.getOracle().markDamaged(entry.key(), entry.position());
       } else if (source.getLog().isCompacted(entry)) {
-        if (source.getLog().isExcusable(entry) && !receivedEntries.contains(entry)) {
+        if (!receivedEntries.contains(entry)) {
           store.getOracle().markCompacted(entry);
         }
       } else {

@@ -113,11 +113,6 @@ public final class SourceLog {
     return isWrittenBetween(entry.key(), entry.position(), compactedThrough);
   }
 
-  /** Returns whether compaction has removed {@code entry}, and it is not a tombstone. */
-  public boolean isExcusable(LogEntry entry) {
-    return isCompacted(entry) && entry.operation() != LogEntry.Operation.DELETE;
-  }
-
   /** Returns whether {@code entry} was removed, though no later entry may stand for it. */
   public boolean isDiscarded(LogEntry entry) {
     return entry.position() <= trimmedThrough

@@ -1,0 +1,77 @@
+package dev.catchup.core.audit;
+
+import dev.catchup.core.report.KeyNames;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.Positions;
+import org.jspecify.annotations.Nullable;
+
+/** Tells why a round cannot prove a copy correct, apart from its gaps. */
+record ProblemFinder(SourceShard source, ViewPolicy policy) {
+  boolean isTrimmedWithoutScope() {
+    return source.getFirstPosition() > 0 && !policy.isScopeRetained();
+  }
+
+  @Nullable Problem findProblem(
+      Progress progress,
+      RoundContext context,
+      @Nullable KeyState undecidable,
+      long differingCount) {
+    if (progress.watermark() > context.getLastPosition()) {
+      return new Problem(
+          Reason.WATERMARK_AHEAD_OF_SOURCE,
+          "the copy claims position %d, but the source head is %d"
+              .formatted(progress.watermark(), progress.head()));
+    }
+    if (isTrimmedWithoutScope()) {
+      return new Problem(
+          Reason.HISTORY_UNAVAILABLE,
+          ("the source log was trimmed below position %d before an agent read it; set 'scope:"
+                  + " retained' on the source to audit the keys that the log still has")
+              .formatted(source.getFirstPosition()));
+    }
+    if (context.measureHeldBackTime().compareTo(policy.maxLag()) > 0) {
+      return new Problem(
+          Reason.OPEN_TRANSACTION,
+          context.describeTransaction()
+              + " has held back committed records for longer than max_lag");
+    }
+    if (undecidable != null) {
+      return describeUndecidable(undecidable, context);
+    }
+    boolean hasPosition = progress.verifiedPosition() != Positions.NONE || differingCount == 0;
+    return hasPosition && progress.lag().millis() < 0
+        ? new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            "the lag is unknown, because the source agent's history starts after position %d"
+                .formatted(source.getHistoryFloor()))
+        : null;
+  }
+
+  private Problem describeUndecidable(KeyState state, RoundContext context) {
+    byte[] bytes = source.findKeyBytes(state.getKey());
+    String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
+    if (state.hasTrait(KeyState.Trait.UNCOMMITTED)) {
+      return new Problem(
+          Reason.OPEN_TRANSACTION,
+          "the copy holds an uncommitted write of %s, which cannot be checked until %s ends; the applier should read committed entries only"
+              .formatted(key, context.describeTransaction()));
+    }
+    return state.hasTrait(KeyState.Trait.BEFORE_HISTORY)
+        ? new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            ("%s cannot be checked until the copy reaches position %d, where the source agent's"
+                    + " history starts")
+                .formatted(key, source.getHistoryFloor()))
+        : new Problem(
+            Reason.UNDECODABLE_RECORD,
+            "%s at position %d cannot be checked: %s"
+                .formatted(
+                    key,
+                    state.position(),
+                    source.describeUndecodable(state.getKey(), policy.projection())));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.catchup.core.gap;
+
+import static dev.catchup.core.round.KeyState.Trait.ASSUMED;
+import static dev.catchup.core.round.KeyState.Trait.INEXACT_POSITION;
+import static dev.catchup.core.round.KeyState.Trait.LOG_REMOVED;
+import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
+
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.round.KeyState;
+
+/**
+ * Decides, for one round, what a key of a finding must reach and whether it has. Pure.
+ *
+ * @param firstPosition the position below which the source's log was trimmed before it was read
+ * @param elapsedNanos since the previous round
+ */
+record RepairRule(GapPolicy policy, long firstPosition, long head, long elapsedNanos) {
+  /**
+   * Returns whether {@code state} proves a repair. A record that the copy has not changed must be
+   * the latest version, since the source may only have passed through its content.
+   */
+  boolean isRepaired(Gap gap, KeyState state) {
+    // If the source agent read the gap's entry and no longer has the key, the key was deleted. A
+    // gap from before the first match was never evidence of loss.
+    boolean isKnown =
+        !state.hasTrait(ASSUMED)
+            || (state.isAbsent()
+                && (gap.position() >= firstPosition || gap.kind() == GapKind.UNEXPECTED))
+            || gap.isUnmatched();
+    return isKnown
+        && state.validUntil() >= gap.position()
+        && (!gap.hasRecordOf(state) || state.validUntil() >= head);
+  }
+
+  /** Returns whether a record only reads as correct because the log has lost the gap's entry. */
+  boolean isEntryTrimmed(Gap gap, KeyState state) {
+    return state.hasTrait(ASSUMED) && gap.position() < firstPosition && gap.hasRecordOf(state);
+  }
+
+  /**
+   * Returns the target of an unrepaired key that was read incorrect. It follows the source, except
+   * for {@code gap_timeout} after the copy has moved the key forward: a hot key that trails would
+   * never reach a moving position.
+   *
+   * @param mayBeHiddenVersion the record may be a newer version that the history lacks
+   */
+  Gap.Target advanceTarget(Gap gap, KeyState state, boolean mayBeHiddenVersion) {
+    boolean hasMovedForward =
+        mayBeHiddenVersion || (!gap.hasRecordOf(state) && state.validUntil() > gap.validUntil());
+    long fixedNanos =
+        hasMovedForward
+            ? policy.gapTimeout().toNanos()
+            : Math.max(0, gap.target().fixedNanos() - elapsedNanos);
+    boolean isNewEntryDue =
+        fixedNanos == 0
+            && !state.hasTrait(LOG_REMOVED)
+            && !state.hasTrait(LOG_UNCHECKED)
+            && (!state.hasTrait(INEXACT_POSITION) || state.kind() != gap.kind());
+    long position =
+        isNewEntryDue || (state.validUntil() >= gap.position() && !state.hasTrait(ASSUMED))
+            ? Math.max(gap.position(), state.position())
+            : gap.position();
+    return new Gap.Target(state.kind(), position, fixedNanos);
+  }
+}

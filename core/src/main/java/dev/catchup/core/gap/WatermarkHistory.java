@@ -1,0 +1,61 @@
+package dev.catchup.core.gap;
+
+import dev.catchup.spi.Positions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The recent watermarks of one copy. An entry may be in flight from when the watermark passes it,
+ * however old its commit is. Not thread-safe.
+ */
+public final class WatermarkHistory {
+  /** Bounds the samples. A position settles up to this fraction of the timeout late. */
+  private static final int MAX_SAMPLE_COUNT = 16;
+
+  /** The last rise of the watermark within one interval. */
+  private static final class Sample {
+    final long startNanos;
+    long nanos;
+    long position;
+
+    Sample(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long lastPosition = Positions.NONE;
+  private long settledPosition = Positions.NONE;
+
+  /** Records a watermark that was read no later than {@code nowNanos}. */
+  public void recordWatermark(long position, long nowNanos, Duration timeout) {
+    if (position < lastPosition) {
+      settledPosition = Math.min(settledPosition, position);
+      samples.forEach(sample -> sample.position = Math.min(sample.position, position));
+    } else if (position > lastPosition) {
+      if (samples.isEmpty()
+          || nowNanos - samples.getLast().startNanos >= timeout.toNanos() / MAX_SAMPLE_COUNT) {
+        samples.addLast(new Sample(nowNanos));
+      }
+      samples.getLast().nanos = nowNanos;
+      samples.getLast().position = position;
+    }
+    lastPosition = position;
+    while (!samples.isEmpty() && nowNanos - samples.getFirst().nanos >= timeout.toNanos()) {
+      settledPosition = samples.removeFirst().position;
+    }
+  }
+
+  /** Returns a position that the watermark has not been below for the timeout, or NONE. */
+  public long getSettledPosition() {
+    return settledPosition;
+  }
+
+  /** Forgets every watermark, and continues from a settled {@code position}, which may be NONE. */
+  public void resetTo(long position) {
+    samples.clear();
+    lastPosition = position;
+    settledPosition = position;
+  }
+}

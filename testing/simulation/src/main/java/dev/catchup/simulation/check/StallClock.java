@@ -1,0 +1,46 @@
+package dev.catchup.simulation.check;
+
+import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.store.LogEntry;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the oldest entry that a copy without a stored watermark does not reflect. */
+final class StallClock {
+  private final Cluster cluster;
+  private @Nullable LogEntry pendingEntry;
+  private long stalledMillis;
+
+  StallClock(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Advances the clock by {@code millis}, which is 0 while a link is unreachable. */
+  void advanceClock(long millis) {
+    if (cluster.parameters.watermarkKind.isStored()) {
+      return;
+    }
+    long correctThrough =
+        IntStream.range(0, cluster.parameters.keyCount)
+            .mapToLong(cluster.getStore().getOracle()::getValidUntil)
+            .min()
+            .orElseThrow();
+    List<LogEntry> entries = cluster.source.getLog().listEntriesAbove(correctThrough);
+    LogEntry entry = entries.isEmpty() ? null : entries.getFirst();
+    stalledMillis =
+        entry != null && Objects.equals(entry, pendingEntry) ? stalledMillis + millis : 0;
+    pendingEntry = entry;
+  }
+
+  /** Returns how long ago that entry was committed; 0 if there is none. */
+  long getPendingMillis() {
+    return pendingEntry == null ? 0 : cluster.scheduler.getMillis() - pendingEntry.millis();
+  }
+
+  /** Returns for how long the auditor could see that it is the oldest. */
+  long getStalledMillis() {
+    return stalledMillis;
+  }
+}
