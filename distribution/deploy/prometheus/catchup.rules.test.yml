@@ -221,3 +221,96 @@ tests:
               runbook_url: docs/runbook.md#record_overdue
       - {eval_time: 4m, alertname: CatchupUnknown, exp_alerts: []}
       - {eval_time: 7m, alertname: CatchupRecordOverdue, exp_alerts: []}
+
+  - name: lag and overdue records keep alerting while their agent is down, but not for another host
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_view_shards{job="catchup", instance="a", view="search", status="UNKNOWN"}', values: 1x30}
+      - {series: 'catchup_overdue_records{job="catchup", instance="a", view="search"}', values: 2x6 stale _x7 0x9}
+      - {series: 'catchup_incident_view_shards{job="catchup", instance="a", status="LAGGING", view="search", host="copy-0"}', values: 1x6 stale}
+      - {series: 'catchup_incident_view_shards{job="catchup", instance="a", status="LAGGING", view="search", host="copy-1"}', values: 1x6 stale}
+      - {series: 'catchup_unknown_view_shards{job="catchup", instance="a", view="search", reason="copy_agent_unreachable"}', values: _x7 1x7 stale}
+      - {series: 'catchup_host_view_shards{job="catchup", instance="a", host="copy-0", status="UNKNOWN"}', values: 0x6 1x7 0x9}
+      - {series: 'catchup_host_view_shards{job="catchup", instance="a", host="copy-1", status="UNKNOWN"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="CatchupLagging"}', value: 1}
+          - {labels: '{alertname="CatchupRecordOverdue"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+
+  - name: a finding keeps alerting while the findings are rebuilt
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_incident_view_shards{job="catchup", instance="a", status="MISSING", view="*", host="copy-0"}', values: 4 stale}
+      - {series: 'catchup_unknown_view_shards{job="catchup", instance="a", view="search", reason="no_quorum"}', values: _ 4x7 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CatchupMissing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+
+  - name: the alerts about nodes outlast a monitor, and end with the nodes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1x361 0x9 1x9}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x361 stale _x9 1x9}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x361 stale _x9 1x9}
+      - {series: 'process_start_time_seconds{job="catchup", instance="a"}', values: _x372 22310x9}
+      - {series: 'catchup_overdue_records{job="catchup", instance="a", view="search"}', values: 2x361 stale}
+      - {series: 'catchup_degraded_source_shards{job="catchup", instance="a", ready_agents="1"}', values: 8x361 stale}
+      - {series: 'catchup_node_up{job="catchup", instance="a", node="copy-0", role="agent"}', values: 0x361 stale}
+      - {series: 'catchup_node_up{job="catchup", instance="a", node="copy-1", role="agent"}', values: 1x361 stale}
+      - {series: 'catchup_node_up{job="catchup", instance="a", node="copy-2", role="agent"}', values: 1x361 stale}
+      - {series: 'catchup_node_config_rejected{job="catchup", instance="a", node="copy-1"}', values: 1x361 stale}
+      - {series: 'catchup_node_certificate_expiry_timestamp_seconds{job="catchup", instance="a", node="copy-1"}', values: 864000x361 stale}
+      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-1", version="1"}', values: 1x361 stale}
+      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-2", version="2"}', values: 1x361 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 371m
+        exp_samples:
+          - {labels: '{alertname="CatchupAgentDown"}', value: 1}
+          - {labels: '{alertname="CatchupCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="CatchupConfigRejected"}', value: 1}
+          - {labels: '{alertname="CatchupSourceShardsAtRisk"}', value: 1}
+          - {labels: '{alertname="CatchupVersionsDiffer"}', value: 1}
+          - {labels: '{alertname="CatchupAuditorDown"}', value: 1}
+          - {labels: '{alertname="CatchupRecordOverdue"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 372m
+        exp_samples:
+          - {labels: '{alertname="CatchupAgentDown"}', value: 1}
+          - {labels: '{alertname="CatchupCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="CatchupConfigRejected"}', value: 1}
+          - {labels: '{alertname="CatchupSourceShardsAtRisk"}', value: 1}
+          - {labels: '{alertname="CatchupVersionsDiffer"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 373m
+        exp_samples: []
+
+  - name: the alerts about monitors outlast the last monitor
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1x9 0x9}
+      - {series: 'up{job="catchup", instance="b"}', values: 0x19}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x6 0x2 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="CatchupAuditorDown"}', value: 1}
+          - {labels: '{alertname="CatchupMonitorDown"}', value: 1}
+          - {labels: '{alertname="CatchupNoQuorum"}', value: 1}

@@ -10,8 +10,20 @@ groups:
           catchup_quorum
             and topk without (instance) (1, 2 * catchup_quorum + catchup_leader)
 
-      # Only a monitor with a quorum can show that an incident has ended. Without one, the rule
-      # repeats its previous result, so the auditor's failure resolves no alert.
+      # The views that lack evidence because catchup itself has failed; "*" matches any of them.
+      - record: catchup:failed_audits:max
+        expr: |
+          max without (instance) (
+            catchup_unknown_view_shards{reason=~"no_quorum|never_reported|.*_agent_.*|rebuilding|disk_full|internal_error|evidence_expired"}
+              and ignoring (view, reason) catchup:selected_monitor:quorum
+          )
+      - record: catchup:failed_audits:view_shards
+        expr: |
+          catchup:failed_audits:max
+          or label_replace(sum without (view) (catchup:failed_audits:max), "view", "*", "", "")
+
+      # Only a monitor with a quorum, and with evidence, can show that an incident has ended. Until
+      # then the rule repeats its previous result, so the auditor's failure resolves no alert.
       - record: catchup:incident_view_shards:max
         expr: |
           max without (instance) (
@@ -22,6 +34,55 @@ groups:
             catchup:incident_view_shards:max
               unless ignoring (instance, status, reason, view, host) catchup_quorum == 1
           )
+          or (
+            catchup:incident_view_shards:max{status="MISSING"}
+              and ignoring (status, reason, host) catchup:failed_audits:view_shards{reason="no_quorum"}
+          )
+          or (
+            catchup:incident_view_shards:max{status!="MISSING", reason!~"no_quorum|never_reported|.*_agent_.*|rebuilding|disk_full|internal_error|evidence_expired"}
+              and ignoring (alertname, alertstate, severity) ALERTS{alertstate="firing"}
+              and ignoring (status, reason, host) catchup:failed_audits:view_shards
+              unless ignoring (instance, status, reason, view) catchup_host_view_shards{status="UNKNOWN"} == 0
+          )
+
+      # The count is absent while a view that is still configured lacks evidence.
+      - record: catchup:overdue_records:max
+        expr: |
+          max without (instance) (catchup_overdue_records and ignoring (view) catchup:selected_monitor:quorum)
+          or (catchup:overdue_records:max unless ignoring (instance, view) catchup_quorum == 1)
+          or (catchup:overdue_records:max and ignoring (instance, status) catchup_view_shards)
+
+      # A monitor that has just started may not have called every node yet.
+      - record: catchup:settled_monitors:quorum
+        expr: max without (instance) (catchup_quorum == 1 unless time() - process_start_time_seconds < 60)
+
+      - record: catchup:node_up:max
+        expr: |
+          max without (instance) (catchup_node_up and ignoring (node, role) catchup:selected_monitor:quorum)
+          or (catchup:node_up:max unless ignoring (node, role) catchup:settled_monitors:quorum)
+
+      # The nodes without a current report. The three rules below repeat what they last reported.
+      - record: catchup:silent_nodes:up
+        expr: catchup:node_up:max unless ignoring (instance) catchup_node_up == 1
+      - record: catchup:node_config_rejected:max
+        expr: |
+          max without (instance) (catchup_node_config_rejected)
+          or (catchup:node_config_rejected:max and ignoring (role) catchup:silent_nodes:up)
+      - record: catchup:node_certificate_expiry_timestamp_seconds:max
+        expr: |
+          max without (instance) (catchup_node_certificate_expiry_timestamp_seconds)
+          or (catchup:node_certificate_expiry_timestamp_seconds:max and ignoring (role) catchup:silent_nodes:up)
+      - record: catchup:node_version:max
+        expr: |
+          max without (instance) (catchup_node_version)
+          or (catchup:node_version:max and ignoring (role, version) catchup:silent_nodes:up)
+
+      - record: catchup:degraded_source_shards:max
+        expr: |
+          max without (instance) (
+            catchup_degraded_source_shards and ignoring (ready_agents) catchup:selected_monitor:quorum
+          )
+          or (catchup:degraded_source_shards:max unless ignoring (ready_agents) catchup:settled_monitors:quorum)
 
       # A finding is already confirmed, so the alert has no "for".
       - alert: CatchupMissing
@@ -51,10 +112,7 @@ groups:
 
       # Without a watermark, a lost record is only ever overdue. It has waited gap_timeout already.
       - alert: CatchupRecordOverdue
-        expr: |
-          max without (instance) (
-            catchup_overdue_records and ignoring (view) catchup:selected_monitor:quorum
-          ) > 0
+        expr: catchup:overdue_records:max > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -93,7 +151,12 @@ groups:
           runbook_url: docs/runbook.md#unknown
 
       - alert: CatchupNoQuorum
-        expr: max without (instance) (catchup_quorum) == 0
+        expr: |
+          max without (instance) (catchup_quorum) == 0
+          or (
+            max without (alertname, alertstate, severity) (ALERTS{alertname="CatchupNoQuorum", alertstate="firing"})
+              unless ignoring (instance) catchup_quorum
+          )
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -111,7 +174,10 @@ groups:
       - alert: CatchupMonitorDown
         expr: |
           (up{job="catchup"} unless catchup_quorum == 1)
-            and ignoring (instance) catchup_quorum == 1
+            and (
+              (up and ignoring (instance) catchup_quorum == 1)
+              or max without (alertname, alertstate, severity) (ALERTS{alertname="CatchupMonitorDown", alertstate="firing"})
+            )
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -120,23 +186,21 @@ groups:
 
       # Monitors that are down have their own alert above.
       - alert: CatchupAgentDown
-        expr: |
-          max without (instance, role) (
-            catchup_node_up{role="agent"} and ignoring (node, role) catchup:selected_monitor:quorum
-          ) == 0
+        expr: max without (role) (catchup:node_up:max{role="agent"}) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Agent {{ $labels.node }} does not answer the monitors.
           runbook_url: docs/runbook.md#nodes
 
-      # Shards without any source agent are UNKNOWN, and so raise CatchupUnknown.
+      # Shards without any source agent raise CatchupUnknown, and only prolong this alert.
       - alert: CatchupSourceShardsAtRisk
         expr: |
-          max without (instance, ready_agents) (
-            catchup_degraded_source_shards{ready_agents="1"}
-              and ignoring (ready_agents) catchup:selected_monitor:quorum
-          ) > 0
+          sum without (ready_agents) (catchup:degraded_source_shards:max{ready_agents=~"0|1"}) > 0
+            and ignoring (alertname, alertstate, severity, ready_agents) (
+              catchup:degraded_source_shards:max{ready_agents="1"} > 0
+              or ALERTS{alertname="CatchupSourceShardsAtRisk", alertstate="firing"}
+            )
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -144,7 +208,7 @@ groups:
           runbook_url: docs/runbook.md#nodes
 
       - alert: CatchupConfigRejected
-        expr: max without (instance) (catchup_node_config_rejected) == 1
+        expr: catchup:node_config_rejected:max == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -152,15 +216,14 @@ groups:
           runbook_url: docs/runbook.md#nodes
 
       - alert: CatchupCertificateExpiring
-        expr: |
-          (max without (instance) (catchup_node_certificate_expiry_timestamp_seconds) - time()) / 86400 < 30
+        expr: (catchup:node_certificate_expiry_timestamp_seconds:max - time()) / 86400 < 30
         labels: {severity: warning}
         annotations:
           summary: The certificate of node {{ $labels.node }} expires in {{ printf "%.0f" $value }} day(s).
           runbook_url: docs/runbook.md#nodes
 
       - alert: CatchupVersionsDiffer
-        expr: count without (version) (count without (instance, node) (catchup_node_version)) > 1
+        expr: count without (version) (count without (node) (catchup:node_version:max)) > 1
         for: 6h
         labels: {severity: warning}
         annotations:

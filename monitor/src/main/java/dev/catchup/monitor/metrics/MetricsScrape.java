@@ -1,5 +1,6 @@
 package dev.catchup.monitor.metrics;
 
+import dev.catchup.core.report.Reason;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -97,8 +98,13 @@ public record MetricsScrape(
   private void setFindingCounts(Gauges gauges, String view, List<Verdict> verdicts) {
     List<Finding> findings =
         verdicts.stream().flatMap(verdict -> verdict.listConfirmedLosses().stream()).toList();
-    // Without a quorum, another monitor may know findings that this one does not.
-    if (hasQuorum || !findings.isEmpty()) {
+    // Without a quorum, or while the findings are rebuilt, there may be more than the monitor knows.
+    boolean isComplete =
+        hasQuorum
+            && verdicts.stream()
+                .flatMap(verdict -> Stream.ofNullable(verdict.problem()))
+                .noneMatch(problem -> problem.reason() == Reason.NO_QUORUM);
+    if (isComplete || !findings.isEmpty()) {
       gauges.setValue(Metric.OPEN_FINDINGS, findings.size(), view);
       gauges.setValue(
           Metric.INCORRECT_RECORDS,

@@ -123,4 +123,11 @@ class MetricsScrapeTest {
     return new Verdict(
         viewShard, "a", status, problem, 0, measurement, findings, List.of(), null, null);
   }
+
+  @Test
+  void omitsFindingCountWhileFindingsAreRebuilt() {
+    assertThat(scrapeLines(List.of(createUnknown("search", 0, Reason.NO_QUORUM, null)), true))
+        .contains("catchup_quorum 1.0")
+        .noneMatch(line -> line.startsWith("catchup_open_findings"));
+  }
 }
