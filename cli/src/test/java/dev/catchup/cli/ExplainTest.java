@@ -238,4 +238,17 @@ class ExplainTest extends ClusterTestBase {
         .containsExactly(expectedStates);
     assertThat(result.exitCode()).as(options).isEqualTo(expectedExitCode);
   }
+
+  @Test
+  void explainsAnyLegalKey() throws IOException {
+    List<String> keys = List.of("a/../b", "..", "../x", "a\u0001b", "\u00e9".repeat(800), "");
+    keys.forEach(key -> cluster.replicateWrite(0, key, InProcessCluster.DOCUMENT));
+    cluster.startNodes();
+    cluster.waitUntilCaughtUp();
+
+    for (String key : keys) {
+      CommandResult result = cluster.runCommand("explain", "--key", key);
+      assertThat(result.output()).as(result.errorOutput()).contains("Present and correct");
+    }
+  }
 }

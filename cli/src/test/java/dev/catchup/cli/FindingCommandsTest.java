@@ -201,6 +201,12 @@ class FindingCommandsTest extends ClusterTestBase {
             "/explain?shard=0&position=-1",
             "/wait?view=replica&shard=0",
             "/wait?view=replica&shard=0&position=0&timeout_seconds=NaN",
+            "/wait?view=replica&shard=0&position=0&timeout_seconds=5d",
+            "/incidents?view=replica",
+            "/nodes?host=a",
+            "/heat-map?view=replica",
+            "/cluster?view=replica",
+            "/status/replica/0?shard=1",
             "/findings/x",
             "/findings/export?format=xml")) {
       assertThat(cluster.sendRequest(path, null, null).statusCode()).as(path).isEqualTo(400);

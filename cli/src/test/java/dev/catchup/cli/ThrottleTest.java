@@ -84,4 +84,15 @@ class ThrottleTest extends ClusterTestBase {
         .pollInterval(Duration.ofSeconds(1))
         .until(() -> previous.getAndSet(counter.get()) == counter.get());
   }
+
+  @Test
+  void scansNoPausedCopyForKeyNames() throws IOException {
+    cluster.replica.putRecord(0, "stray", InProcessCluster.DOCUMENT, 0);
+    cluster.startNodes();
+    cluster.waitForOutput("stray", "findings", "list");
+    cluster.runCommand("throttle", "pause", "--view=replica");
+    waitUntilConstant(cluster.replica.accessCount);
+
+    assertThat(cluster.runCommand("findings", "show", "f-1").output()).contains("view is paused");
+  }
 }

@@ -226,6 +226,39 @@ class WebUiScreensTest extends ClusterTestBase {
         () -> assertThat(downloads.resolve("keys.jsonl")).content().contains("{\"id\":\"late\"}"));
   }
 
+  @Test
+  void blamesOnlyTheLinkThatFailedForUnknownKey() throws IOException {
+    startAndOpenPage("#/record?key=never-written");
+    browser.waitForText("main", "No such record");
+    cluster.waitUntilCaughtUp();
+
+    cluster.replica.isUnreadable = true;
+    cluster.listing.isUnreadable = true;
+    assertThat(browser.waitForText("main", "is down or cannot be read"))
+        .doesNotContain("its hosts");
+
+    cluster.stopNodes("source-0", "source-1");
+    browser.waitForText("main", "could not be searched", "source agents are down");
+  }
+
+  @Test
+  void keepsDraftOfClosedFindingAndDropsFilterOfLeftPage() throws IOException {
+    long position = cluster.skipWrite(0, "skipped");
+    startAndOpenPage("#/view-shard?view=replica&shard=0");
+    browser.waitForText("#verdict", "MISSING");
+    browser.clickText("View-shards");
+    browser.findElement("input[name=shard]").sendKeys("1");
+    browser.driver.navigate().back();
+    browser.waitForText("#verdict", "MISSING");
+    assertThat(browser.driver.getCurrentUrl()).endsWith("shard=0");
+
+    browser.clickText("Acknowledge");
+    browser.findElement("[name=note]").sendKeys("draft");
+    cluster.replica.putRecord(0, "skipped", DOCUMENT, position);
+    browser.waitForText("main", "Closed as repaired");
+    assertThat(browser.findElement("[name=note]").getDomProperty("value")).isEqualTo("draft");
+  }
+
   private void startAndOpenPage(String fragment) throws IOException {
     cluster.startNodes();
     browser.openPage(cluster.getUrl(0) + "/ui/" + fragment);

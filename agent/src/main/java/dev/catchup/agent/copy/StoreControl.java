@@ -81,7 +81,9 @@ final class StoreControl {
   void runLookup(StoreReader reader) {
     reader.runRecordReads();
     KeyLookup lookup = lookups.poll();
-    if (lookup != null && !lookup.result().isDone()) {
+    if (lookup != null && isPaused()) {
+      lookup.result().completeExceptionally(new IOException("the view is paused"));
+    } else if (lookup != null && !lookup.result().isDone()) {
       try {
         lookup.result().complete(reader.findKeys(lookup.shard(), lookup.keys()));
       } catch (IOException | RuntimeException e) {

@@ -4,8 +4,10 @@ import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.Position;
 import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,7 +83,12 @@ public final class ExplainCommand implements Callable<Integer> {
           "--key is not valid in the locale's encoding; use a UTF-8 locale or --key-hex");
     }
     Map<String, String> parameters = options.createParameters();
-    Optional.ofNullable(key).ifPresent(value -> parameters.put("key", value));
+    if (key != null && key.chars().anyMatch(Character::isISOControl)) {
+      // The monitor's HTTP server rejects control characters in a query.
+      parameters.put("key_hex", HexFormat.of().formatHex(key.getBytes(StandardCharsets.UTF_8)));
+    } else if (key != null) {
+      parameters.put("key", key);
+    }
     Optional.ofNullable(keyHex).ifPresent(value -> parameters.put("key_hex", value));
     Optional.ofNullable(position)
         .ifPresent(value -> parameters.put("position", Long.toString(value.value())));

@@ -1,12 +1,12 @@
 package dev.catchup.monitor.metrics;
 
-import dev.catchup.core.report.Reason;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
@@ -98,7 +98,8 @@ public record MetricsScrape(
   private void setFindingCounts(Gauges gauges, String view, List<Verdict> verdicts) {
     List<Finding> findings =
         verdicts.stream().flatMap(verdict -> verdict.listConfirmedLosses().stream()).toList();
-    // Without a quorum, or while the findings are rebuilt, there may be more than the monitor knows.
+    // Without a quorum, or while the findings are rebuilt, there may be more than the monitor
+    // knows.
     boolean isComplete =
         hasQuorum
             && verdicts.stream()

@@ -32,10 +32,12 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -177,15 +179,16 @@ final class Explainer {
         target.hasShard()
             ? IntStream.of(target.getShard())
             : IntStream.range(0, context.config().get().source().shardCount());
-    ViewAnswer answer =
-        shards
-            .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
-            .flatMap(Optional::stream)
-            .map(verdict -> findAbsenceProblem(verdict, search))
-            .flatMap(Optional::stream)
-            .findFirst()
-            .orElseGet(this::confirmAbsence);
-    return new Explanation.View(view, null, answer);
+    return shards
+        .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
+        .flatMap(Optional::stream)
+        .flatMap(
+            verdict ->
+                findAbsenceProblem(verdict, search)
+                    .map(answer -> new Explanation.View(view, verdict, answer))
+                    .stream())
+        .findFirst()
+        .orElseGet(() -> new Explanation.View(view, null, confirmAbsence()));
   }
 
   /** Only the source agent that audits a view-shard knows the keys that just its copy holds. */
@@ -208,13 +211,17 @@ final class Explainer {
   }
 
   /**
-   * The verdict of a shard that could not be searched may know for how long the link has failed.
+   * The verdict of a shard that could not be searched may know for how long the link has failed. A
+   * failure of its copy does not explain the search.
    */
   private Explanation.View explainFailedSearch(String view, int shard, SourceSearch search) {
+    Set<Reason> reasons = EnumSet.of(search.getProblem().reason(), Reason.NO_QUORUM, Reason.PAUSED);
     ViewAnswer answer =
         context
             .findVerdict(new ViewShard(view, shard), noQuorumSinceNanos)
-            .filter(verdict -> !verdict.hasCurrentEvidence())
+            .filter(
+                verdict ->
+                    verdict.problem() != null && reasons.contains(verdict.problem().reason()))
             .map(ViewAnswer::createUnknown)
             .orElseGet(
                 () -> ViewAnswer.createUnknown(search.getProblem(), search.getProblemAgeMillis()));

@@ -87,6 +87,9 @@ record ExplainEndpoint(OperatorContext operator) implements BlockingService.Simp
         Stream.of("key", "key_hex", "position")
             .flatMap(name -> query.findText(name).stream())
             .count();
+    if (targetCount == 0 && query.findExactText("key").isPresent()) {
+      return target.setKey(ByteString.EMPTY).build();
+    }
     if (targetCount != 1 || (target.hasPosition() && !target.hasShard())) {
       throw Query.createError("give either key, or key_hex, or shard and position");
     }

@@ -11,6 +11,7 @@ import dev.catchup.config.TokenConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.monitor.http.support.AccessControl;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -18,6 +19,7 @@ import tools.jackson.core.JsonGenerator;
 public record ClusterEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query.rejectParameters(context);
     ClusterConfig config = api.config().get();
     return Json.createResponse(
         HttpStatus.OK,

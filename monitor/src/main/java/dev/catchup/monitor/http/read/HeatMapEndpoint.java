@@ -11,6 +11,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,7 @@ import tools.jackson.core.JsonGenerator;
 public record HeatMapEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query.rejectParameters(context);
     return api.respondWithVerdicts(
         verdicts -> Json.createResponse(HttpStatus.OK, json -> writeHeatMap(json, verdicts)));
   }

@@ -10,6 +10,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.http.format.VerdictJson;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
 import dev.catchup.monitor.summary.Incident;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
@@ -20,6 +21,7 @@ public record IncidentsEndpoint(ApiContext api) implements HttpService {
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query.rejectParameters(context);
     return api.respondWithVerdicts(
         verdicts -> {
           List<Incident> incidents = api.listIncidents(verdicts);

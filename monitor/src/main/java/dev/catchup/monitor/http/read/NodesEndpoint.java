@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.Query;
 import dev.catchup.monitor.nodes.ClusterHealth;
 import dev.catchup.monitor.nodes.NodeHealth;
 import dev.catchup.protocol.v1.ConfigStatusProto;
@@ -21,6 +22,7 @@ import tools.jackson.core.JsonGenerator;
 public record NodesEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query.rejectParameters(context);
     return HttpResponse.of(
         CompletableFuture.supplyAsync(
             () -> Json.createResponse(HttpStatus.OK, this::writeHealth), api.listExecutor()));

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 public record VerdictEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    Query.rejectParameters(context);
     ViewShard viewShard = parseViewShard(context);
     return api.respondAfterBarrier(
         context.eventLoop(), noQuorumSinceNanos -> respond(viewShard, noQuorumSinceNanos));

@@ -1,7 +1,6 @@
 package dev.catchup.monitor.http.support;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Doubles;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -21,6 +20,8 @@ public final class Query {
   private static final CharMatcher BLANK =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF"));
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
 
   private final QueryParams parameters;
 
@@ -57,6 +58,11 @@ public final class Query {
     return new Query(Json.parseFlatObject(request.content().array()), "property", allowedNames);
   }
 
+  /** For a route that has no parameters. */
+  public static void rejectParameters(ServiceRequestContext context) {
+    var _ = new Query(context);
+  }
+
   public static ApiException createMissingError(String name) {
     return createError(name + " is required");
   }
@@ -70,6 +76,11 @@ public final class Query {
 
   public Optional<String> findText(String name) {
     return Optional.ofNullable(parameters.get(name)).filter(value -> !value.isEmpty());
+  }
+
+  /** Like {@link #findText}, for a parameter whose empty value has a meaning. */
+  public Optional<String> findExactText(String name) {
+    return Optional.ofNullable(parameters.get(name));
   }
 
   /** Reads {@code true} or {@code false}, which is the default. */
@@ -102,7 +113,7 @@ public final class Query {
     return findText(name)
         .map(
             value -> {
-              Double seconds = Doubles.tryParse(value);
+              Double seconds = DECIMAL.matcher(value).matches() ? Double.valueOf(value) : null;
               if (seconds == null || !(seconds >= 0 && seconds <= max.toSeconds())) {
                 throw createError(
                     name

@@ -13,10 +13,11 @@ export const HOST_FILTER = {name: 'host', label: 'Host', listOptions: (cluster) 
 export const SHARD_FILTER = {name: 'shard', label: 'Shard'};
 
 export function renderFilters(filters, {parameters, cluster}) {
+  const {path} = parseRoute();
   return html`
-    <form class="filters" aria-label="Filters" @change=${applyFilter} @submit=${(event) => event.preventDefault()}>
+    <form class="filters" aria-label="Filters" @change=${(event) => applyFilter(event, path)} @submit=${(event) => event.preventDefault()}>
       ${filters.map((filter) => html`<label>${filter.label} ${renderControl(filter, parameters[filter.name] ?? '', cluster)}</label>`)}
-      ${filters.some(({name}) => parameters[name]) ? html`<a href=${formatUrl(parseRoute().path)}>Clear filters</a>` : nothing}
+      ${filters.some(({name}) => parameters[name]) ? html`<a href=${formatUrl(path)}>Clear filters</a>` : nothing}
     </form>`;
 }
 
@@ -36,6 +37,9 @@ function renderControl({name, listOptions, defaultLabel = 'any'}, value, cluster
     </select>`;
 }
 
-function applyFilter({target}) {
-  location.hash = formatChangedUrl({[target.name]: target.value.trim(), offset: null});
+/** An edited input also reports a change when a navigation removes it. */
+function applyFilter({target}, path) {
+  if (parseRoute().path === path) {
+    location.hash = formatChangedUrl({[target.name]: target.value.trim(), offset: null});
+  }
 }

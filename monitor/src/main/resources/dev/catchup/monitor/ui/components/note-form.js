@@ -12,6 +12,10 @@ const AUTHOR_KEY = 'catchup-author';
 
 const draftsById = new Map();
 
+export function hasDraft(id) {
+  return Boolean(draftsById.get(id)?.text);
+}
+
 /** Calls onSaved with the finding as it is after the note. */
 export function renderNoteForm(id, cluster, onSaved) {
   const draft = draftsById.get(id) ?? draftsById.set(id, {text: '', message: ''}).get(id);

@@ -3,7 +3,7 @@ import {renderFigures, renderKeyLink, renderTable, renderViewShardLink} from '..
 import {formatRecordCount, renderFindingButtons} from '../components/findings-table.js';
 import {formatNumber, formatRange, formatTime} from '../components/format.js';
 import {canOperate} from '../components/header.js';
-import {renderNoteForm} from '../components/note-form.js';
+import {hasDraft, renderNoteForm} from '../components/note-form.js';
 import {html, nothing} from '../lit/lit-html.js';
 import {drawScreen} from '../screen.js';
 
@@ -48,7 +48,7 @@ export const findingPage = {
       <section id="notes">
         <h2>Notes</h2>
         ${finding.notes.length ? finding.notes.map(renderNote) : html`<p class="muted">Nobody has acknowledged this finding.</p>`}
-        ${isOpen && canOperate(cluster) ? renderNoteForm(finding.id, cluster, (updated) => (data.finding = updated)) : nothing}
+        ${(isOpen || hasDraft(finding.id)) && canOperate(cluster) ? renderNoteForm(finding.id, cluster, (updated) => (data.finding = updated)) : nothing}
       </section>
       ${isOpen ? renderKeys(data.keyList) : nothing}`;
   },
