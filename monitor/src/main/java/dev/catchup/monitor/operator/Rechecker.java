@@ -5,12 +5,16 @@ import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.protocol.v1.FindGapRequest;
+import dev.catchup.protocol.v1.FindGapResponse;
+import dev.catchup.protocol.v1.GapKeysRequest;
+import dev.catchup.protocol.v1.GapKeysResponse;
 import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,6 +38,8 @@ public record Rechecker(OperatorContext context) {
   /** The second round gives the leader time to commit a closure that the first one supports. */
   private static final int ROUND_COUNT = 2;
 
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Result REPAIRED =
       new Result(
           Outcome.REPAIRED,
@@ -53,15 +59,8 @@ public record Rechecker(OperatorContext context) {
             .setShard(finding.viewShard().shard())
             .build();
     try {
-      CompletableFuture<ScrubResponse> scrub =
-          context
-              .agents()
-              .callAgent(
-                  verdict.owner(),
-                  StoreServiceGrpc::newStub,
-                  timeout,
-                  (stub, observer) -> stub.scrubStore(request, observer));
-      AgentClient.awaitResponse(scrub);
+      this.<ScrubResponse>callOwner(
+          verdict, timeout, (stub, observer) -> stub.scrubStore(request, observer));
     } catch (AgentClient.CallException e) {
       return new Result(Outcome.UNKNOWN, "The scrub did not complete: " + e.getMessage() + ".");
     }
@@ -80,7 +79,58 @@ public record Rechecker(OperatorContext context) {
               .orElse(null);
       isAudited |= verdict != null && isNewer.test(verdict);
     }
+    if (isAudited && verdict != null && isOpen(finding, verdict) && !hasGap(finding, verdict)) {
+      // Only the leader closes a finding, and it may have no link to the agent.
+      verdict =
+          context
+              .waitForVerdict(finding.viewShard(), next -> !isOpen(finding, next), deadlineNanos)
+              .orElse(null);
+      isAudited = verdict != null && !isOpen(finding, verdict);
+    }
     return describeVerdict(finding, verdict, isAudited, wasOpen);
+  }
+
+  /** Returns whether the copy agent confirms that a key of {@code finding} is still incorrect. */
+  private boolean hasGap(Finding finding, Verdict verdict) throws InterruptedException {
+    GapKeysRequest request =
+        GapKeysRequest.newBuilder()
+            .setView(finding.viewShard().view())
+            .setShard(finding.viewShard().shard())
+            .addGroupIds(finding.group().id())
+            .setMaxKeyCount(1)
+            .build();
+    FindGapRequest firstKeyRequest =
+        FindGapRequest.newBuilder()
+            .setView(request.getView())
+            .setShard(request.getShard())
+            .setKey(OperatorCodec.encodeKey(finding.group().firstKey().id(), null))
+            .build();
+    try {
+      GapKeysResponse page =
+          callOwner(
+              verdict, LOOKUP_TIMEOUT, (stub, observer) -> stub.listGapKeys(request, observer));
+      // Another gap table has other group IDs.
+      return page.getKeysCount() > 0
+          || (page.getTableId() != finding.round().tableId()
+              && this.<FindGapResponse>callOwner(
+                      verdict,
+                      LOOKUP_TIMEOUT,
+                      (stub, observer) -> stub.findGap(firstKeyRequest, observer))
+                  .hasGap());
+    } catch (AgentClient.CallException _) {
+      return false;
+    }
+  }
+
+  private <R> R callOwner(
+      Verdict verdict,
+      Duration timeout,
+      AgentClient.Invocation<StoreServiceGrpc.StoreServiceStub, R> invocation)
+      throws AgentClient.CallException, InterruptedException {
+    return AgentClient.awaitResponse(
+        context
+            .agents()
+            .callAgent(verdict.owner(), StoreServiceGrpc::newStub, timeout, invocation));
   }
 
   private Result describeVerdict(
@@ -156,7 +206,8 @@ public record Rechecker(OperatorContext context) {
         verdict.evidenceProblem() == null
             ? "the timeout has expired"
             : verdict.evidenceProblem().problem().detail();
-    return new Result(Outcome.UNKNOWN, "There is no new audit result: " + cause + ".");
+    return new Result(
+        Outcome.UNKNOWN, "No new audit result has decided the finding: " + cause + ".");
   }
 
   private static boolean isOpen(Finding finding, Verdict verdict) {
