@@ -95,7 +95,7 @@ public final class Agent implements AutoCloseable {
             accessPolicy,
             new AuditEndpoint(sourceRole, accessPolicy),
             new InspectionEndpoint(sourceRole),
-            new TransferEndpoint(sourceRole::findExchange),
+            new TransferEndpoint(sourceRole::findExchange, sourceRole::findReleasedShards),
             new FeedEndpoint(sourceRole),
             new StoreEndpoint(copyRole),
             sourceRecords,

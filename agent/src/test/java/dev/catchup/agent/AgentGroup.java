@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
@@ -54,6 +55,7 @@ public class AgentGroup implements AutoCloseable {
   public AuditConfig audit =
       new AuditConfig(
           Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
+  List<String> sourceAgents = SOURCE_AGENTS;
   long hashSeed = 1;
   String sourceSignature = "memory";
   URI healthUrl;
@@ -195,7 +197,7 @@ public class AgentGroup implements AutoCloseable {
     stopAgents();
   }
 
-  private ClusterConfig createConfig() {
+  ClusterConfig createConfig() {
     Map<String, View> views = new TreeMap<>(otherViews);
     views.put(VIEW, new View(projection, copy));
     List<ViewConfig> viewConfigs = new ArrayList<>();
@@ -229,10 +231,10 @@ public class AgentGroup implements AutoCloseable {
             SourceConfig.Scope.COMPLETE,
             List.of()),
         viewConfigs,
-        List.of(
-            createAgent(SOURCE_AGENTS.get(0), List.of()),
-            createAgent(SOURCE_AGENTS.get(1), List.of()),
-            createAgent(COPY_AGENT, stores)));
+        Stream.concat(
+                sourceAgents.stream().map(name -> createAgent(name, List.of())),
+                Stream.of(createAgent(COPY_AGENT, stores)))
+            .toList());
   }
 
   private AgentConfig createAgent(String name, List<CopyConfig> copies) {

@@ -21,6 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /** The checkpoints of one agent, which share a write budget and a disk. Thread-safe. */
 public final class CheckpointDirectory {
+  /** A file that is no longer written, as during a pause, says nothing about the disk for long. */
+  private record Failure(Problem problem, long expiryNanos) {}
+
+  private static final int FAILURE_RETRY_COUNT = 4;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDirectory.class);
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
@@ -33,7 +38,7 @@ public final class CheckpointDirectory {
   private final Path path;
   private final Path transferPath;
   private final Set<CheckpointFile> files = ConcurrentHashMap.newKeySet();
-  private final Map<CheckpointFile, Problem> failures = new ConcurrentHashMap<>();
+  private final Map<CheckpointFile, Failure> failures = new ConcurrentHashMap<>();
   private volatile Duration roundInterval = Duration.ofSeconds(1);
   private volatile long failureNanos;
 
@@ -96,9 +101,15 @@ public final class CheckpointDirectory {
     return roundInterval.multipliedBy(SHORT_INTERVAL_ROUND_COUNT);
   }
 
-  /** Returns why the last write of some checkpoint failed. */
+  /** Returns why the last write of some checkpoint failed, if that was recent. */
   public @Nullable Problem findProblem() {
-    return failures.isEmpty() ? null : failures.values().stream().findAny().orElse(null);
+    return failures.isEmpty()
+        ? null
+        : failures.values().stream()
+            .filter(failure -> failure.expiryNanos() - System.nanoTime() > 0)
+            .map(Failure::problem)
+            .findAny()
+            .orElse(null);
   }
 
   /** Returns when the outage that {@link #findProblem} describes began. */
@@ -135,10 +146,11 @@ public final class CheckpointDirectory {
   }
 
   synchronized void recordFailure(CheckpointFile file, Problem problem) {
-    if (failures.isEmpty()) {
+    if (findProblem() == null) {
       failureNanos = System.nanoTime();
     }
-    failures.put(file, problem);
+    Duration lifetime = computeRetryDelay(file.getByteCount()).multipliedBy(FAILURE_RETRY_COUNT);
+    failures.put(file, new Failure(problem, System.nanoTime() + lifetime.toNanos()));
   }
 
   void recordSuccess(CheckpointFile file) {

@@ -58,7 +58,7 @@ public final class CheckpointFile {
     this.bindingHash = bindingHash;
   }
 
-  private boolean exists() {
+  public boolean exists() {
     return Files.exists(path);
   }
 
@@ -156,7 +156,17 @@ public final class CheckpointFile {
     directory.releaseFile(this);
   }
 
-  Path getPath() {
+  /** Closes the checkpoint, and removes it from the disk. */
+  public void delete() {
+    close();
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete checkpoint {}: {}", path, e.toString());
+    }
+  }
+
+  public Path getPath() {
     return path;
   }
 

@@ -46,8 +46,11 @@ public final class ScrubSchedule {
     isPaused = newIsPaused;
   }
 
-  void setPeriod(Duration newPeriod) {
+  /** Returns whether the period has become shorter, so that the planned pause may be too long. */
+  boolean setPeriod(Duration newPeriod) {
+    boolean isShorter = newPeriod.compareTo(period) < 0;
     period = newPeriod;
+    return isShorter;
   }
 
   /** Returns the time that reading {@code byteCount} of a pass of {@code totalByteCount} takes. */

@@ -187,7 +187,9 @@ final class StoreAuditor implements AutoCloseable {
     Duration roundInterval = cluster.audit().roundInterval();
     roundSchedule.setInterval(roundInterval);
     ViewConfig view = getView(cluster, identity.view());
-    scrubSchedule.setPeriod(view.scrubPeriod());
+    if (scrubSchedule.setPeriod(view.scrubPeriod())) {
+      reader.requestScrub(System.nanoTime());
+    }
     reorderingGuard.applySettings(view, roundInterval);
     SourceAssignment assignment = new SourceAssignment(cluster);
     shards.values().forEach(shard -> shard.setPolicy(createPolicy(cluster, view)));

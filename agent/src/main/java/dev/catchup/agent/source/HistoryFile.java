@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,13 +29,13 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Path path;
-  private final long maxByteCount;
+  private final LongSupplier maxByteCount;
   private final ByteBuffer zeros = ByteBuffer.allocateDirect(1 << 20);
   private long byteCount;
   private volatile long failureNanos;
   private volatile @Nullable Problem failure;
 
-  HistoryFile(Path dataDirectory, long maxByteCount) {
+  HistoryFile(Path dataDirectory, LongSupplier maxByteCount) {
     path = dataDirectory.resolve("history-" + UUID.randomUUID() + ".tmp");
     this.maxByteCount = maxByteCount;
   }
@@ -47,7 +48,7 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
   @Override
   public synchronized Optional<MemorySegment> allocateExtent() {
     boolean isBackingOff = failure != null && System.nanoTime() - failureNanos < RETRY_NANOS;
-    if (byteCount >= maxByteCount || isBackingOff) {
+    if (byteCount >= maxByteCount.getAsLong() || isBackingOff) {
       return Optional.empty();
     }
     // The mapping outlives the file's name, so no crash leaves a file behind.

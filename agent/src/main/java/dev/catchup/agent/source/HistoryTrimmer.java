@@ -14,13 +14,15 @@ final class HistoryTrimmer implements AutoCloseable {
 
   private final Collection<FollowedShard> shards;
   private final Supplier<ProjectionLayout> layout;
-  private final AuditConfig audit;
+  private final Supplier<AuditConfig> audit;
   private final PeriodicThread thread = new PeriodicThread("history-trim", this::trimHistory);
   private final long startNanos = System.nanoTime();
   private volatile Set<String> viewNames = Set.of();
 
   HistoryTrimmer(
-      Collection<FollowedShard> shards, Supplier<ProjectionLayout> layout, AuditConfig audit) {
+      Collection<FollowedShard> shards,
+      Supplier<ProjectionLayout> layout,
+      Supplier<AuditConfig> audit) {
     this.shards = shards;
     this.layout = layout;
     this.audit = audit;
@@ -42,7 +44,7 @@ final class HistoryTrimmer implements AutoCloseable {
 
   private Duration trimHistory() {
     long nowNanos = System.nanoTime();
-    long retentionNanos = audit.historyRetention().toNanos();
+    long retentionNanos = audit.get().historyRetention().toNanos();
     // Just after the start, the slowest copy may not have reported its watermark yet.
     if (nowNanos - startNanos > retentionNanos) {
       for (FollowedShard shard : shards) {
@@ -54,7 +56,7 @@ final class HistoryTrimmer implements AutoCloseable {
     }
     // Near the size limit the oldest entries go first, whichever copy still needs them.
     long ageNanos = MAX_FORCED_RETENTION_NANOS;
-    while (layout.get().pool().getUsedByteCount() > 0.9 * audit.historyMaxByteCount()
+    while (layout.get().pool().getUsedByteCount() > 0.9 * audit.get().historyMaxByteCount()
         && ageNanos > TRIM_INTERVAL.toNanos()) {
       long cutoffNanos = nowNanos - ageNanos;
       shards.forEach(shard -> shard.trimHistory(cutoffNanos, false));

@@ -7,6 +7,7 @@ import dev.catchup.projection.Projection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The projections that some shards store, by index, and the memory for their histories.
@@ -22,7 +23,7 @@ record ProjectionLayout(
   private static final int ENTRIES_PER_CHUNK = 256;
 
   static ProjectionLayout createLayout(
-      List<Projection> projections, long hashSeed, Path dataDirectory, long maxByteCount) {
+      List<Projection> projections, long hashSeed, Path dataDirectory, LongSupplier maxByteCount) {
     HistoryFile file = new HistoryFile(dataDirectory, maxByteCount);
     return new ProjectionLayout(
         List.copyOf(projections),

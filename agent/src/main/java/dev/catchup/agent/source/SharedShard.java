@@ -8,6 +8,7 @@ import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.ChunkPool;
+import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.Source.ResumePoint;
@@ -39,16 +40,20 @@ public record SharedShard(FollowedShard shard, Supplier<Storage> storage, Boolea
       if (point.isEmpty()) {
         return ShardStatus.createStateless(getPhase());
       }
-      SourceShard state = shard.getState();
-      return new ShardStatus(
-          getPhase(),
-          state.getHistoryId(),
-          state.getFirstPosition(),
-          state.getHistoryFloor(),
-          state.startsAfterHole(),
-          point.get().position(),
-          Map.copyOf(shard.getRequiredPositions().getReportsByView()));
+      return createStatus(getPhase(), shard.getState(), point.get(), shard.getRequiredPositions());
     }
+  }
+
+  static ShardStatus createStatus(
+      Phase phase, SourceShard state, ResumePoint point, RequiredPositions required) {
+    return new ShardStatus(
+        phase,
+        state.getHistoryId(),
+        state.getFirstPosition(),
+        state.getHistoryFloor(),
+        state.startsAfterHole(),
+        point.position(),
+        Map.copyOf(required.getReportsByView()));
   }
 
   @Override

@@ -39,10 +39,11 @@ final class SourceCheckpoints implements AutoCloseable {
     shards.forEach(
         (number, shard) ->
             files.add(
-                new ShardFile(
-                    number,
-                    shard,
-                    directory.openFile("source-" + number, bindings.apply(number)))));
+                new ShardFile(number, shard, openFile(directory, number, bindings.apply(number)))));
+  }
+
+  static CheckpointFile openFile(CheckpointDirectory directory, int shard, String binding) {
+    return directory.openFile("source-" + shard, binding);
   }
 
   void start() {

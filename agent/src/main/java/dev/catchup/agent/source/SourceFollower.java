@@ -41,7 +41,7 @@ final class SourceFollower implements AutoCloseable {
   private final Map<Integer, FollowedShard> shards;
   private final Supplier<ProjectionLayout> layout;
   private final ShardRecovery recovery;
-  private final Duration readInterval;
+  private final Supplier<Duration> readInterval;
   private final BooleanSupplier isPaused;
   private final PeriodicThread thread;
   private final CompactionLookup compactionLookup = new CompactionLookup();
@@ -57,7 +57,7 @@ final class SourceFollower implements AutoCloseable {
       Map<Integer, FollowedShard> shards,
       Supplier<ProjectionLayout> layout,
       ShardRecovery recovery,
-      Duration readInterval,
+      Supplier<Duration> readInterval,
       BooleanSupplier isPaused) {
     this.isPaused = isPaused;
     this.name = name;
@@ -67,7 +67,7 @@ final class SourceFollower implements AutoCloseable {
     this.recovery = recovery;
     sink = new EntryIngester(shards, layout.get(), recovery);
     this.readInterval = readInterval;
-    lastReadNanos = System.nanoTime() - readInterval.toNanos();
+    lastReadNanos = System.nanoTime() - readInterval.get().toNanos();
     thread = new PeriodicThread(name, this::readEntries, this::closeReader);
   }
 
@@ -89,10 +89,10 @@ final class SourceFollower implements AutoCloseable {
 
   private Duration readEntries() throws InterruptedException {
     long stepNanos = System.nanoTime();
-    TimeUnit.NANOSECONDS.sleep(lastReadNanos + readInterval.toNanos() / 2 - stepNanos);
+    TimeUnit.NANOSECONDS.sleep(lastReadNanos + readInterval.get().toNanos() / 2 - stepNanos);
     lastReadNanos = System.nanoTime();
     readShards();
-    return readInterval.plusNanos(lastReadNanos - stepNanos);
+    return readInterval.get().plusNanos(lastReadNanos - stepNanos);
   }
 
   private void readShards() {
@@ -144,7 +144,7 @@ final class SourceFollower implements AutoCloseable {
       sink = new EntryIngester(shards, present, recovery);
       unconvertedShards = shards.values().iterator();
     }
-    long deadlineNanos = System.nanoTime() + readInterval.toNanos() / 2;
+    long deadlineNanos = System.nanoTime() + readInterval.get().toNanos() / 2;
     while (unconvertedShards.hasNext() && System.nanoTime() - deadlineNanos < 0) {
       ShardProjections.changeProjections(
           unconvertedShards.next(), present.projectionIds(), present.pool());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.source.peer.LocalShard;
@@ -84,8 +85,10 @@ final class SourceReplica implements AutoCloseable {
     }
   }
 
+  /** Rounds and lookups wait 3 s for a new head, whatever {@code round_interval} is. */
+  private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(1);
+
   private final Definition definition;
-  private final AuditConfig audit;
   private final Path dataDirectory;
   private final CheckpointDirectory checkpointDirectory;
   private final SourceCheckpoints checkpoints;
@@ -98,6 +101,7 @@ final class SourceReplica implements AutoCloseable {
   private final Standby standby;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
+  private volatile AuditConfig audit;
   private volatile ProjectionLayout layout;
 
   SourceReplica(
@@ -138,7 +142,6 @@ final class SourceReplica implements AutoCloseable {
             .collect(
                 toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
     String readerName = cluster.formatReaderName(agent.name());
-    Duration readInterval = audit.roundInterval().dividedBy(2);
     followers =
         new SourceFollowers(
             source.listParts(),
@@ -150,7 +153,7 @@ final class SourceReplica implements AutoCloseable {
                     serverShards,
                     this::getLayout,
                     new Recovery(),
-                    readInterval,
+                    this::getReadInterval,
                     isPaused));
     builder =
         new ProjectionBuilder(
@@ -169,15 +172,23 @@ final class SourceReplica implements AutoCloseable {
                           serverDonors,
                           () -> donorLayout,
                           ShardRecovery.NONE,
-                          readInterval,
+                          this::getReadInterval,
                           isPaused));
             },
-            readInterval);
-    trimmer = new HistoryTrimmer(shards.values(), this::getLayout, audit);
+            getReadInterval());
+    trimmer = new HistoryTrimmer(shards.values(), this::getLayout, () -> audit);
   }
 
   /** Adopts the views and the peers of a configuration that has this replica's definition. */
   void applyConfig(ClusterConfig cluster, AgentConfig agent) {
+    audit = cluster.audit();
+    exchange.setRoundInterval(audit.roundInterval());
+    standby.setRoundInterval(audit.roundInterval());
+    exchange.setOtherAgents(
+        cluster.listSourceAgents().stream()
+            .filter(other -> !other.equals(agent))
+            .map(AgentConfig::getNodeAddress)
+            .collect(toSet()));
     List<Projection> projections = layout.mergeProjections(listProjections(cluster));
     if (!projections.equals(layout.projections())) {
       layout = createLayout(projections);
@@ -264,13 +275,20 @@ final class SourceReplica implements AutoCloseable {
     checkpoints.close();
   }
 
-  private static List<Projection> listProjections(ClusterConfig cluster) {
+  static List<Projection> listProjections(ClusterConfig cluster) {
     return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
   }
 
   private ProjectionLayout createLayout(List<Projection> projections) {
     return ProjectionLayout.createLayout(
-        projections, definition.binding().hashSeed(), dataDirectory, audit.historyMaxByteCount());
+        projections,
+        definition.binding().hashSeed(),
+        dataDirectory,
+        () -> audit.historyMaxByteCount());
+  }
+
+  private Duration getReadInterval() {
+    return Comparators.min(audit.roundInterval().dividedBy(2), MAX_READ_INTERVAL);
   }
 
   private FollowedShard createShard() {

@@ -1,13 +1,16 @@
 package dev.catchup.agent.source;
 
+import com.google.common.collect.Sets;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.source.peer.PeerExchange;
+import dev.catchup.agent.source.peer.ReleasedShards;
 import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.SourceServer;
 import dev.catchup.config.ViewConfig;
@@ -39,6 +42,7 @@ public final class SourceRole {
   private final ThrottleEndpoint throttles;
   private final CheckpointDirectory checkpoints;
   private volatile @Nullable SourceReplica replica;
+  private @Nullable ReleasedShards releasedShards;
   private volatile Map<String, AuditedView> viewsByName = Map.of();
 
   public SourceRole(
@@ -55,6 +59,18 @@ public final class SourceRole {
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     Set<Integer> shards =
         agent.isSource() ? new SourceAssignment(cluster).listShards(agent) : Set.of();
+    closeReleasedShards();
+    followShards(cluster, agent, shards);
+    if (agent.isSource()) {
+      Set<Integer> allShards = ShardSet.ofCount(cluster.source().shardCount());
+      releasedShards =
+          new ReleasedCheckpoints(cluster, agent, defineReplica(cluster, allShards).binding())
+              .openShards(Sets.difference(allShards, shards), transport, checkpoints);
+      releasedShards.start();
+    }
+  }
+
+  private void followShards(ClusterConfig cluster, AgentConfig agent, Set<Integer> shards) {
     SourceReplica.Definition definition = defineReplica(cluster, shards);
     if (replica != null && replica.getDefinition().equals(definition)) {
       replica.applyConfig(cluster, agent);
@@ -100,6 +116,7 @@ public final class SourceRole {
 
   public synchronized void stopFollowing() {
     viewsByName = Map.of();
+    closeReleasedShards();
     if (replica != null) {
       replica.close();
       replica = null;
@@ -109,6 +126,17 @@ public final class SourceRole {
   /** Waits for a reload in progress, during which the agent's state is not lost. */
   public synchronized Optional<PeerExchange> findExchange() {
     return Optional.ofNullable(replica).map(SourceReplica::getExchange);
+  }
+
+  public synchronized Optional<ReleasedShards> findReleasedShards() {
+    return Optional.ofNullable(releasedShards);
+  }
+
+  private void closeReleasedShards() {
+    if (releasedShards != null) {
+      releasedShards.close();
+      releasedShards = null;
+    }
   }
 
   @Nullable AuditedView findView(String name) {

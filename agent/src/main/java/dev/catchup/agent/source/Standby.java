@@ -38,7 +38,7 @@ final class Standby implements AutoCloseable {
   private final Map<Integer, FollowedShard> shards;
   private final BiFunction<NodeAddress, FeedRequest.Builder, FeedResponse> client;
   private final Runnable readTrigger;
-  private final Duration maxHeadAge;
+  private volatile Duration maxHeadAge;
   private final PeriodicThread thread = new PeriodicThread("standby", this::pollPeers);
   private final Set<NodeAddress> busyPeers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, NodeAddress> suspendedShards = new HashMap<>();
@@ -58,7 +58,11 @@ final class Standby implements AutoCloseable {
     this.shards = shards;
     this.client = client;
     this.readTrigger = readTrigger;
-    maxHeadAge = roundInterval.plus(SILENCE_TIMEOUT);
+    setRoundInterval(roundInterval);
+  }
+
+  void setRoundInterval(Duration interval) {
+    maxHeadAge = interval.plus(SILENCE_TIMEOUT);
   }
 
   void setPeers(Map<NodeAddress, Set<Integer>> newShardsByPeer) {

@@ -63,8 +63,15 @@ public final class SourceAssignment {
 
   /** Returns, for each other source agent, the shards that it and {@code agent} both follow. */
   public Map<NodeAddress, Set<Integer>> listSharedShards(AgentConfig agent) {
+    return groupByPeer(agent, listShards(agent));
+  }
+
+  /**
+   * Returns, for each other source agent than {@code agent}, those of {@code shards} it follows.
+   */
+  public Map<NodeAddress, Set<Integer>> groupByPeer(AgentConfig agent, Set<Integer> shards) {
     Map<NodeAddress, Set<Integer>> shardsByPeer = new HashMap<>();
-    for (int shard : listShards(agent)) {
+    for (int shard : shards) {
       for (AgentConfig peer : listAgents(shard)) {
         if (!peer.equals(agent)) {
           shardsByPeer.computeIfAbsent(peer.getNodeAddress(), _ -> new HashSet<>()).add(shard);

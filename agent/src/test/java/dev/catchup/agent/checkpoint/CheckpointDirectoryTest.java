@@ -1,7 +1,9 @@
 package dev.catchup.agent.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -16,5 +18,21 @@ class CheckpointDirectoryTest {
     }
 
     assertThat(directory.computeInterval()).isEqualTo(Duration.ofSeconds(60));
+  }
+
+  @Test
+  void forgetsFailureOfFileThatIsNoLongerWritten(@TempDir Path dataDirectory) {
+    CheckpointDirectory directory = new CheckpointDirectory(dataDirectory);
+    directory.setRoundInterval(Duration.ofMillis(250));
+    CheckpointFile file = directory.openFile("paused", "binding");
+
+    file.append(
+        _ -> {
+          throw new IOException("No space left on device");
+        });
+
+    assertThat(directory.findProblem()).isNotNull();
+    await().atMost(Duration.ofMinutes(1)).until(() -> directory.findProblem() == null);
+    assertThat(file.hasFailed()).isTrue();
   }
 }

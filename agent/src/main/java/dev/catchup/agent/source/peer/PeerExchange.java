@@ -1,5 +1,7 @@
 package dev.catchup.agent.source.peer;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.TransferFile;
 import dev.catchup.agent.source.peer.ShardStatus.Phase;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Keeps this agent's histories as complete as those of the other source agents of its shards. It
@@ -35,12 +38,13 @@ public final class PeerExchange implements AutoCloseable {
   private final Transport transport;
   private final CheckpointDirectory directory;
   private final SourceBinding binding;
-  private final Duration roundInterval;
+  private volatile Duration roundInterval;
   private final PeerClient client;
   private final ShardTransfers transfers;
   private final PeriodicThread thread = new PeriodicThread("peer-exchange", this::pollPeers);
   private final Map<Integer, HistoryComparison> comparisons = new ConcurrentHashMap<>();
   private volatile Map<NodeAddress, Set<Integer>> shardsByPeer = Map.of();
+  private volatile Set<NodeAddress> otherAgents = Set.of();
 
   public PeerExchange(
       Map<Integer, LocalShard> shards,
@@ -61,6 +65,18 @@ public final class PeerExchange implements AutoCloseable {
     shardsByPeer = newShardsByPeer;
   }
 
+  /** Names all other source agents, any of which may have followed a shard before. */
+  public void setOtherAgents(Set<NodeAddress> agents) {
+    otherAgents = agents;
+  }
+
+  public void setRoundInterval(Duration interval) {
+    if (!interval.equals(roundInterval)) {
+      roundInterval = interval;
+      comparisons.clear();
+    }
+  }
+
   public void start() {
     transfers.start();
     thread.start();
@@ -69,7 +85,7 @@ public final class PeerExchange implements AutoCloseable {
   /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. Called on the reader's thread. */
   public TransferResult requestTransfer(int shard, String historyId, long minPosition) {
     boolean isNew = !transfers.isRequested(shard);
-    if (isNew && shardsByPeer.values().stream().noneMatch(shared -> shared.contains(shard))) {
+    if (isNew && otherAgents.isEmpty()) {
       return new TransferResult.Unavailable();
     }
     TransferResult result = transfers.requestTransfer(shard, historyId, minPosition);
@@ -140,11 +156,19 @@ public final class PeerExchange implements AutoCloseable {
 
   private Duration pollPeers() throws InterruptedException {
     Map<NodeAddress, Set<Integer>> peers = shardsByPeer;
-    client.retainChannels(peers.keySet());
-    PeerStatuses polled = PeerStatuses.pollPeers(client, peers);
+    client.retainChannels(otherAgents);
+    PeerStatuses polled = PeerStatuses.pollPeers(client, addFormerOwners(peers));
     shards.forEach(
         (number, shard) -> {
-          List<PeerStatus> statuses = polled.listStatuses(number);
+          // A former owner's state stands still, so it helps only while this history continues it.
+          long historyFloor = shard.getStatus().historyFloor();
+          List<PeerStatus> statuses =
+              polled.listStatuses(number).stream()
+                  .filter(
+                      peer ->
+                          peers.getOrDefault(peer.peer(), Set.of()).contains(number)
+                              || peer.status().head() >= historyFloor)
+                  .toList();
           for (PeerStatus peer : statuses) {
             shard.addReports(peer.status().historyId(), peer.status().reportsByView());
           }
@@ -156,6 +180,23 @@ public final class PeerExchange implements AutoCloseable {
     return transfers.hasPendingRequests()
         ? roundInterval.dividedBy(REQUEST_POLLS_PER_ROUND)
         : roundInterval.multipliedBy(POLL_ROUND_COUNT);
+  }
+
+  /** Asks every agent about the shards that lack a state, or the start of their log. */
+  private Map<NodeAddress, Set<Integer>> addFormerOwners(Map<NodeAddress, Set<Integer>> peers) {
+    Set<Integer> incompleteShards =
+        shards.entrySet().stream()
+            .filter(
+                entry ->
+                    transfers.isRequested(entry.getKey())
+                        || entry.getValue().getStatus().firstPosition() > 0)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return incompleteShards.isEmpty()
+        ? peers
+        : Maps.toMap(
+            otherAgents,
+            agent -> Sets.union(incompleteShards, peers.getOrDefault(agent, Set.of())));
   }
 
   private boolean isNeededByPeer(PeerClient peerClient) throws InterruptedException {

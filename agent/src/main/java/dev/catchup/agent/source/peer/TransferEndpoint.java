@@ -2,6 +2,7 @@ package dev.catchup.agent.source.peer;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.agent.checkpoint.TransferFile;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.protocol.v1.CheckpointChunk;
@@ -16,6 +17,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
@@ -31,11 +34,14 @@ public final class TransferEndpoint extends CheckpointTransferGrpc.CheckpointTra
   private static final int MAX_TRANSFER_COUNT = 2;
 
   private final Supplier<Optional<PeerExchange>> exchanges;
+  private final Supplier<Optional<ReleasedShards>> releases;
   private final RateLimiter limiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
   private final Semaphore transferPermits = new Semaphore(MAX_TRANSFER_COUNT, true);
 
   /** Creates the endpoint; {@code exchanges} is empty while the agent follows no shard. */
-  public TransferEndpoint(Supplier<Optional<PeerExchange>> exchanges) {
+  public TransferEndpoint(
+      Supplier<Optional<PeerExchange>> exchanges, Supplier<Optional<ReleasedShards>> releases) {
+    this.releases = releases;
     this.exchanges = exchanges;
   }
 
@@ -45,11 +51,16 @@ public final class TransferEndpoint extends CheckpointTransferGrpc.CheckpointTra
     UnaryCalls.completeCall(
         observer,
         () -> {
-          PeerExchange exchange = getExchange(request.getCompatibilityHash());
+          Optional<ReleasedShards> released = findReleases(request.getCompatibilityHash());
+          Optional<PeerExchange> exchange =
+              released.isPresent()
+                  ? exchanges.get()
+                  : Optional.of(getExchange(request.getCompatibilityHash()));
           DescribeShardsResponse.Builder response = DescribeShardsResponse.newBuilder();
           for (int shard : request.getShardsList()) {
             exchange
-                .findStatus(shard)
+                .flatMap(followed -> followed.findStatus(shard))
+                .or(() -> released.flatMap(offered -> offered.findStatus(shard)))
                 .ifPresent(
                     status -> response.putStatuses(shard, status.encodeStatus(System.nanoTime())));
           }
@@ -82,8 +93,21 @@ public final class TransferEndpoint extends CheckpointTransferGrpc.CheckpointTra
   private void sendCheckpoint(
       FetchCheckpointRequest request, ServerCallStreamObserver<CheckpointChunk> observer)
       throws IOException, StatusException, InterruptedException {
-    PeerExchange exchange = getExchange(request.getCompatibilityHash());
     int number = request.getShard();
+    Optional<CheckpointFile> released =
+        findReleases(request.getCompatibilityHash()).flatMap(offered -> offered.findFile(number));
+    if (released.isPresent()) {
+      Path path = released.get().getPath();
+      long ageMillis = System.currentTimeMillis() - Files.getLastModifiedTime(path).toMillis();
+      try (InputStream input = Files.newInputStream(path)) {
+        sendChunks(
+            input,
+            System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis)),
+            observer);
+      }
+      return;
+    }
+    PeerExchange exchange = getExchange(request.getCompatibilityHash());
     LocalShard shard =
         exchange
             .findShard(number)
@@ -94,19 +118,29 @@ public final class TransferEndpoint extends CheckpointTransferGrpc.CheckpointTra
       long savedNanos = System.nanoTime();
       file.writeCheckpoint(shard::writeCheckpoint);
       try (InputStream input = file.openInput()) {
-        for (byte[] data = input.readNBytes(CHUNK_BYTE_COUNT);
-            data.length > 0;
-            data = input.readNBytes(CHUNK_BYTE_COUNT)) {
-          limiter.acquire(data.length);
-          waitUntilReady(observer);
-          observer.onNext(
-              CheckpointChunk.newBuilder()
-                  .setData(ByteString.copyFrom(data))
-                  .setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - savedNanos))
-                  .build());
-        }
+        sendChunks(input, savedNanos, observer);
       }
     }
+  }
+
+  private void sendChunks(
+      InputStream input, long savedNanos, ServerCallStreamObserver<CheckpointChunk> observer)
+      throws IOException, InterruptedException {
+    for (byte[] data = input.readNBytes(CHUNK_BYTE_COUNT);
+        data.length > 0;
+        data = input.readNBytes(CHUNK_BYTE_COUNT)) {
+      limiter.acquire(data.length);
+      waitUntilReady(observer);
+      observer.onNext(
+          CheckpointChunk.newBuilder()
+              .setData(ByteString.copyFrom(data))
+              .setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - savedNanos))
+              .build());
+    }
+  }
+
+  private Optional<ReleasedShards> findReleases(long compatibilityHash) {
+    return releases.get().filter(released -> released.getCompatibilityHash() == compatibilityHash);
   }
 
   /** Polls, because gRPC runs no callback of a call while its handler is running. */

@@ -1,0 +1,97 @@
+package dev.catchup.agent;
+
+import static dev.catchup.agent.AgentGroup.COPY_AGENT;
+import static dev.catchup.agent.AgentGroup.SOURCE_AGENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.agent.support.SourceAssignment;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.AuditConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Settings that change while the agents run. */
+class ReloadTest extends LaggingCopyTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesShardOfTrimmedLogToNewAgents(boolean restartsFormerOwners) throws IOException {
+    startWithLaggingCopy();
+    source.logStart = (int) source.getHead() + 1;
+    agents.sourceAgents =
+        Stream.concat(
+                SOURCE_AGENTS.stream(), IntStream.range(0, 200).mapToObj(index -> "new-" + index))
+            .toList();
+    List<String> newOwners =
+        new SourceAssignment(agents.createConfig())
+            .listAgents(0).stream().map(AgentConfig::name).toList();
+    assertThat(newOwners).doesNotContainAnyElementsOf(SOURCE_AGENTS);
+    agents.sourceAgents = Stream.concat(SOURCE_AGENTS.stream(), newOwners.stream()).toList();
+
+    reloadAgents();
+    for (String name : restartsFormerOwners ? SOURCE_AGENTS : List.<String>of()) {
+      agents.stopAgent(name);
+      agents.startAgent(name);
+    }
+    for (String name : newOwners) {
+      agents.startAgent(name);
+    }
+    newOwners.forEach(this::waitForHead);
+
+    assertCopyIsDecidable();
+    assertThat(source.rebuildCount).hasValue(0);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !Files.exists(agents.getCheckpointDirectory(FIRST_AGENT).resolve("source-0")));
+  }
+
+  @Test
+  void keepsHistoryWithinRaisedSizeLimit() throws IOException {
+    AuditConfig audit = agents.audit;
+    agents.audit =
+        new AuditConfig(
+            audit.roundInterval(), audit.maxVerdictAge(), audit.historyRetention(), 16 << 20);
+    startWithLaggingCopy();
+
+    agents.audit =
+        new AuditConfig(
+            audit.roundInterval(), audit.maxVerdictAge(), audit.historyRetention(), 1 << 30);
+    reloadAgents();
+    writeEntries(400_000);
+
+    assertCopyIsDecidable();
+  }
+
+  @Test
+  void scrubsAtOnceAfterPeriodIsLowered() throws IOException {
+    agents.scrubPeriod = Duration.ofHours(10);
+    startWithLaggingCopy();
+    copy.damageRecord(0, "key-3");
+
+    agents.scrubPeriod = Duration.ofSeconds(40);
+    agents.reloadAgent(COPY_AGENT);
+
+    assertThat(agents.waitForFinding(0).result().gaps().groups().getFirst().firstKey().name())
+        .isEqualTo("key-3");
+  }
+
+  @Test
+  void readsSourceEverySecondWithLongRoundInterval() throws IOException {
+    agents.audit =
+        new AuditConfig(Duration.ofHours(1), Duration.ofHours(2), Duration.ofHours(3), 1 << 26);
+    agents.startAgent(FIRST_AGENT);
+    waitForHead(FIRST_AGENT);
+
+    writeEntries(1);
+
+    waitForHead(FIRST_AGENT);
+    assertThat(agents.describeShard(FIRST_AGENT, 0).getHead()).isZero();
+  }
+}
