@@ -26,6 +26,8 @@ import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.GapKeysRequest;
 import dev.catchup.protocol.v1.GapKeysResponse;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
+import dev.catchup.protocol.v1.ScrubRequest;
+import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
 import dev.catchup.spi.KeyId;
@@ -52,6 +54,10 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private long roundNumber;
   private boolean isReporting = true;
   private Problem failure;
+
+  /** Lists no keys while the reports still have their gaps, as a leader sees outdated reports. */
+  volatile boolean isRepaired;
+
   private final SetMultimap<Integer, Long> endedGroupIds = HashMultimap.create();
   private List<ViewShardBackup> lastBackups = List.of();
 
@@ -175,10 +181,17 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   /** Lists one key for each position of each gap. */
   private final class KeyEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
     @Override
+    public void scrubStore(ScrubRequest request, StreamObserver<ScrubResponse> observer) {
+      observer.onNext(ScrubResponse.getDefaultInstance());
+      observer.onCompleted();
+    }
+
+    @Override
     public void listGapKeys(GapKeysRequest request, StreamObserver<GapKeysResponse> observer) {
       GapKeysResponse.Builder page = GapKeysResponse.newBuilder().setTableId(7).setIsComplete(true);
       synchronized (FakeCopyAgent.this) {
-        for (GapGroup gap : gapsByShard.getOrDefault(request.getShard(), List.of())) {
+        for (GapGroup gap :
+            gapsByShard.getOrDefault(isRepaired ? -1 : request.getShard(), List.of())) {
           for (long position = gap.fromPosition(); position <= gap.toPosition(); position++) {
             page.addKeysBuilder()
                 .setKey(OperatorCodec.encodeKey(new KeyId(0, position), null))
