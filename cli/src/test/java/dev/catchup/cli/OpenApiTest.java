@@ -70,6 +70,7 @@ class OpenApiTest extends ClusterTestBase {
     checkExchange("/api/v1/findings/{id}/recheck", "{\"timeout_seconds\": 5}", 200);
     checkExchange("/api/v1/throttles", "{\"mode\": \"paused\", \"view\": \"listing\"}", 200);
     checkExchange("/api/v1/explain?key=skipped", null, 200);
+    checkExchange("/api/v1/explain", "{\"key\": \"skipped\"}", 200);
     assertThat(checkExchange("/api/v1/explain?key=first-2", null, 200)).contains("differing");
     checkExchange("/api/v1/explain?key=never-written", null, 200);
     checkExchange("/api/v1/wait?view=replica&shard=1&position=0&timeout_seconds=1", null, 200);

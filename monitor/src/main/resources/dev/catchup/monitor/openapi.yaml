@@ -180,6 +180,17 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: explainRecordFromBody
+      summary: The same, for a key that is long or has control characters; needs only the role read
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ExplainRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
+        default: {$ref: '#/components/responses/Error'}
 
   /api/v1/wait:
     get:
@@ -619,6 +630,15 @@ components:
         source_state: {type: string, enum: [live, deleted, never_committed, not_retained, unknown]}
         message: {type: string}
         views: {type: array, items: {$ref: '#/components/schemas/ViewExplanation'}}
+    ExplainRequest:
+      type: object
+      properties:
+        key: {type: string}
+        key_hex: {type: string}
+        skip_fields: {type: boolean}
+        shard: {type: integer, minimum: 0}
+        position: {type: integer, format: int64, minimum: 0}
+        view: {type: string}
     Explanation:
       type: object
       required: [status, truncated, records]

@@ -4,15 +4,14 @@ import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.Position;
 import dev.catchup.cli.terminal.TerminalText;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +33,9 @@ public final class ExplainCommand implements Callable<Integer> {
   /** A monitor waits this long in all for agents that do not answer. */
   private static final Duration SERVER_DURATION = Duration.ofSeconds(12);
 
+  /** A request line has at most 4 KiB, and no control characters. */
+  private static final Pattern QUERY_VALUE = Pattern.compile("\\P{Cc}{0,250}");
+
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Mixin QueryOptions options = new QueryOptions();
@@ -52,12 +54,14 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    MonitorClient client = options.createClient(SERVER_DURATION);
+    MonitorClient.Request request =
+        new MonitorClient.Request(
+            "/api/v1/explain", createParameters(), "records", VerdictText::hasQuorum);
     JsonNode response =
-        options
-            .createClient(SERVER_DURATION)
-            .fetchJson(
-                new MonitorClient.Request(
-                    "/api/v1/explain", createParameters(), "records", VerdictText::hasQuorum));
+        request.parameters().values().stream().allMatch(QUERY_VALUE.asMatchPredicate())
+            ? client.fetchJson(request)
+            : client.postJson(request);
     PrintWriter writer = spec.commandLine().getOut();
     options.printResponse(
         writer,
@@ -83,12 +87,7 @@ public final class ExplainCommand implements Callable<Integer> {
           "--key is not valid in the locale's encoding; use a UTF-8 locale or --key-hex");
     }
     Map<String, String> parameters = options.createParameters();
-    if (key != null && key.chars().anyMatch(Character::isISOControl)) {
-      // The monitor's HTTP server rejects control characters in a query.
-      parameters.put("key_hex", HexFormat.of().formatHex(key.getBytes(StandardCharsets.UTF_8)));
-    } else if (key != null) {
-      parameters.put("key", key);
-    }
+    Optional.ofNullable(key).ifPresent(value -> parameters.put("key", value));
     Optional.ofNullable(keyHex).ifPresent(value -> parameters.put("key_hex", value));
     Optional.ofNullable(position)
         .ifPresent(value -> parameters.put("position", Long.toString(value.value())));

@@ -74,7 +74,7 @@ public final class ReleasedShards implements AutoCloseable {
       return POLL_INTERVAL;
     }
     PeerStatuses polled = PeerStatuses.pollPeers(client, shardsByOwner);
-    for (Map.Entry<Integer, CheckpointFile> entry : files.entrySet()) {
+    for (Map.Entry<Integer, CheckpointFile> entry : Map.copyOf(files).entrySet()) {
       if (thread.isClosed()) {
         break;
       }

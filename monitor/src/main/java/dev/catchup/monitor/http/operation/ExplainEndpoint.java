@@ -2,6 +2,7 @@ package dev.catchup.monitor.http.operation;
 
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -31,12 +32,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
-/** {@code GET /api/v1/explain}. */
+/** {@code GET /api/v1/explain}, or POST for a key that does not fit a query. */
 record ExplainEndpoint(OperatorContext operator) implements BlockingService.SimpleHandler {
   @Override
   public HttpResponse createResponse(ServiceRequestContext context, AggregatedHttpRequest request)
       throws InterruptedException {
-    Query query = new Query(context, "key", "key_hex", "shard", "position", "view", "skip_fields");
+    String[] names = {"key", "key_hex", "shard", "position", "view", "skip_fields"};
+    Query query =
+        request.method() == HttpMethod.POST
+            ? Query.parseBody(request, names)
+            : new Query(context, names);
     LocateRequest target = parseTarget(query);
     List<String> views =
         operator.config().get().views().stream()

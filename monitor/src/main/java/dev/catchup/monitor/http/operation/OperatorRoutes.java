@@ -17,11 +17,9 @@ public final class OperatorRoutes {
     CommandWriter writer = new CommandWriter(operator);
     FindingEndpoints findings = new FindingEndpoints(operator, writer);
     ThrottleEndpoints throttles = new ThrottleEndpoints(operator, writer);
-    addRoute(
-        builder,
-        HttpMethod.GET,
-        "/explain",
-        new BlockingService(256, new ExplainEndpoint(operator)));
+    HttpService explain = new BlockingService(256, new ExplainEndpoint(operator));
+    addRoute(builder, HttpMethod.GET, "/explain", explain);
+    addRoute(builder, HttpMethod.POST, "/explain", explain);
     addRoute(
         builder, HttpMethod.GET, "/wait", new BlockingService(1024, new WaitEndpoint(operator)));
     addRoute(

@@ -34,6 +34,7 @@ public final class AccessControl implements DecoratingHttpServiceFunction {
   private static final Set<String> PUBLIC_ROUTES =
       Set.of("/healthz", "/readyz", "/", "/ui", "/ui/*", "/ui/lit/*");
   private static final Set<String> OPERATE_GET_ROUTES = Set.of("/api/v1/backup");
+  private static final Set<String> READ_POST_ROUTES = Set.of("/api/v1/explain");
 
   private static final AttributeKey<TokenConfig> TOKEN =
       AttributeKey.valueOf(AccessControl.class, "token");
@@ -59,7 +60,10 @@ public final class AccessControl implements DecoratingHttpServiceFunction {
     }
     String route = context.config().route().patternString();
     if (!PUBLIC_ROUTES.contains(route)) {
-      boolean isRead = request.method() == HttpMethod.GET || request.method() == HttpMethod.HEAD;
+      boolean isRead =
+          request.method() == HttpMethod.GET
+              || request.method() == HttpMethod.HEAD
+              || READ_POST_ROUTES.contains(route);
       admitRequest(
           context, isRead && !OPERATE_GET_ROUTES.contains(route) ? Role.READ : Role.OPERATE);
     }
