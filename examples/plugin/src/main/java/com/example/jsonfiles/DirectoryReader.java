@@ -97,8 +97,10 @@ final class DirectoryReader implements CopyReader {
     }
   }
 
+  /** Unlike {@link Path#toString}, the URI keeps the name's bytes under every locale. */
   private static byte[] parseKey(Path file) {
-    String name = file.getFileName().toString();
+    String path = file.toUri().getPath();
+    String name = path.substring(path.lastIndexOf('/') + 1);
     return name.substring(0, name.length() - SUFFIX.length()).getBytes(UTF_8);
   }
 }
