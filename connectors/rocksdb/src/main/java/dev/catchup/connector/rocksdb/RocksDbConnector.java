@@ -8,6 +8,7 @@ import dev.catchup.spi.Options;
 import dev.catchup.spi.WatermarkValue;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Reads a live RocksDB database from its files, outside the process that writes it. */
 public final class RocksDbConnector implements CopyConnector {
@@ -29,7 +30,8 @@ public final class RocksDbConnector implements CopyConnector {
             .map(template -> parseWatermarkLayout(template, rowLayout))
             .orElse(null),
         WatermarkValue.parseOption(options),
-        options.findBoolean("uses_wal").orElse(null));
+        options.findBoolean("uses_wal").orElse(null),
+        new AtomicReference<>());
   }
 
   private static KeyLayout parseRowLayout(String template, List<Field> fields) {

@@ -10,6 +10,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watermarkLayout null if the database stores no watermarks
  * @param usesWal whether the writer logs every write; null if that is inferred from the files
+ * @param lastIdentity the ID of the database that any reader has last read
  */
 record RocksDbCopy(
     Path directory,
@@ -24,7 +26,8 @@ record RocksDbCopy(
     String positionField,
     @Nullable KeyLayout watermarkLayout,
     WatermarkValue watermarkValue,
-    @Nullable Boolean usesWal)
+    @Nullable Boolean usesWal,
+    AtomicReference<@Nullable String> lastIdentity)
     implements Copy {
   @Override
   public boolean needsLivenessSignal() {

@@ -36,6 +36,7 @@ final class RocksDbReader implements CopyReader {
   private final DamageLog damageLog = new DamageLog();
   private final StoreFollower follower;
   private final Scrubber scrubber;
+  private boolean hasSwitchedStorage;
 
   RocksDbReader(
       RocksDbCopy copy, Set<Integer> shards, RowHasher hasher, @Nullable DataInput checkpointInput)
@@ -49,6 +50,7 @@ final class RocksDbReader implements CopyReader {
         checkpointInput == null ? null : ReaderCheckpoint.read(checkpointInput);
     if (checkpointInput != null && checkpoint != null) {
       decoder.restoreWatermarks(checkpointInput);
+      copy.lastIdentity().set(checkpoint.identity());
     }
     follower = new StoreFollower(copy.directory(), keySpace, damageLog, checkpoint);
     scrubber = new Scrubber(copy.directory(), keySpace, damageLog);
@@ -56,6 +58,7 @@ final class RocksDbReader implements CopyReader {
 
   @Override
   public void readChanges(CopySink sink) throws IOException {
+    hasSwitchedStorage = false;
     try {
       follower.readChanges(decoder.createListener(sink, follower::extractValue));
     } catch (UnloggedWritesException e) {
@@ -65,6 +68,8 @@ final class RocksDbReader implements CopyReader {
       }
       return;
     }
+    String previousIdentity = copy.lastIdentity().getAndSet(follower.getIdentity());
+    hasSwitchedStorage = !Objects.equals(previousIdentity, follower.getIdentity());
     decoder.reportAbsentWatermarks(sink, shards);
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
@@ -97,6 +102,12 @@ final class RocksDbReader implements CopyReader {
     return Objects.requireNonNullElseGet(
             copy.usesWal(), () -> follower.areWritesLoggedBefore(nanos))
         || follower.areWritesFlushedBefore(nanos);
+  }
+
+  /** A rebuilt database may hide writes that its predecessor had flushed. */
+  @Override
+  public boolean hasSwitchedStorage() {
+    return hasSwitchedStorage;
   }
 
   /** No file shows that a writer has stopped logging until it logs or flushes again. */

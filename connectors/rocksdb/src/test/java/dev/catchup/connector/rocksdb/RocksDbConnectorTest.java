@@ -325,6 +325,22 @@ class RocksDbConnectorTest extends StoreTestBase {
   }
 
   @Test
+  void reportsSwitchOnlyToAnotherDatabase() throws Exception {
+    openStore();
+    try (CopyFollower follower = follow(Map.of())) {
+      follower.close();
+      follower.readChanges();
+      assertThat(follower.getReader().hasSwitchedStorage()).isFalse();
+
+      store.stop();
+      TestStore.deleteFiles(store.directory);
+      store.open();
+      follower.readChanges();
+      assertThat(follower.getReader().hasSwitchedStorage()).isTrue();
+    }
+  }
+
+  @Test
   void takesNoStoredPositionAsProofOfEarlierWrites() throws Exception {
     openStore();
     store.put("d/0/later", "{\"_position\":2}");

@@ -186,6 +186,10 @@ final class ChangeFeed implements Closeable {
     return manifest.hasUnreadEdits();
   }
 
+  String getIdentity() {
+    return identity;
+  }
+
   LogPosition getManifestPosition() {
     return manifest.getPosition();
   }
@@ -262,7 +266,12 @@ final class ChangeFeed implements Closeable {
         || manifest.getLogNumber() > StoreFiles.parseFileNumber(options.fileName());
   }
 
-  private boolean hasSingleDeletes() {
+  /** Continues what an earlier feed of the same database has learned. */
+  void assumeSingleDeletes() {
+    hadSingleDeletes = true;
+  }
+
+  boolean hasSingleDeletes() {
     return hadSingleDeletes || wal.hasReadSingleDelete();
   }
 
@@ -329,10 +338,11 @@ final class ChangeFeed implements Closeable {
           schedule.addPacedRange(file.keyRange());
         }
       }
-    } else if (deletedFiles.isEmpty()) {
-      addedFiles.forEach(ingestedFile -> schedule.invalidateRange(ingestedFile.keyRange()));
-    } else if (addedFiles.isEmpty()) {
-      deletedFiles.forEach(file -> schedule.invalidateRange(file.keyRange()));
+    } else if (deletedFiles.isEmpty()
+        || addedFiles.isEmpty()
+        || change.replacesFilesByIngestion()) {
+      Stream.concat(addedFiles.stream(), deletedFiles.stream())
+          .forEach(file -> schedule.invalidateRange(file.keyRange()));
     } else if (hasFilter) {
       deletedFiles.forEach(file -> schedule.addPacedRange(file.keyRange()));
     }

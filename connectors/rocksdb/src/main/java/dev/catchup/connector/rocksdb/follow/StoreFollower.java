@@ -35,6 +35,7 @@ public final class StoreFollower implements Closeable {
   private final Set<byte[]> unresolvedKeys = new TreeSet<>(Arrays::compareUnsigned);
   private @Nullable ChangeFeed feed;
   private FlushTracker flushTracker = new FlushTracker();
+  private boolean hadSingleDeletes;
 
   public StoreFollower(
       Path directory, KeySpace keySpace, DamageLog damageLog, @Nullable ReaderCheckpoint checkpoint)
@@ -45,6 +46,7 @@ public final class StoreFollower implements Closeable {
     schedule = new RescanSchedule(keySpace);
     layoutCheck = new LayoutCheck(directory, keySpace);
     if (checkpoint != null) {
+      hadSingleDeletes = checkpoint.wal().hasSingleDeletes();
       try {
         feed = ChangeFeed.resume(directory, schedule, checkpoint);
         schedule.markCurrent(checkpoint.currentShards());
@@ -60,6 +62,9 @@ public final class StoreFollower implements Closeable {
       try {
         if (feed == null) {
           feed = ChangeFeed.open(directory, schedule);
+          if (hadSingleDeletes) {
+            feed.assumeSingleDeletes();
+          }
         }
         if (tryReadChanges(feed, listener)) {
           flushTracker.recordRead(startNanos, feed);
@@ -71,6 +76,11 @@ public final class StoreFollower implements Closeable {
     }
     throw new IOException(
         "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Returns the ID of the database that was last read, or null before the first read. */
+  public @Nullable String getIdentity() {
+    return feed == null ? null : feed.getIdentity();
   }
 
   /** Returns whether the files suggest that each write reaches the WAL file at once. */
@@ -123,6 +133,7 @@ public final class StoreFollower implements Closeable {
 
   private void discardFeed(StoreChangedException cause) throws IOException {
     LOG.info("Scanning all shards of {}: {}", directory, cause.getMessage());
+    hadSingleDeletes |= feed != null && feed.hasSingleDeletes();
     schedule.invalidateAll();
     unresolvedKeys.clear();
     flushTracker = new FlushTracker();

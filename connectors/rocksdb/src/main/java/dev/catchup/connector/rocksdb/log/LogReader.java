@@ -26,6 +26,7 @@ public final class LogReader {
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
   private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int NO_PARTIAL_RECORD = -1;
+  private static final long NO_OFFSET = -1;
 
   private static final int FULL = 1;
   private static final int FIRST = 2;
@@ -140,6 +141,7 @@ public final class LogReader {
 
   /** Advances over the next valid fragment and returns its type, or 0 at the end of the log. */
   private int readFragment() throws IOException {
+    long laterOffset = NO_OFFSET;
     while (true) {
       int blockRemaining = BLOCK_SIZE - (int) (offset % BLOCK_SIZE);
       if (blockRemaining < (isRecyclable ? RECYCLABLE_HEADER_SIZE : HEADER_SIZE)) {
@@ -149,23 +151,55 @@ public final class LogReader {
       if (!fillBuffer(HEADER_SIZE)) {
         return 0;
       }
-      int type = array[getBufferIndex() + TYPE_OFFSET] & 0xff;
-      int length = Short.toUnsignedInt(buffer.getShort(getBufferIndex() + LENGTH_OFFSET));
-      int size = length + (hasRecyclableHeader(type) ? RECYCLABLE_HEADER_SIZE : HEADER_SIZE);
+      int type = getType(getBufferIndex());
+      int length = getLength(getBufferIndex());
+      int size = getSize(getBufferIndex());
       boolean isPreallocated = type == 0 && length == 0;
-      if (isPreallocated || (size <= blockRemaining && !fillBuffer(size))) {
-        return 0;
-      }
-      if (size <= blockRemaining && hasValidChecksum(size)) {
+      boolean isIncomplete = size <= blockRemaining && !fillBuffer(size);
+      if (!isPreallocated && !isIncomplete && hasValidFragment(getBufferIndex())) {
         return acceptFragment(type, size, length) ? type : 0;
       }
-      if (isRecyclable) {
-        return 0; // The bytes of the file's previous use cannot be told from damage.
+      if (!isRecyclable && !isPreallocated) {
+        if (isIncomplete) {
+          return 0;
+        }
+        skipDamage(offset + Math.min(size, blockRemaining));
+      } else if (laterOffset > offset) {
+        skipDamage(laterOffset);
+      } else {
+        // Zeros, or the bytes of the file's previous use, are the end unless a fragment follows.
+        laterOffset = findLaterFragment();
+        if (laterOffset == NO_OFFSET) {
+          return 0;
+        }
+        // The writer may have completed this fragment during that read.
+        buffer.clear();
       }
-      damagedFragmentCount++;
-      partialLength = NO_PARTIAL_RECORD;
-      offset += Math.min(size, blockRemaining);
     }
+  }
+
+  private void skipDamage(long endOffset) {
+    damagedFragmentCount++;
+    partialLength = NO_PARTIAL_RECORD;
+    offset = endOffset;
+  }
+
+  /** Searches two blocks for a fragment of the file's present use. */
+  private long findLaterFragment() throws IOException {
+    var _ = fillBuffer(2 * BLOCK_SIZE);
+    int endIndex = Math.min(buffer.position(), getBufferIndex() + 2 * BLOCK_SIZE);
+    for (int index = getBufferIndex() + 1; index + RECYCLABLE_HEADER_SIZE <= endIndex; index++) {
+      int type = getType(index);
+      boolean isCandidate =
+          isRecyclable
+              ? hasRecyclableHeader(type)
+                  && buffer.getInt(index + HEADER_SIZE) == (int) file.number()
+              : type >= FULL && type <= LAST;
+      if (isCandidate && hasValidFragment(index)) {
+        return bufferOffset + index;
+      }
+    }
+    return NO_OFFSET;
   }
 
   /** Returns false for a fragment that remains from the previous use of a recycled file. */
@@ -184,8 +218,25 @@ public final class LogReader {
     return true;
   }
 
-  private boolean hasValidChecksum(int size) {
-    int index = getBufferIndex();
+  private int getType(int index) {
+    return array[index + TYPE_OFFSET] & 0xff;
+  }
+
+  private int getLength(int index) {
+    return Short.toUnsignedInt(buffer.getShort(index + LENGTH_OFFSET));
+  }
+
+  private int getSize(int index) {
+    return getLength(index)
+        + (hasRecyclableHeader(getType(index)) ? RECYCLABLE_HEADER_SIZE : HEADER_SIZE);
+  }
+
+  private boolean hasValidFragment(int index) {
+    int size = getSize(index);
+    if (index + size > buffer.position()
+        || (bufferOffset + index) % BLOCK_SIZE + size > BLOCK_SIZE) {
+      return false;
+    }
     checksum.reset();
     checksum.update(array, index + TYPE_OFFSET, size - TYPE_OFFSET);
     int masked = Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK_DELTA;

@@ -25,7 +25,20 @@ public final class ManifestTailer implements Closeable {
    * @param isFlush whether the change made WAL files obsolete
    */
   public record FileChange(
-      List<TableFile> addedFiles, List<TableFile> deletedFiles, boolean isFlush) {}
+      List<TableFile> addedFiles, List<TableFile> deletedFiles, boolean isFlush) {
+    /**
+     * Tells an ingestion that replaces files from a compaction, whose output keeps an input's
+     * epoch.
+     */
+    public boolean replacesFilesByIngestion() {
+      return !deletedFiles.isEmpty()
+          && addedFiles.stream()
+              .anyMatch(
+                  added ->
+                      deletedFiles.stream()
+                          .allMatch(deleted -> deleted.epochNumber() < added.epochNumber()));
+    }
+  }
 
   private final Path directory;
   private final Map<Long, TableFile> liveFiles = new HashMap<>();
@@ -192,7 +205,11 @@ public final class ManifestTailer implements Closeable {
     }
     boolean isFlush = edit.logNumber > logNumber;
     logNumber = Math.max(logNumber, edit.logNumber);
-    consumer.accept(new FileChange(addedFiles, deletedFiles, isFlush));
+    FileChange change = new FileChange(addedFiles, deletedFiles, isFlush);
+    if (change.replacesFilesByIngestion()) {
+      addedFiles.forEach(added -> ingestedSequences.add(added.largestSequence()));
+    }
+    consumer.accept(change);
   }
 
   /** Must precede the update of the log numbers. */

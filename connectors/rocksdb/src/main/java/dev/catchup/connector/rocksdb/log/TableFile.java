@@ -3,10 +3,23 @@ package dev.catchup.connector.rocksdb.log;
 import dev.catchup.connector.rocksdb.key.KeyRange;
 import java.util.Locale;
 
-/** An SST file of the default column family, as the MANIFEST describes it. */
+/**
+ * An SST file of the default column family, as the MANIFEST describes it.
+ *
+ * @param epochNumber rises with each flush and ingestion; 0 before RocksDB 7.10
+ */
 public record TableFile(
-    long number, long size, KeyRange keyRange, long smallestSequence, long largestSequence) {
+    long number,
+    long size,
+    KeyRange keyRange,
+    long smallestSequence,
+    long largestSequence,
+    long epochNumber) {
   public String getName() {
+    return formatName(number);
+  }
+
+  static String formatName(long number) {
     return String.format(Locale.ROOT, "%06d.sst", number);
   }
 }

@@ -28,6 +28,7 @@ public final class VersionEdit {
   private static final int BLOB_FILE_ADDITION = 400;
   private static final int IGNORABLE_TAG_MASK = 1 << 13;
   private static final int FILE_FIELD_TERMINATOR = 1;
+  private static final int FILE_FIELD_EPOCH_NUMBER = 13;
   private static final int FILE_FIELD_PATH_ID = 65;
   private static final int INTERNAL_KEY_SUFFIX_LENGTH = 8;
 
@@ -81,24 +82,26 @@ public final class VersionEdit {
 
   private static TableFile decodeFile(ByteDecoder decoder) throws IOException {
     decoder.readVarint(); // level
-    TableFile file =
-        new TableFile(
-            decoder.readVarint(),
-            decoder.readVarint(),
-            KeyRange.createClosed(decodeUserKey(decoder), decodeUserKey(decoder)),
-            decoder.readVarint(),
-            decoder.readVarint());
+    long number = decoder.readVarint();
+    long size = decoder.readVarint();
+    KeyRange keyRange = KeyRange.createClosed(decodeUserKey(decoder), decodeUserKey(decoder));
+    long smallestSequence = decoder.readVarint();
+    long largestSequence = decoder.readVarint();
+    long epochNumber = 0;
     for (long tag = decoder.readVarint();
         tag != FILE_FIELD_TERMINATOR;
         tag = decoder.readVarint()) {
       if (tag == FILE_FIELD_PATH_ID) {
         throw new ConfigurationMismatchException(
             "the writer has db_paths or cf_paths; keep all files in one directory, such as "
-                + file.getName());
+                + TableFile.formatName(number));
       }
-      decoder.readLengthPrefixed();
+      Bytes value = decoder.readLengthPrefixed();
+      if (tag == FILE_FIELD_EPOCH_NUMBER) {
+        epochNumber = new ByteDecoder(value).readVarint();
+      }
     }
-    return file;
+    return new TableFile(number, size, keyRange, smallestSequence, largestSequence, epochNumber);
   }
 
   private static byte[] decodeUserKey(ByteDecoder decoder) throws IOException {
