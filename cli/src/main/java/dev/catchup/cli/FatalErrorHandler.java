@@ -2,6 +2,7 @@ package dev.catchup.cli;
 
 import dev.catchup.cli.terminal.ErrorText;
 import dev.catchup.cli.terminal.ExitCodes;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Stops a node that has lost a thread to an {@link Error}, so that its supervisor restarts it.
@@ -10,9 +11,16 @@ import dev.catchup.cli.terminal.ExitCodes;
  * A damaged length in a Lucene file causes one, and would do so again after each restart.
  */
 final class FatalErrorHandler implements Thread.UncaughtExceptionHandler {
+  /** Printing a stack trace needs heap, which may be exhausted. */
+  private static final byte[] OUT_OF_MEMORY_MESSAGE =
+      "catchup: out of memory; raise -Xmx\n".getBytes(StandardCharsets.UTF_8);
+
   @Override
   public void uncaughtException(Thread thread, Throwable error) {
     try {
+      if (error instanceof OutOfMemoryError) {
+        System.err.write(OUT_OF_MEMORY_MESSAGE, 0, OUT_OF_MEMORY_MESSAGE.length);
+      }
       System.err.print("catchup: internal error in thread " + thread.getName() + ": ");
       System.err.print(ErrorText.formatStackTrace(error));
     } finally {

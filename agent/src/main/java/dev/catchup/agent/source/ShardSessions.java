@@ -63,7 +63,7 @@ final class ShardSessions {
   /** Continues the session of {@code key}, or begins one if it has none with this policy. */
   void openSession(SessionKey key, SourceShard state, ViewPolicy policy) {
     Session session = sessions.get(key);
-    if (session == null || !session.audit.getPolicy().equals(policy)) {
+    if (session == null || !session.audit.tryAdoptPolicy(policy)) {
       discardSession(key);
       session = new Session(state, policy);
       RequiredPositions.Report report = requiredPositions.getReportsByView().get(key.view());

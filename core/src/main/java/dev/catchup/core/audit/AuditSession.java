@@ -58,17 +58,20 @@ public final class AuditSession {
   /** The heap that one incorrect key occupies, with its deviation and its last state. */
   private static final long BYTES_PER_KEY = 400;
 
+  /** Keeps ordinary rounds incremental while floods elsewhere exhaust the shared limit. */
+  private static final long MIN_DEVIATION_LIMIT = 10_000;
+
   /** Added to {@code gap_timeout}, so that a gap is confirmed before its versions are dropped. */
   private static final Duration HISTORY_MARGIN = Duration.ofSeconds(15);
 
   private final SourceShard source;
-  private final ViewPolicy policy;
+  private ViewPolicy policy;
   private final SharedLimit.Share keyShare;
   private final BooleanSupplier lockYielder;
   private final LagMeter lagMeter;
   private final LagMeter applierLagMeter;
   private final ExpiryRule expiry;
-  private final ProblemFinder problems;
+  private ProblemFinder problems;
   private final LogChecks logChecks = new LogChecks();
   private final WatermarkHistory watermarks = new WatermarkHistory();
   private Map<KeyId, SentState> sentStates = new HashMap<>();
@@ -118,6 +121,19 @@ public final class AuditSession {
 
   public ViewPolicy getPolicy() {
     return policy;
+  }
+
+  /** Adopts {@code newPolicy} and returns true if it differs at most in its timeouts. */
+  public boolean tryAdoptPolicy(ViewPolicy newPolicy) {
+    if (!newPolicy.equals(policy)) {
+      if (!newPolicy.equals(policy.withTimeoutsOf(newPolicy))) {
+        return false;
+      }
+      policy = newPolicy;
+      problems = new ProblemFinder(source, newPolicy);
+      isSettled = false;
+    }
+    return true;
   }
 
   /**
@@ -209,8 +225,15 @@ public final class AuditSession {
     CopyModel current =
         model != null ? model : createModel(watermark, heldPosition, context.head());
     model = current;
+    current.setMaxDeviationCount(Math.max(MIN_DEVIATION_LIMIT, keyShare.getAllowance()));
     current.applyFrontier(snapshot.frontier(), context.head());
-    current.advanceCursor(Math.min(Math.max(watermark, heldPosition), context.head()));
+    long claimedPosition = Math.min(Math.max(watermark, heldPosition), context.head());
+    if (!current.canAdvanceCursor(claimedPosition, false)) {
+      // A new model begins at that position, and narrowing finds the differences within its limit.
+      model = null;
+      return new Restart();
+    }
+    current.advanceCursor(claimedPosition);
     for (StoredRecord override : snapshot.overrides()) {
       yieldLock();
       current.setHeldRecord(override, true);
@@ -368,7 +391,6 @@ public final class AuditSession {
             isProven);
     reporter.evaluateKeys(this::yieldLock);
     differingCount = reporter.getDifferingCount();
-    keyShare.setUsedCount(differingCount);
     if (sentStates.isEmpty()) {
       sentStates = new HashMap<>(); // Releases the table of a flood.
     }
@@ -376,6 +398,7 @@ public final class AuditSession {
     hasMatched |= reporter.hasMatch(isProven ? recordCount : current.narrowing().getAgreedCount());
     recordWatermark(watermark, context);
     lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
+    keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
     Progress progress = measureProgress(current, watermark);
     if (inference != null && progress.lag().millis() >= policy.gapTimeout().toMillis()) {

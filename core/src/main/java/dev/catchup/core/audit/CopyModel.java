@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,11 @@ final class CopyModel {
   private final ExpiryRule expiry;
   private final OffloadedKeys offloadedKeys = new OffloadedKeys();
   private Map<KeyId, Deviation> deviations = new HashMap<>();
+  private long maxDeviationCount = Long.MAX_VALUE;
+
+  /** A key above the cursor that ended the last verified prefix; it is not among the deviations. */
+  private @Nullable Deviation unpassedKey;
+
   private int peakDeviationCount;
   private long cursor;
   private long nextEntry;
@@ -84,14 +90,51 @@ final class CopyModel {
     return deviations.values();
   }
 
-  /** Assumes that the copy holds the entries at the ascending positions of {@code frontier}. */
+  /** Streams the keys that may have ended the prefix of {@link #findVerifiedPosition}. */
+  Stream<Deviation> streamLateKeys() {
+    return Stream.concat(deviations.values().stream(), Stream.ofNullable(unpassedKey));
+  }
+
+  /** Limits the deviations that moving the cursor creates. */
+  void setMaxDeviationCount(long count) {
+    maxDeviationCount = count;
+  }
+
+  /** Returns whether the cursor can move to {@code position} within that limit. */
+  boolean canAdvanceCursor(long position, boolean isInFrontier) {
+    long remainingCount = Math.max(0, maxDeviationCount - deviations.size());
+    if (history.getEndIndex() - nextEntry <= remainingCount
+        || history.getPosition(nextEntry + remainingCount) > position) {
+      return true;
+    }
+    for (long entry = nextEntry; isEntryThrough(entry, position); entry++) {
+      long fingerprint = history.getFingerprint(entry, projection);
+      boolean isHeld =
+          isInFrontier && fingerprint != ABSENT && history.getPosition(entry) == position;
+      boolean isUnchanged =
+          (isPositionless || fingerprint == ABSENT)
+              && fingerprint == source.getReplacedVersion(entry, projection).fingerprint();
+      if (!isHeld
+          && !isUnchanged
+          && !deviations.containsKey(getKey(entry))
+          && --remainingCount < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Assumes that the copy holds the entries at the ascending positions of {@code frontier}. Those
+   * that are too far above the cursor are left to narrowing.
+   */
   void applyFrontier(List<Long> frontier, long head) {
     if (!frontier.isEmpty() && frontier.getFirst() <= source.getHistoryFloor()) {
       // The copy has written a key that the history no longer names, so any statement may be stale.
       deviations.values().forEach(deviation -> deviation.isStated = false);
     }
     for (long position : frontier) {
-      if (position > head) {
+      if (position > head || (position > cursor && !canAdvanceCursor(position, true))) {
         break;
       }
       if (position > cursor) {
@@ -172,10 +215,14 @@ final class CopyModel {
    */
   long findVerifiedPosition(long limit) {
     long verified = limit;
+    unpassedKey = null;
     // An entry above the cursor does not end the verified prefix if it changes nothing in this
     // view, or if the copy already holds a later version.
     while (hasEntryThrough(verified)) {
       long position = history.getPosition(nextEntry);
+      if (!canAdvanceCursor(position, false)) {
+        return findVerifiedPositionAboveCursor(verified);
+      }
       cursor = position;
       while (hasEntryThrough(position)) {
         Deviation deviation = passEntry(false);
@@ -213,8 +260,7 @@ final class CopyModel {
       hasStableKey = false;
     }
     for (long entry = stableEndEntry; hasStableKey && entry < history.getEndIndex(); entry++) {
-      Deviation deviation =
-          deviations.get(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
+      Deviation deviation = deviations.get(getKey(entry));
       if (deviation != null) {
         deviation.stableState = null;
       }
@@ -230,6 +276,19 @@ final class CopyModel {
       deviations = new HashMap<>(deviations);
       peakDeviationCount = deviations.size();
     }
+  }
+
+  /** Leaves the cursor where it is, so each round repeats this search. */
+  private long findVerifiedPositionAboveCursor(long limit) {
+    long verified = limit;
+    for (long entry = nextEntry; isEntryThrough(entry, verified); entry++) {
+      Deviation state = getState(getKey(entry));
+      if (findValidUntil(state, false) < verified) {
+        verified = state.validUntil;
+        unpassedKey = state;
+      }
+    }
+    return verified;
   }
 
   private static void visitDeviation(Deviation deviation, RecordVisitor visitor) {
@@ -255,13 +314,21 @@ final class CopyModel {
   }
 
   private boolean hasEntryThrough(long position) {
-    return nextEntry < history.getEndIndex() && history.getPosition(nextEntry) <= position;
+    return isEntryThrough(nextEntry, position);
+  }
+
+  private boolean isEntryThrough(long entry, long position) {
+    return entry < history.getEndIndex() && history.getPosition(entry) <= position;
+  }
+
+  private KeyId getKey(long entry) {
+    return new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
   }
 
   /** Moves over the next entry; returns the deviation of its key, if one remains. */
   private @Nullable Deviation passEntry(boolean isInFrontier) {
     long entry = nextEntry++;
-    KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+    KeyId key = getKey(entry);
     SourceVersion version = source.getEntryVersion(entry, projection);
     boolean isHeld = isInFrontier && version.fingerprint() != ABSENT;
     Deviation deviation = deviations.get(key);
@@ -296,8 +363,7 @@ final class CopyModel {
     long entry = history.findIndexAbove(position - 1);
     for (; entry < nextEntry && history.getPosition(entry) == position; entry++) {
       long fingerprint = history.getFingerprint(entry, projection);
-      Deviation deviation =
-          getState(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
+      Deviation deviation = getState(getKey(entry));
       if (fingerprint != ABSENT
           && (deviation.heldFingerprint == ABSENT || deviation.heldPosition < position)) {
         deviation.isStated = false;

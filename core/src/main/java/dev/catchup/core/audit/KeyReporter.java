@@ -143,7 +143,8 @@ final class KeyReporter {
 
   /** Adds the state of a key that is only late, and ends the verified prefix. */
   void reportOldestPendingKey(long verifiedPosition) {
-    model.getDeviations().stream()
+    model
+        .streamLateKeys()
         .filter(key -> key.validUntil == verifiedPosition && verifiedPosition != Positions.NONE)
         .filter(key -> !sentStates.containsKey(key.key))
         .min(Comparator.comparingLong(key -> key.key.high()))

@@ -29,4 +29,9 @@ public record ViewPolicy(
   public ViewPolicy(int projection, Duration gapTimeout) {
     this(projection, gapTimeout, null, false);
   }
+
+  ViewPolicy withTimeoutsOf(ViewPolicy other) {
+    return new ViewPolicy(
+        projection, other.gapTimeout, ttlClockTolerance, isScopeRetained, other.maxLag);
+  }
 }
