@@ -13,6 +13,10 @@ scripts/install-servers.sh
 scripts/install-browser.sh
 scripts/install-prometheus.sh
 
+.cache/servers/ruff/bin/ruff check --no-cache --quiet .
+find catchup .ci distribution examples scripts testing -type f \( -name '*.sh' -o -name catchup -o -name run \) \
+  -not -path '*/target/*' -exec .cache/servers/shellcheck/bin/shellcheck --external-sources --severity=warning {} +
+
 # The tests of one module can start several servers, so each module gets four cores.
 # Unlike getconf, nproc counts only the cores that the CPU affinity allows.
 job_count=$((($(nproc) + 3) / 4))
