@@ -251,4 +251,39 @@ class ExplainTest extends ClusterTestBase {
       assertThat(result.output()).as(result.errorOutput()).contains("Present and correct");
     }
   }
+
+  @Test
+  void reportsLeftOverRecordOfKeyThatAnotherShardHas() throws IOException {
+    cluster.replica.putRecord(1, "first-0", DOCUMENT, 0);
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.waitForCommand(result -> result.exitCode() == 2, "explain", "--key=first-0");
+
+    // Either agent may answer a search first.
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertStates("--key=first-0 --view=replica", 2, "present", "left_over");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void reportsFindingThatOutlivedItsAuditSession(int leftOverCount) throws IOException {
+    for (int index = 0; index < leftOverCount; index++) {
+      cluster.replicateWrite(0, "key-" + index, DOCUMENT);
+      cluster.replica.putRecord(1, "key-" + index, DOCUMENT, 0);
+    }
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.stopNodes("replica", "source-0", "source-1");
+    cluster.startNode("source-0");
+    cluster.startNode("source-1");
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0, "explain", "--key=key-0", "--view=listing");
+
+    for (int index = 0; index < leftOverCount; index++) {
+      CommandResult result =
+          cluster.runCommand("explain", "--key=key-" + index, "--view=replica", "--json");
+      assertThat(parseJson(result.output()).findValuesAsString("shard")).containsExactly("0", "1");
+    }
+  }
 }

@@ -10,12 +10,9 @@ import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.explain.ViewAnswer;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
-import dev.catchup.core.report.GapKey;
-import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
-import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
@@ -38,12 +35,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,18 +63,20 @@ final class Explainer {
     this.noQuorumSinceNanos = noQuorumSinceNanos;
   }
 
+  /** Returns the verdicts of the selected views in {@code shards}. */
+  List<Verdict> listVerdicts(List<Integer> shards) {
+    return shards.stream().flatMap(this::streamVerdicts).toList();
+  }
+
   /**
-   * Returns one explanation for each record that {@code target} names, up to {@link
+   * Returns one explanation for each of {@code records}, up to {@link
    * RecordLocator#MAX_RECORD_COUNT}, and at least one. One more stands for any unsearched shards.
    */
-  List<Explanation> explainRecords(LocateRequest target, SourceSearch search)
+  List<Explanation> explainRecords(
+      LocateRequest target, List<SourceRecord> records, List<Verdict> verdicts, SourceSearch search)
       throws InterruptedException {
-    List<SourceRecord> records = search.listRecords();
     if (records.isEmpty() && search.findUnsearchedShard() >= 0) {
       return List.of(explainUnsearchedShard(search.findUnsearchedShard(), search));
-    }
-    if (records.isEmpty()) {
-      records = listRecordsOfFindings(KeyNames.formatKey(target.getKey().toByteArray()));
     }
     if (records.isEmpty()) {
       return List.of(
@@ -87,7 +84,7 @@ final class Explainer {
               null,
               null,
               search.getHeadAgeMillis(),
-              views.stream().map(view -> explainAbsence(view, target, search)).toList()));
+              views.stream().map(view -> explainAbsence(view, verdicts, search)).toList()));
     }
     List<Explanation> explanations =
         new ArrayList<>(
@@ -133,7 +130,7 @@ final class Explainer {
   }
 
   private Status findWorstStatus(SourceRecord record) {
-    return streamVerdicts(record)
+    return streamVerdicts(record.shard())
         .map(Verdict::status)
         .min(Comparator.naturalOrder())
         .orElse(Status.CAUGHT_UP);
@@ -145,19 +142,6 @@ final class Explainer {
         search.getProblem(),
         -1,
         views.stream().map(view -> explainFailedSearch(view, shard, search)).toList());
-  }
-
-  /** A finding outlives the audit session that knew a key which only a copy holds. */
-  private List<SourceRecord> listRecordsOfFindings(String keyName) {
-    SortedMap<Integer, SourceRecord> recordsByShard = new TreeMap<>();
-    for (Finding finding : context.state().read(MonitorState::listOpenFindings)) {
-      GapKey key = finding.group().firstKey();
-      int shard = finding.viewShard().shard();
-      if (keyName.equals(key.name())) {
-        recordsByShard.put(shard, describeFirstKey(finding, finding.historyId()));
-      }
-    }
-    return recordsByShard.values().stream().limit(RecordLocator.MAX_RECORD_COUNT).toList();
   }
 
   static SourceRecord describeFirstKey(Finding finding, String historyId) {
@@ -174,14 +158,10 @@ final class Explainer {
    * A copy may hold a key that the source never had, so each shard's evidence must exclude it. No
    * inspection backs this answer, so a problem that concerns only some keys prevents it too.
    */
-  private Explanation.View explainAbsence(String view, LocateRequest target, SourceSearch search) {
-    IntStream shards =
-        target.hasShard()
-            ? IntStream.of(target.getShard())
-            : IntStream.range(0, context.config().get().source().shardCount());
-    return shards
-        .mapToObj(shard -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos))
-        .flatMap(Optional::stream)
+  private Explanation.View explainAbsence(
+      String view, List<Verdict> verdicts, SourceSearch search) {
+    return verdicts.stream()
+        .filter(verdict -> verdict.viewShard().view().equals(view))
         .flatMap(
             verdict ->
                 findAbsenceProblem(verdict, search)
@@ -192,7 +172,7 @@ final class Explainer {
   }
 
   /** Only the source agent that audits a view-shard knows the keys that just its copy holds. */
-  private static Optional<ViewAnswer> findAbsenceProblem(Verdict verdict, SourceSearch search) {
+  static Optional<ViewAnswer> findAbsenceProblem(Verdict verdict, SourceSearch search) {
     if (verdict.evidenceProblem() != null) {
       return Optional.of(ViewAnswer.createUnknown(verdict));
     }
@@ -228,18 +208,15 @@ final class Explainer {
     return new Explanation.View(view, null, answer);
   }
 
-  /** Leaves out the views that are not expected to have the record's shard. */
-  private Stream<Verdict> streamVerdicts(SourceRecord record) {
+  /** Leaves out the views that are not expected to have {@code shard}. */
+  private Stream<Verdict> streamVerdicts(int shard) {
     return views.stream()
         .flatMap(
-            view ->
-                context
-                    .findVerdict(new ViewShard(view, record.shard()), noQuorumSinceNanos)
-                    .stream());
+            view -> context.findVerdict(new ViewShard(view, shard), noQuorumSinceNanos).stream());
   }
 
   private List<PendingView> startInspections(SourceRecord record, boolean isByKey) {
-    return streamVerdicts(record)
+    return streamVerdicts(record.shard())
         .map(verdict -> new PendingView(verdict, startInspection(record, verdict, isByKey)))
         .toList();
   }

@@ -46,7 +46,8 @@ public record Explanation(
   /** Returns whether the source has had the record, or a copy holds it. */
   boolean isKnownToAnyStore() {
     return (record != null && record.state() != SourceState.NEVER_COMMITTED)
-        || views.stream().anyMatch(view -> view.answer().gapKey() != null);
+        || views.stream()
+            .anyMatch(view -> view.answer().gapKey() != null || view.answer().finding() != null);
   }
 
   public SourceState getSourceState() {

@@ -7,14 +7,17 @@ import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.explain.ViewAnswer;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.projection.DocumentProjector;
 import dev.catchup.protocol.v1.KeyForm;
 import dev.catchup.protocol.v1.LocateRequest;
 import dev.catchup.protocol.v1.NormalizeKeyRequest;
 import dev.catchup.protocol.v1.NormalizeKeyResponse;
 import dev.catchup.protocol.v1.SourceRecordServiceGrpc;
 import dev.catchup.spi.InvalidKeyException;
+import dev.catchup.spi.KeyId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,7 +47,8 @@ public final class RecordExplainer {
     }
 
     private boolean isAbsent() {
-      return !isKnownToAnyStore() && explanations.stream().allMatch(each -> each.problem() == null);
+      return explanations.stream()
+          .allMatch(each -> each.record() == null && each.problem() == null);
     }
 
     /** Adds the result for another spelling of the key. */
@@ -57,6 +62,9 @@ public final class RecordExplainer {
           isTruncated || other.isTruncated);
     }
   }
+
+  /** The source agents' replies for some shards, and the selected verdicts of those shards. */
+  private record Search(SourceSearch source, List<Verdict> verdicts) {}
 
   private static final Duration NORMALIZATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -94,30 +102,56 @@ public final class RecordExplainer {
         target.hasShard()
             ? List.of(target.getShard())
             : IntStream.range(0, context.config().get().source().shardCount()).boxed().toList();
-    SourceSearch search = SourceSearch.searchSource(context, target, shards);
+    Search search = searchShards(target, shards);
     Result result = explainSearch(target, search, readsFields);
     if (!isTypedKey || result.isKnownToAnyStore()) {
       return result;
     }
-    List<KeyForm> forms = normalizeKey(target.getKey(), shards, search);
+    List<KeyForm> forms = normalizeKey(target.getKey(), shards, search.source());
     List<Result> results = new ArrayList<>();
     if (forms.stream().anyMatch(form -> !form.getKey().equals(target.getKey()))) {
       for (KeyForm form : forms) {
         LocateRequest request = target.toBuilder().setKey(form.getKey()).build();
-        SourceSearch formSearch = SourceSearch.searchSource(context, request, form.getShardsList());
+        Search formSearch = searchShards(request, form.getShardsList());
         results.add(explainSearch(request, formSearch, readsFields));
       }
     }
     return results.stream().reduce(Result::mergeResult).orElse(result);
   }
 
-  private Result explainSearch(LocateRequest target, SourceSearch search, boolean readsFields)
+  private Search searchShards(LocateRequest target, List<Integer> shards)
       throws InterruptedException {
-    List<Explanation> explanations = explainer.explainRecords(target, search);
+    List<Verdict> verdicts = explainer.listVerdicts(shards);
+    Set<String> gapAgents =
+        verdicts.stream()
+            .filter(verdict -> !verdict.findings().isEmpty() || !verdict.otherGroups().isEmpty())
+            .filter(Verdict::hasCurrentEvidence)
+            .flatMap(verdict -> Stream.ofNullable(verdict.measurement()))
+            .map(Measurement::sourceAgent)
+            .collect(Collectors.toSet());
+    return new Search(SourceSearch.searchSource(context, target, shards, gapAgents), verdicts);
+  }
+
+  private Result explainSearch(LocateRequest target, Search search, boolean readsFields)
+      throws InterruptedException {
+    List<SourceRecord> records = new ArrayList<>(search.source().listRecords());
+    Optional<Explanation> unsearchedFindings = Optional.empty();
+    if (target.hasKey()) {
+      KeyId key =
+          new DocumentProjector(List.of(), context.config().get().hashSeed())
+              .hashKey(target.getKey().toByteArray());
+      FindingSearch findings = new FindingSearch(search.source(), key, search.verdicts());
+      records.addAll(findings.listRecords());
+      unsearchedFindings = findings.explainUnsearchedFindings();
+    }
+    List<Explanation> explanations =
+        new ArrayList<>(
+            explainer.explainRecords(target, records, search.verdicts(), search.source()));
+    unsearchedFindings.ifPresent(explanations::add);
     return new Result(
         target,
-        readsFields ? addFields(explanations, search) : explanations,
-        search.listRecords().size() > RecordLocator.MAX_RECORD_COUNT);
+        readsFields ? addFields(explanations, search.source()) : explanations,
+        records.size() > RecordLocator.MAX_RECORD_COUNT);
   }
 
   /** Returns an empty list if no source agent can tell. */

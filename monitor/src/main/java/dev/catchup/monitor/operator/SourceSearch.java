@@ -2,6 +2,7 @@ package dev.catchup.monitor.operator;
 
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.report.Problem;
@@ -11,13 +12,17 @@ import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.LocateRequest;
 import dev.catchup.protocol.v1.LocateResponse;
+import dev.catchup.spi.KeyId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -33,16 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class SourceSearch {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Of two agents that follow a shard, believe the one that knows a key, and has read further. */
-  private static final Comparator<List<SourceRecord>> KNOWLEDGE_ORDER =
-      Comparator.comparing(
-          List::getFirst,
-          Comparator.comparing((SourceRecord record) -> record.key() != null)
-              .thenComparingLong(SourceRecord::latestPosition));
-
   private final BitSet selectedShards = new BitSet();
   private final BitSet unsearchedShards = new BitSet();
-  private final BitSet trimmedShards = new BitSet();
+  private final Map<String, BitSet> trimmedShardsByAgent = new HashMap<>();
+  private final Set<String> awaitedAgents = new HashSet<>();
   private final Map<String, BitSet> searchedShardsByAgent = new HashMap<>();
   private final SortedMap<Integer, List<SourceRecord>> recordsByShard = new TreeMap<>();
   private Problem problem =
@@ -52,8 +51,9 @@ final class SourceSearch {
 
   private SourceSearch() {}
 
+  /** Awaits at least the replies of {@code gapAgents}, whose audit sessions have gaps. */
   static SourceSearch searchSource(
-      OperatorContext context, LocateRequest target, List<Integer> shards)
+      OperatorContext context, LocateRequest target, List<Integer> shards, Set<String> gapAgents)
       throws InterruptedException {
     ClusterConfig config = context.config().get();
     LocateRequest request =
@@ -61,6 +61,7 @@ final class SourceSearch {
     SourceSearch search = new SourceSearch();
     shards.forEach(search.selectedShards::set);
     search.unsearchedShards.or(search.selectedShards);
+    search.awaitedAgents.addAll(gapAgents);
     List<AgentConfig> agents = config.listSourceAgents();
     BlockingQueue<Runnable> replies = new ArrayBlockingQueue<>(Math.max(1, agents.size()));
     for (AgentConfig agent : agents) {
@@ -93,10 +94,21 @@ final class SourceSearch {
 
   /** Like {@link #findUnsearchedShard}, but accepts a search of a log's retained part. */
   int findUnavailableShard() {
-    return unsearchedShards.stream()
-        .filter(shard -> !trimmedShards.get(shard))
-        .findFirst()
-        .orElse(-1);
+    return unsearchedShards.stream().filter(shard -> !isTrimmed(shard)).findFirst().orElse(-1);
+  }
+
+  boolean isUnavailable(int shard) {
+    return unsearchedShards.get(shard) && !isTrimmed(shard);
+  }
+
+  private boolean isTrimmed(int shard) {
+    return trimmedShardsByAgent.values().stream().anyMatch(shards -> shards.get(shard));
+  }
+
+  /** Returns whether the agent has looked for the key among the gaps of its audit sessions. */
+  boolean hasSearchedGaps(String agentName, int shard) {
+    return hasSearched(agentName, shard)
+        || trimmedShardsByAgent.getOrDefault(agentName, new BitSet()).get(shard);
   }
 
   boolean hasSearched(String agentName, int shard) {
@@ -128,11 +140,12 @@ final class SourceSearch {
   }
 
   /**
-   * A committed record needs only one answer for each shard, so a paused agent costs no time. One
-   * that only a copy holds is known to just one of the shard's agents.
+   * A committed record needs only one answer for each shard, so a paused agent costs no time. The
+   * keys of gaps are known only to the agent that has their audit session.
    */
   private boolean isConclusive() {
     return unsearchedShards.isEmpty()
+        && awaitedAgents.isEmpty()
         && listRecords().stream()
             .anyMatch(
                 record -> record.key() != null && record.state() != SourceState.NEVER_COMMITTED);
@@ -140,6 +153,7 @@ final class SourceSearch {
 
   private void mergeReply(
       AgentConfig agent, @Nullable LocateResponse response, @Nullable Throwable error) {
+    awaitedAgents.remove(agent.name());
     if (response == null) {
       // An agent that answers knows more about the cause than one that does not.
       if (problem.reason() == Reason.SOURCE_AGENT_UNREACHABLE && error != null) {
@@ -157,6 +171,8 @@ final class SourceSearch {
     response.getSearchedShardsList().forEach(searchedShards::set);
     searchedShardsByAgent.put(agent.name(), searchedShards);
     unsearchedShards.andNot(searchedShards);
+    BitSet trimmedShards = new BitSet();
+    trimmedShardsByAgent.put(agent.name(), trimmedShards);
     response.getTrimmedShardsList().forEach(trimmedShards::set);
     headAgeMillis = Math.max(headAgeMillis, response.getHeadAgeMillis());
     response.getRecordsList().stream()
@@ -164,7 +180,30 @@ final class SourceSearch {
         .filter(record -> selectedShards.get(record.shard()))
         .collect(Collectors.groupingBy(SourceRecord::shard))
         .forEach(
-            (shard, records) ->
-                recordsByShard.merge(shard, records, BinaryOperator.maxBy(KNOWLEDGE_ORDER)));
+            (shard, records) -> recordsByShard.merge(shard, records, SourceSearch::mergeRecords));
+  }
+
+  /**
+   * Returns the union of two agents' records of one shard, each from the agent that has read
+   * further. Each list begins with its gaps, so interleaving keeps those ahead of a truncation.
+   */
+  private static List<SourceRecord> mergeRecords(
+      List<SourceRecord> first, List<SourceRecord> second) {
+    Map<Optional<KeyId>, SourceRecord> recordsByKey = new LinkedHashMap<>();
+    for (int index = 0; index < Math.max(first.size(), second.size()); index++) {
+      for (List<SourceRecord> records : List.of(first, second)) {
+        if (index < records.size()) {
+          SourceRecord record = records.get(index);
+          recordsByKey.merge(
+              Optional.ofNullable(record.key()).map(RecordKey::getId),
+              record,
+              BinaryOperator.maxBy(Comparator.comparingLong(SourceRecord::latestPosition)));
+        }
+      }
+    }
+    if (recordsByKey.size() > 1) {
+      recordsByKey.remove(Optional.<KeyId>empty());
+    }
+    return List.copyOf(recordsByKey.values());
   }
 }

@@ -1,0 +1,93 @@
+package dev.catchup.monitor.operator;
+
+import dev.catchup.core.explain.RecordKey;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.finding.Finding;
+import dev.catchup.core.verdict.Verdict;
+import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Looks for a key among the open findings of the shards for which the source search has no record.
+ * A finding outlives the audit session that knew a key which only a copy holds.
+ */
+final class FindingSearch {
+  private final SourceSearch search;
+  private final KeyId key;
+  private final List<Verdict> candidates;
+
+  FindingSearch(SourceSearch search, KeyId key, List<Verdict> verdicts) {
+    this.search = search;
+    this.key = key;
+    Set<Integer> listedShards =
+        search.listRecords().stream().map(SourceRecord::shard).collect(Collectors.toSet());
+    candidates =
+        verdicts.stream()
+            .filter(verdict -> !verdict.findings().isEmpty())
+            .filter(verdict -> !listedShards.contains(verdict.viewShard().shard()))
+            .filter(verdict -> !search.isUnavailable(verdict.viewShard().shard()))
+            .toList();
+  }
+
+  /** Returns one record for each shard in which the key is the first of a finding. */
+  List<SourceRecord> listRecords() {
+    return List.copyOf(
+        streamFindings()
+            .filter(finding -> finding.group().firstKey().id().equals(key))
+            .map(finding -> Explainer.describeFirstKey(finding, finding.historyId()))
+            .collect(
+                Collectors.toMap(
+                    SourceRecord::shard, record -> record, (first, _) -> first, TreeMap::new))
+            .values());
+  }
+
+  /** Explains the first view-shard that has findings whose further keys no agent could search. */
+  Optional<Explanation> explainUnsearchedFindings() {
+    Set<Integer> listedShards =
+        listRecords().stream().map(SourceRecord::shard).collect(Collectors.toSet());
+    return candidates.stream()
+        .filter(verdict -> !listedShards.contains(verdict.viewShard().shard()))
+        .filter(verdict -> !hasSearchedGaps(verdict))
+        .filter(
+            verdict ->
+                verdict.findings().stream().anyMatch(finding -> finding.group().recordCount() > 1))
+        .findFirst()
+        .map(this::explainUnknown);
+  }
+
+  private Explanation explainUnknown(Verdict verdict) {
+    SourceRecord record =
+        new SourceRecord(
+            verdict.viewShard().shard(),
+            verdict.findings().getFirst().historyId(),
+            new RecordKey(key, null),
+            Positions.NONE,
+            Positions.NONE,
+            SourceState.NEVER_COMMITTED);
+    Explanation.View view =
+        new Explanation.View(
+            verdict.viewShard().view(),
+            verdict,
+            Explainer.findAbsenceProblem(verdict, search).orElseThrow());
+    return new Explanation(record, null, search.getHeadAgeMillis(), List.of(view));
+  }
+
+  private boolean hasSearchedGaps(Verdict verdict) {
+    return verdict.hasCurrentEvidence()
+        && search.hasSearchedGaps(
+            Objects.requireNonNull(verdict.measurement()).sourceAgent(),
+            verdict.viewShard().shard());
+  }
+
+  private Stream<Finding> streamFindings() {
+    return candidates.stream().flatMap(verdict -> verdict.findings().stream());
+  }
+}
