@@ -267,4 +267,31 @@ class FindingCommandsTest extends ClusterTestBase {
                 Arrays.stream(options))
             .toArray(String[]::new));
   }
+
+  @Test
+  void rechecksRepairedExtraRow() throws IOException {
+    cluster.replica.putRecord(1, "only-in-copy", DOCUMENT, 0);
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.replica.deleteRecord(1, "only-in-copy");
+    cluster.waitUntilCaughtUp();
+
+    assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isZero();
+  }
+
+  @Test
+  void rechecksKeysOfClosedFindingAtTheirLaterPositions() throws IOException {
+    List<String> keys = IntStream.range(0, 10).mapToObj(index -> "key-" + index).toList();
+    keys.forEach(key -> cluster.skipWrite(0, key));
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    keys.forEach(key -> cluster.replicateWrite(0, key, DOCUMENT));
+    cluster.waitUntilCaughtUp();
+    assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isZero();
+
+    cluster.replica.deleteRecord(0, "key-9");
+    cluster.waitForOutput("key-9", "findings", "list");
+
+    assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isEqualTo(3);
+  }
 }

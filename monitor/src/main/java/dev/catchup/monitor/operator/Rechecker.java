@@ -1,8 +1,8 @@
 package dev.catchup.monitor.operator;
 
+import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.finding.Finding;
-import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.OperatorCodec;
@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,7 +172,6 @@ public record Rechecker(OperatorContext context) {
     if (!verdict.canProveKeys() || verdict.measurement() == null) {
       return describeFailure(verdict);
     }
-    GapGroup closed = finding.group();
     SourceRecord record = Explainer.describeFirstKey(finding, verdict.measurement().historyId());
     List<Explanation.View> views =
         new Explainer(context, List.of(finding.viewShard().view()), context.awaitReadBarrier())
@@ -181,24 +179,35 @@ public record Rechecker(OperatorContext context) {
             .getFirst()
             .views();
     for (Explanation.View view : views) {
-      if (view.answer().status() == Status.MISSING || view.answer().problem() != null) {
+      // After the repair of an extra row, neither store has the key.
+      if (view.answer().status() == Status.MISSING
+          || (view.answer().problem() != null
+              && view.answer().state() != RecordState.NEVER_COMMITTED)) {
         return new Result(
             view.answer().status() == Status.MISSING ? Outcome.STILL_MISSING : Outcome.UNKNOWN,
             "The finding had closed. Its first key is now: " + ExplanationText.describeView(view));
       }
     }
-    boolean hasGapInRange =
-        Stream.concat(
-                verdict.findings().stream().map(Finding::group), verdict.otherGroups().stream())
-            .anyMatch(
-                group ->
-                    group.fromPosition() <= closed.toPosition()
-                        && group.toPosition() >= closed.fromPosition());
-    return closed.recordCount() > 1 && hasGapInRange
+    return hadSeveralKeys(finding) && mayHaveGapOf(finding, verdict)
         ? new Result(
             Outcome.UNKNOWN,
-            "The finding had closed, but its position range has incorrect records; list the open findings.")
+            "The finding had closed, but its view-shard has incorrect records that may be among its keys; list the open findings.")
         : REPAIRED;
+  }
+
+  /**
+   * Only the first key of a closed finding is stored, and a write moves the others to any position.
+   * Only an earlier finding of one key is known to concern another record.
+   */
+  private static boolean mayHaveGapOf(Finding closed, Verdict verdict) {
+    return !verdict.otherGroups().isEmpty()
+        || verdict.findings().stream()
+            .anyMatch(open -> hadSeveralKeys(open) || open.id() > closed.id());
+  }
+
+  /** A partial repair lowers the record count. */
+  private static boolean hadSeveralKeys(Finding finding) {
+    return Math.max(finding.group().recordCount(), finding.group().addedCount()) > 1;
   }
 
   private static Result describeFailure(Verdict verdict) {
