@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Takes new snapshots of the source while a sink, which stores its watermark, is stopped. */
@@ -36,6 +37,18 @@ class SourceSnapshotTest extends PipelineTestBase {
     Map<String, Double> laterAges = waitForGapAges(0);
     assertThat(laterAges).containsOnlyKeys("1", "2", "3", "11");
     ages.forEach((key, age) -> assertThat(laterAges.get(key)).isGreaterThanOrEqualTo(age));
+  }
+
+  @Test
+  @ExpectedToFail(value = "K79", withExceptions = AssertionError.class)
+  void keepsKindsAndPositionsOfUnconfirmedGaps() throws Exception {
+    startDamagedCluster("gap_timeout: 1h");
+    Map<String, String> descriptions = describeGaps();
+
+    replaceSourceAgents();
+    resumeSink();
+
+    assertThat(describeGaps()).isEqualTo(descriptions);
   }
 
   @Test
@@ -133,6 +146,18 @@ class SourceSnapshotTest extends PipelineTestBase {
             Collectors.toMap(
                 gap -> gap.path("first_key").asString(),
                 gap -> gap.path("age_seconds").asDouble()));
+  }
+
+  /** Returns the kind and the position of each unconfirmed gap, by key. */
+  private Map<String, String> describeGaps() {
+    return cluster
+        .waitForVerdict(VIEW, verdict -> verdict.path("unconfirmed_gaps").size() == FINDINGS.length)
+        .path("unconfirmed_gaps")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                gap -> gap.path("first_key").asString(),
+                gap -> gap.path("kind").asString() + " " + gap.path("from_position").asLong()));
   }
 
   /** Makes the source agents, which have no peer left, judge the sink from a later snapshot. */
