@@ -28,6 +28,7 @@ import dev.catchup.protocol.v1.DescribeShardsRequest;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ShardStatusProto;
 import dev.catchup.spi.Copy;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public class AgentGroup implements AutoCloseable {
   long hashSeed = 1;
   String sourceSignature = "memory";
   URI healthUrl;
+  String copySignature = "memory";
   Duration scrubPeriod = ViewConfig.DEFAULT_SCRUB_PERIOD;
 
   public Duration gapTimeout = ViewConfig.DEFAULT_GAP_TIMEOUT;
@@ -213,7 +215,17 @@ public class AgentGroup implements AutoCloseable {
                   ViewConfig.DEFAULT_MAX_LAG,
                   gapTimeout,
                   scrubPeriod));
-          stores.add(new CopyConfig(name, ownedShards, "memory", healthUrl, view.copy(), "memory"));
+          stores.add(
+              new CopyConfig(
+                  name,
+                  ownedShards,
+                  "memory",
+                  healthUrl,
+                  view.copy(),
+                  copySignature,
+                  "memory",
+                  null,
+                  ShardStorage.SEPARATE));
         });
     return new ClusterConfig(
         "test",

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
+import dev.catchup.core.report.AuditResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -67,6 +68,22 @@ class ReloadTest extends LaggingCopyTestBase {
     writeEntries(400_000);
 
     assertCopyIsDecidable();
+  }
+
+  @Test
+  void keepsGapGroupWhenAccessOptionsOfCopyChange() throws IOException {
+    agents.scrubPeriod = Duration.ofSeconds(1);
+    startWithLaggingCopy();
+    copy.damageRecord(0, "key-3");
+    AuditResult before = agents.waitForFinding(0).result();
+
+    agents.copySignature = "another password";
+    agents.reloadAgent(COPY_AGENT);
+
+    AuditResult after = agents.waitForFinding(0).result();
+    assertThat(after.round().tableId()).isNotEqualTo(before.round().tableId());
+    assertThat(after.gaps().groups().getFirst().id())
+        .isEqualTo(before.gaps().groups().getFirst().id());
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthUrl the liveness signal; present whenever {@link Copy#needsLivenessSignal} holds
  * @param signature equal in two configurations if and only if the connector and its options are;
  *     reveals no option value
+ * @param contentSignature like {@code signature}, without the options that only give access
  */
 public record CopyConfig(
     String view,
@@ -20,6 +21,7 @@ public record CopyConfig(
     @Nullable URI healthUrl,
     Copy copy,
     String signature,
+    String contentSignature,
     @Nullable ShardRule shardRule,
     ShardStorage shardStorage) {
   /** Describes a copy that assumes nothing about the source's shards. */
@@ -30,6 +32,15 @@ public record CopyConfig(
       @Nullable URI healthUrl,
       Copy copy,
       String signature) {
-    this(view, shards, connector, healthUrl, copy, signature, null, ShardStorage.SEPARATE);
+    this(
+        view,
+        shards,
+        connector,
+        healthUrl,
+        copy,
+        signature,
+        signature,
+        null,
+        ShardStorage.SEPARATE);
   }
 }

@@ -181,6 +181,11 @@ public final class AuditedShard {
     policy = newPolicy;
   }
 
+  /** States the present time between two rounds, which a slowdown raises. */
+  synchronized void setRoundInterval(Duration interval) {
+    policy = policy.withRoundInterval(interval);
+  }
+
   /** Keeps a round that is still open from changing the table, which may have another auditor. */
   synchronized void close() {
     isClosed = true;

@@ -33,6 +33,12 @@ public final class CopyRole {
   public synchronized void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     scrubLimiter.setRate((double) agent.scrubMaxBytesPerSecond());
     List<StoreAuditor> unused = new ArrayList<>(auditors);
+    // An auditor saves its gap tables when it closes, and one with new access options loads them.
+    List<StoreAuditor.Identity> identities =
+        agent.copies().stream().map(copy -> StoreAuditor.Identity.create(cluster, copy)).toList();
+    unused.stream()
+        .filter(old -> !identities.contains(old.getIdentity()))
+        .forEach(StoreAuditor::close);
     List<StoreAuditor> configured = new ArrayList<>();
     for (CopyConfig copy : agent.copies()) {
       StoreAuditor.Identity identity = StoreAuditor.Identity.create(cluster, copy);

@@ -20,15 +20,22 @@ final class GapCheckpoint {
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
   private final CheckpointFile file;
+
+  /** Where releases through 73584b5f saved the tables; it is only read. */
+  private final CheckpointFile legacyFile;
+
   private final Map<Integer, AuditedShard> shards;
 
-  GapCheckpoint(CheckpointFile file, Map<Integer, AuditedShard> shards) {
+  GapCheckpoint(CheckpointFile file, CheckpointFile legacyFile, Map<Integer, AuditedShard> shards) {
     this.file = file;
+    this.legacyFile = legacyFile;
     this.shards = shards;
   }
 
   void restoreTables() {
-    file.load(this::readTables);
+    if (!file.load(this::readTables)) {
+      legacyFile.load(this::readTables);
+    }
   }
 
   void writeIfDue(Duration interval) {
@@ -41,6 +48,7 @@ final class GapCheckpoint {
     file.waitForCommit();
     writeIfChanged(Duration.ZERO);
     file.close();
+    legacyFile.close();
   }
 
   private void writeIfChanged(Duration interval) {

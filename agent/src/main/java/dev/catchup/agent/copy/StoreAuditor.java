@@ -1,9 +1,6 @@
 package dev.catchup.agent.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.AuditedShard.Round;
@@ -68,6 +65,7 @@ final class StoreAuditor implements AutoCloseable {
   private static final long NAMING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Identity identity;
+  private final GapBinding gapBinding;
   private final Map<Integer, AuditedShard> shards = new HashMap<>();
   private final AuditRequest requestHeader;
   private final SourceAgentClient client;
@@ -101,6 +99,7 @@ final class StoreAuditor implements AutoCloseable {
     this.client = client;
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
+    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature());
     ViewConfig view = getView(cluster, copy.view());
     AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
@@ -135,7 +134,7 @@ final class StoreAuditor implements AutoCloseable {
                     checkpointDirectory, identity.view(), identity.projectionFingerprint()))
             : null;
     checkpoints =
-        new StoreCheckpoints(checkpointDirectory, identity, cluster.hashSeed(), shards, placer);
+        new StoreCheckpoints(checkpointDirectory, gapBinding, cluster.hashSeed(), shards, placer);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
     orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     reader =
@@ -297,7 +296,9 @@ final class StoreAuditor implements AutoCloseable {
     }
     refreshSchemaIfMisconfigured();
     Duration interval = roundSchedule.getInterval();
+    Duration throttledInterval = control.findRoundInterval(interval);
     for (AuditedShard shard : shards.values()) {
+      shard.setRoundInterval(throttledInterval);
       shard.returnToPreferredAgent(interval, agent -> client.isResponsive(agent, interval));
     }
     long readNanos = System.nanoTime() - readTime.startNanos();
@@ -418,8 +419,8 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   private ShardOutcome createOutcome(int shard, GapLimits limits, FindingSignal signal) {
-    long storeId = Hashing.sha256().hashString(identity.toString(), UTF_8).asLong();
-    TableKeeper keeper = new TableKeeper(storeId, limits, Environment.SYSTEM::generateId);
+    TableKeeper keeper =
+        new TableKeeper(gapBinding.createTableBinding(), limits, Environment.SYSTEM::generateId);
     return new ShardOutcome(
         identity.view(), shard, keeper, signal::signalChange, Environment.SYSTEM);
   }

@@ -32,16 +32,21 @@ final class StoreCheckpoints {
 
   StoreCheckpoints(
       CheckpointDirectory directory,
-      StoreAuditor.Identity identity,
+      GapBinding gapBinding,
       long hashSeed,
       Map<Integer, AuditedShard> shards,
       @Nullable RecordPlacer placer) {
     this.directory = directory;
     this.placer = placer;
     shardNumbers = shards.keySet();
-    String binding = List.of(identity, hashSeed, new TreeSet<>(shards.keySet())).toString();
+    Set<Integer> sortedNumbers = new TreeSet<>(shards.keySet());
+    String binding = List.of(gapBinding.identity(), hashSeed, sortedNumbers).toString();
     indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
-    gaps = new GapCheckpoint(directory.openFileByBinding("gaps", binding), shards);
+    gaps =
+        new GapCheckpoint(
+            directory.openFileByBinding("gaps", gapBinding.formatBinding() + sortedNumbers),
+            directory.openFileByBinding("gaps", binding),
+            shards);
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */

@@ -4,6 +4,7 @@ import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -65,6 +66,17 @@ final class StoreControl {
     }
     lastReadNanos = OptionalLong.of(nowNanos);
     return true;
+  }
+
+  /** Returns the time between two rounds, given the configured {@code interval}. */
+  Duration findRoundInterval(Duration interval) {
+    long millis =
+        throttles
+            .findThrottle(view)
+            .filter(throttle -> !throttle.isPause())
+            .map(Throttle::roundIntervalMillis)
+            .orElse(0L);
+    return Duration.ofMillis(Math.max(millis, interval.toMillis()));
   }
 
   /** Suspends a slowdown, but not a pause, for the next rounds. */

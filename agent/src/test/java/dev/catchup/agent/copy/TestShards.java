@@ -14,7 +14,10 @@ final class TestShards {
 
   static AuditedShard createShard(int number) {
     TableKeeper keeper =
-        new TableKeeper(1, GapLimits.createForMemory(1 << 20), Environment.SYSTEM::generateId);
+        new TableKeeper(
+            new TableKeeper.Binding(1, 1, 1, 1),
+            GapLimits.createForMemory(1 << 20),
+            Environment.SYSTEM::generateId);
     return new AuditedShard(
         number,
         new ShardOutcome("view", number, keeper, () -> {}, Environment.SYSTEM),

@@ -84,6 +84,7 @@ public final class CopyParser {
         healthUrl,
         configured.store(),
         configured.signature(),
+        configured.contentSignature(),
         storeParser.findShardRule(copy, configured).orElse(null),
         storage);
   }

@@ -40,6 +40,10 @@ public final class StoreParser {
   public record ConfiguredStore<T>(
       String connector, T store, String signature, String contentSignature) {}
 
+  /** The options of a copy or a watermark source that do not select what it delivers. */
+  private static final Set<String> COPY_ACCESS_OPTION_NAMES =
+      Set.of("user", "password", "ca_file", "headers", "properties");
+
   private final Map<String, SourceConnector> sourceConnectors =
       loadConnectors(SourceConnector.class, SourceConnector::getName);
   private final Map<String, CopyConnector> copyConnectors =
@@ -59,6 +63,7 @@ public final class StoreParser {
         mapping,
         mapping.getMappingOrEmpty("options"),
         sourceConnectors,
+        SourceConnector::listAccessOptionNames,
         (connector, options) -> connector.configure(options, shardCount),
         requiresSecrets,
         UnavailableStore::new);
@@ -75,6 +80,7 @@ public final class StoreParser {
         source,
         new YamlMapping(serverOptions.node(), entries),
         sourceConnectors,
+        SourceConnector::listAccessOptionNames,
         (connector, options) ->
             connector
                 .configureServer(options, shards)
@@ -149,6 +155,7 @@ public final class StoreParser {
             mapping,
             option.copyOptions(),
             copyConnectors,
+            _ -> COPY_ACCESS_OPTION_NAMES,
             (connector, options) -> connector.configure(options, view),
             requiresSecrets,
             UnavailableStore::new);
@@ -167,6 +174,7 @@ public final class StoreParser {
     Map<ShardSet, WatermarkSource> sourcesByShards = new LinkedHashMap<>();
     Set<Integer> remainingShards = new TreeSet<>(copyShards);
     StringBuilder signature = new StringBuilder();
+    StringBuilder contentSignature = new StringBuilder();
     for (YamlNode node : list.asList()) {
       YamlMapping entry = node.asMapping("shards", "connector", "options");
       ShardSet shards = ShardSetParser.parseShards(entry, copyShards, "the copy");
@@ -181,12 +189,16 @@ public final class StoreParser {
       remainingShards.removeAll(shards);
       sourcesByShards.put(shards, source.store());
       signature.append(shards).append('=').append(source.signature()).append(';');
+      contentSignature.append(shards).append('=').append(source.contentSignature()).append(';');
     }
     if (!remainingShards.isEmpty()) {
       throw list.createError("no entry has shard " + remainingShards.iterator().next());
     }
     return new ConfiguredStore<>(
-        "", new CombinedWatermarkSource(sourcesByShards), signature.toString(), "");
+        "",
+        new CombinedWatermarkSource(sourcesByShards),
+        signature.toString(),
+        contentSignature.toString());
   }
 
   private ConfiguredStore<WatermarkSource> parseWatermarkSource(
@@ -195,6 +207,7 @@ public final class StoreParser {
         mapping,
         mapping.getMappingOrEmpty("options"),
         watermarkConnectors,
+        _ -> COPY_ACCESS_OPTION_NAMES,
         WatermarkConnector::configure,
         requiresSecrets,
         UnavailableStore::new);
@@ -206,13 +219,14 @@ public final class StoreParser {
         copy.connector(),
         new ExternalWatermarkCopy(copy.store(), watermarks.store()),
         copy.signature() + "+" + watermarks.signature(),
-        copy.contentSignature());
+        copy.contentSignature() + "+" + watermarks.contentSignature());
   }
 
   private static <C, T> ConfiguredStore<T> parseStore(
       YamlMapping mapping,
       YamlMapping optionMapping,
       Map<String, C> connectors,
+      Function<C, Set<String>> accessOptionNames,
       BiFunction<C, Options, T> storeFactory,
       boolean requiresSecrets,
       Function<String, T> unavailableStoreFactory) {
@@ -225,11 +239,7 @@ public final class StoreParser {
           name,
           store,
           options.computeSignature(name, Set.of()),
-          options.computeSignature(
-              name,
-              connector instanceof SourceConnector source
-                  ? source.listAccessOptionNames()
-                  : Set.of()));
+          options.computeSignature(name, accessOptionNames.apply(connector)));
     } catch (UnavailableSecretException e) {
       if (requiresSecrets) {
         throw e;

@@ -76,6 +76,19 @@ record Gap(
         groupId);
   }
 
+  Gap withAge(long newAgeNanos) {
+    return new Gap(
+        stage,
+        target,
+        validUntil,
+        fingerprint,
+        heldPosition,
+        isOlderVersion,
+        isUnmatched,
+        newAgeNanos,
+        groupId);
+  }
+
   Gap withGroupId(long newGroupId) {
     return new Gap(
         stage,

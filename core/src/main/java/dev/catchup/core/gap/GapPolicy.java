@@ -16,6 +16,12 @@ public record GapPolicy(
   /** A key that the copy keeps writing must be read incorrect about this often to time out. */
   private static final int MIN_READ_COUNT = 10;
 
+  public GapPolicy withRoundInterval(Duration interval) {
+    return interval.equals(roundInterval)
+        ? this
+        : new GapPolicy(isWatermarkContiguous, isInferenceClaimed, gapTimeout, interval);
+  }
+
   WatermarkClaim getClaim(boolean hasStoredWatermark) {
     if (hasStoredWatermark) {
       return isWatermarkContiguous ? WatermarkClaim.CONTIGUOUS : WatermarkClaim.MAX_APPLIED;

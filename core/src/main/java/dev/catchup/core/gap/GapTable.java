@@ -1,12 +1,10 @@
 package dev.catchup.core.gap;
 
-import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.Gap.Stage;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Orphan;
@@ -20,9 +18,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,19 +36,16 @@ public final class GapTable {
   /** Bounds the time of a round, which reads every row, and the size of its reply. */
   private static final long MAX_KEY_COUNT = 1 << 20;
 
-  /** Version 1 lacks a flag, which reads as false. A table without its rows has 0 here. */
-  private static final int ROW_FORMAT_VERSION = 2;
-
   private final long id;
   private final SharedLimit.Share keyShare;
   private final SharedLimit.Share groupShare;
   private final KeyNameCache names = new KeyNameCache();
-  private final Map<Long, Orphan> pendingOrphans = new LinkedHashMap<>();
+  private final OrphanQueue pendingOrphans = new OrphanQueue();
   private final OverflowTracker overflow = new OverflowTracker();
   private final WatermarkHistory watermarks = new WatermarkHistory();
   private StallTimer stallTimer = new StallTimer();
   private TrackedKeyStore rows = new TrackedKeyStore();
-  private GroupRegistry groups;
+  private final GroupRegistry groups;
   private Coverage coverage = Coverage.NONE;
 
   /** Continues across restorations, so that the newer of two saved tables has the higher one. */
@@ -61,6 +54,7 @@ public final class GapTable {
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
   private boolean hasResolvedInitialGaps;
+  private boolean isPartlyRestored;
   private boolean needsSecondRead;
   private long transientGapCount;
   private long confirmationCount;
@@ -166,14 +160,14 @@ public final class GapTable {
   /** Makes the next round adopt {@code orphan}, whose key ID must be valid in this store. */
   public void offerOrphan(Orphan orphan) {
     // An unmatched finding does not state the kind of its gap.
-    if (!orphan.group().isUnmatched() && pendingOrphans.size() < getKeyLimit()) {
-      pendingOrphans.put(orphan.group().id(), orphan);
+    if (!orphan.group().isUnmatched() && pendingOrphans.getSize() < getKeyLimit()) {
+      pendingOrphans.addOrphan(orphan);
     }
   }
 
   /** Returns what the table needs from a round; {@code recordFinder} reads the round's snapshot. */
   public TableRequest createRequest(Function<List<KeyId>, List<StoredRecord>> recordFinder) {
-    List<KeyId> keys = new ArrayList<>();
+    List<KeyId> keys = new ArrayList<>(pendingOrphans.requestKeys(getHistoryId(), groups));
     List<KeyId> removedKeys = new ArrayList<>();
     // A key that is only correct at a rewound watermark must not displace one that has changed.
     for (boolean isStateCurrent : new boolean[] {false, true}) {
@@ -216,6 +210,11 @@ public final class GapTable {
     if (coverage.isRewoundBy(progress)) {
       forgetPositions(isNewHistory);
     }
+    if (pendingOrphans.adoptGroups(
+        progress.historyId(), rows, groups, getKeyLimit(), createFacts(false))) {
+      confirmationCount++;
+      changeCount++;
+    }
     for (KeyState state : keys.states()) {
       recordState(state, isHeld.test(state), read);
     }
@@ -225,8 +224,6 @@ public final class GapTable {
     if (isNewHistory) {
       PositionReset.moveGaps(rows, progress.head());
     }
-    pendingOrphans.values().forEach(orphan -> adoptOrphan(orphan, progress.historyId()));
-    pendingOrphans.clear();
     Coverage previous = coverage;
     coverage = coverage.advance(evaluation, read.hasStoredWatermark());
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
@@ -320,43 +317,57 @@ public final class GapTable {
     return new AuditResult(result.round(), result.progress(), gaps, result.problem());
   }
 
-  /** Writes the table; without its keys if it has more than {@code maxKeyCount}. */
-  public void writeTable(CheckpointOutput output, long maxKeyCount) throws IOException {
-    boolean hasRows = rows.getSize() <= maxKeyCount;
-    output.writeLong(roundNumber);
-    output.writeByte(hasRows ? ROW_FORMAT_VERSION : 0);
-    (hasRows ? coverage : coverage.forgetPositions()).writeCoverage(output);
-    groups.writeGroups(output, hasRows);
-    overflow.getSample().writeSample(output);
-    if (hasRows) {
-      rows.writeRows(output);
-    }
+  /** Writes the table; only some of its keys if it has more than {@code maxKeyCount}. */
+  public void writeTable(CheckpointOutput output, int maxKeyCount) throws IOException {
+    boolean isWhole = rows.getSize() <= maxKeyCount;
+    TrackedKeyStore saved = isWhole ? rows : RowSelection.selectRows(rows, maxKeyCount);
+    new SavedTable(
+            roundNumber,
+            isWhole,
+            isWhole ? coverage : coverage.forgetPositions(),
+            groups,
+            overflow.getSample(),
+            saved)
+        .writeTable(output);
   }
 
   /**
-   * Reads what {@link #writeTable} wrote, as a new table. That supplies ages and group IDs only: no
-   * restored gap is confirmed before two further reads.
-   *
-   * @return empty if this table is newer, or has keys that the saved one omits
+   * Returns whether {@code saved} knows more than this table. A part of a table does not replace
+   * keys, and before its first round it yields to a whole one.
    */
-  public Optional<GapTable> readIfNewer(CheckpointInput input, long newId, GapLimits limits)
-      throws IOException {
-    long savedRoundNumber = input.readLong();
-    int rowFormat = input.readUnsignedByte();
-    CheckpointInput.checkValue(rowFormat <= ROW_FORMAT_VERSION, "row format", rowFormat);
-    boolean hasRows = rowFormat > 0;
+  boolean isOlderThan(SavedTable saved) {
+    return saved.isWhole()
+        ? saved.roundNumber() > roundNumber
+            || (isPartlyRestored && lastRead == null && saved.rows().getSize() > rows.getSize())
+        : saved.roundNumber() > roundNumber && rows.getSize() == 0;
+  }
+
+  /**
+   * Returns the table that continues from {@code saved} instead of this one. That supplies ages and
+   * group IDs only: no restored gap is confirmed before two further reads.
+   */
+  GapTable restoreTable(SavedTable saved, long newId, GapLimits limits) {
     GapTable table = new GapTable(newId, limits);
-    table.roundNumber = savedRoundNumber;
-    table.coverage = Coverage.readCoverage(input);
-    table.groups = GroupRegistry.readGroups(input, newId);
-    table.overflow.getSample().readSample(input);
-    if (hasRows) {
-      table.rows = TrackedKeyStore.readRows(input);
-    }
+    table.roundNumber = Math.max(roundNumber, saved.roundNumber());
+    table.isPartlyRestored = !saved.isWhole();
+    table.coverage = saved.coverage();
+    table.groups.copyGroups(saved.groups());
+    table.overflow.restoreSample(saved.sample());
+    table.rows = saved.rows();
     table.rows.updateRows(GapTable::markRestored);
-    return savedRoundNumber > roundNumber && (hasRows || rows.getSize() == 0)
-        ? Optional.of(table)
-        : Optional.empty();
+    return table;
+  }
+
+  /** Makes the next round adopt the findings of a table with the same key IDs. */
+  void offerGroups(SavedTable saved) {
+    pendingOrphans.addGroups(saved.coverage().historyId(), saved.rows(), saved.groups());
+  }
+
+  /** Gives each gap the age that it has in another table of the same store, if that is higher. */
+  void inheritAges(SavedTable saved) {
+    if (saved.coverage().historyId().equals(getHistoryId())) {
+      rows.updateRows(row -> row.inheritAge(saved.rows().findRow(row.state().getKey())));
+    }
   }
 
   private static TrackedKey markRestored(TrackedKey row) {
@@ -398,23 +409,6 @@ public final class GapTable {
       // A state of another record decides nothing, but the row makes the next round correct it.
       rows.putRow(new TrackedKey(state, isHeld, null, createFacts(read.hasUnreadableRows())));
     }
-  }
-
-  /** As with a restored gap, only fresh reads confirm it or show it repaired. */
-  private void adoptOrphan(Orphan orphan, String historyId) {
-    GapGroup group = orphan.group();
-    GapKey key = group.firstKey();
-    TrackedKey row = rows.findRow(key.id());
-    boolean isAvailable =
-        row == null ? rows.getSize() < getKeyLimit() : row.getGroupId() == GapGroup.NO_ID;
-    if (!isAvailable
-        || !orphan.historyId().equals(historyId)
-        || !groups.adoptGroup(group.id(), group.addedCount())) {
-      return;
-    }
-    TrackedKey own = row != null ? row : TrackedKey.createUnread(key, createFacts(false));
-    rows.putRow(own.joinGroup(group));
-    changeCount++;
   }
 
   private void advanceGaps(GapRule rule) {

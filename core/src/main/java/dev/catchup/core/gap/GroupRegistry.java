@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Assigns confirmed gaps to groups, and counts the keys that have joined each group.
@@ -66,8 +67,11 @@ final class GroupRegistry {
 
   /** Registers a group of another table; returns false if this one knows {@code groupId}. */
   boolean adoptGroup(long groupId, long addedCount) {
-    return !emptyGroups.containsKey(groupId)
-        && addedCounts.putIfAbsent(groupId, addedCount) == null;
+    return !hasGroup(groupId) && addedCounts.put(groupId, addedCount) == null;
+  }
+
+  boolean hasGroup(long groupId) {
+    return emptyGroups.containsKey(groupId) || addedCounts.containsKey(groupId);
   }
 
   /** Ends a group without reporting it repaired, so that its finding closes by position. */
@@ -135,12 +139,10 @@ final class GroupRegistry {
     sparseRun.groupIds.clear();
   }
 
-  /** A table that is written without its rows must omit the groups that have keys. */
-  void writeGroups(CheckpointOutput output, boolean hasRows) throws IOException {
+  /** Writes the empty groups, and those of the others whose rows are written too. */
+  void writeGroups(CheckpointOutput output, Predicate<Long> hasRows) throws IOException {
     Map<Long, Long> counts = new TreeMap<>(listAddedCountsOfEmptyGroups());
-    if (hasRows) {
-      counts.putAll(addedCounts);
-    }
+    addedCounts.keySet().stream().filter(hasRows).forEach(id -> counts.put(id, getAddedCount(id)));
     output.writeLong(counts.size());
     for (Map.Entry<Long, Long> entry : counts.entrySet()) {
       output.writeLong(entry.getKey());
@@ -149,8 +151,12 @@ final class GroupRegistry {
   }
 
   /** The next {@link #retainGroups} tells which of the restored groups are empty. */
-  static GroupRegistry readGroups(CheckpointInput input, long tableId) throws IOException {
-    GroupRegistry registry = new GroupRegistry(tableId);
+  void copyGroups(GroupRegistry saved) {
+    addedCounts.putAll(saved.addedCounts);
+  }
+
+  static GroupRegistry readGroups(CheckpointInput input) throws IOException {
+    GroupRegistry registry = new GroupRegistry(0);
     for (long remaining = input.readCount(2L * Long.BYTES); remaining > 0; remaining--) {
       registry.addedCounts.put(input.readLong(), input.readLong());
     }

@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the incorrect keys for which a gap table has no room. */
 final class OverflowTracker {
-  private final OverflowSample sample = new OverflowSample();
+  private OverflowSample sample = new OverflowSample();
   private @Nullable OverflowGroup group;
 
   OverflowSample getSample() {
     return sample;
+  }
+
+  void restoreSample(OverflowSample saved) {
+    sample = saved;
   }
 
   boolean hasOverflow() {

@@ -18,10 +18,22 @@ import org.jspecify.annotations.Nullable;
  * continues with the newest table that its file or a monitor has. Not thread-safe.
  */
 public final class TableKeeper {
-  /** Of a backup. An agent ignores any other version, and finds the gaps again. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * What a backup must have in common with this table.
+   *
+   * @param storeId identifies the store, its host and its projection
+   * @param legacyStoreId the same in a backup of format 2
+   * @param contentId like {@code storeId}, without the host
+   * @param keySpaceId equal for stores in which a record has the same key ID
+   */
+  public record Binding(long storeId, long legacyStoreId, long contentId, long keySpaceId) {}
 
-  /** Bounds a backup to about 490 KiB. A larger table survives only in its file. */
+  /** Of a backup. An agent ignores a version that it does not know, and finds the gaps again. */
+  private static final int FORMAT_VERSION = 3;
+
+  private static final int LEGACY_FORMAT_VERSION = 2;
+
+  /** Bounds a backup to about 490 KiB. A larger table survives whole only in its file. */
   private static final int MAX_BACKUP_KEY_COUNT = 4096;
 
   private static final long BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -29,7 +41,7 @@ public final class TableKeeper {
   /** Monitors reach a restarted agent within this time of its first result. */
   private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final long storeId;
+  private final Binding binding;
   private final GapLimits limits;
   private final LongSupplier idSupplier;
   private GapTable table;
@@ -43,11 +55,10 @@ public final class TableKeeper {
   /**
    * Creates a keeper with an empty table.
    *
-   * @param storeId identifies the store and its projection; another one's backup is ignored
    * @param idSupplier supplies random table IDs
    */
-  public TableKeeper(long storeId, GapLimits limits, LongSupplier idSupplier) {
-    this.storeId = storeId;
+  public TableKeeper(Binding binding, GapLimits limits, LongSupplier idSupplier) {
+    this.binding = binding;
     this.limits = limits;
     this.idSupplier = idSupplier;
     table = new GapTable(idSupplier.getAsLong(), limits);
@@ -88,33 +99,60 @@ public final class TableKeeper {
   }
 
   public void writeTable(CheckpointOutput output) throws IOException {
-    table.writeTable(output, Long.MAX_VALUE);
+    table.writeTable(output, Integer.MAX_VALUE);
   }
 
   /** Reads what {@link #writeTable} wrote, and continues with it if it is newer. */
   public void readTable(CheckpointInput input, long nowNanos) throws IOException {
-    GapTable saved = table.readIfNewer(input, idSupplier.getAsLong(), limits).orElse(null);
-    if (saved != null && mayRestore(nowNanos)) {
-      table.releaseLimits();
-      table = saved;
+    SavedTable saved = SavedTable.readTable(input);
+    if (mayRestore(nowNanos) && table.isOlderThan(saved)) {
+      restoreTable(saved);
     }
   }
 
-  /** Continues with a monitor's backup if it is newer, and of this store. */
-  public void restoreBackup(TableBackup saved, long nowNanos) throws IOException {
-    byte[] bytes = saved.getBytes();
+  /**
+   * Continues with a monitor's backup if it is newer, and of this store. From any other, as after a
+   * move, only findings and the ages of equal gaps are adopted: its positions say nothing about
+   * this store.
+   */
+  public void restoreBackup(TableBackup backupBytes, long nowNanos) throws IOException {
+    byte[] bytes = backupBytes.getBytes();
     try (CheckpointInput input =
         new CheckpointInput(new ByteArrayInputStream(bytes), bytes.length)) {
-      if (mayRestore(nowNanos)
-          && input.readInt() == FORMAT_VERSION
-          && input.readLong() == storeId) {
-        int bodyLength = bytes.length - Integer.BYTES;
-        int checksum = ByteBuffer.wrap(bytes).getInt(bodyLength);
-        CheckpointInput.checkValue(
-            checksum == computeChecksum(bytes, bodyLength), "checksum", checksum);
-        readTable(input, nowNanos);
+      int version = input.readInt();
+      if (version != FORMAT_VERSION && version != LEGACY_FORMAT_VERSION) {
+        return;
+      }
+      boolean isLegacy = version == LEGACY_FORMAT_VERSION;
+      boolean isThisStore =
+          input.readLong() == (isLegacy ? binding.legacyStoreId() : binding.storeId());
+      if (isLegacy ? !isThisStore : input.readLong() != binding.keySpaceId()) {
+        return;
+      }
+      boolean hasSameContent = isLegacy || input.readLong() == binding.contentId();
+      if (!isLegacy && input.readLong() == table.getId()) {
+        return;
+      }
+      int bodyLength = bytes.length - Integer.BYTES;
+      int checksum = ByteBuffer.wrap(bytes).getInt(bodyLength);
+      CheckpointInput.checkValue(
+          checksum == computeChecksum(bytes, bodyLength), "checksum", checksum);
+      SavedTable saved = SavedTable.readTable(input);
+      if (isThisStore && mayRestore(nowNanos) && table.isOlderThan(saved)) {
+        restoreTable(saved);
+      } else {
+        table.offerGroups(saved);
+        if (hasSameContent) {
+          table.inheritAges(saved);
+        }
       }
     }
+  }
+
+  private void restoreTable(SavedTable saved) {
+    table.releaseLimits();
+    table = table.restoreTable(saved, idSupplier.getAsLong(), limits);
+    backup = null;
   }
 
   private boolean mayRestore(long nowNanos) {
@@ -132,7 +170,10 @@ public final class TableKeeper {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (CheckpointOutput output = new CheckpointOutput(bytes)) {
       output.writeInt(FORMAT_VERSION);
-      output.writeLong(storeId);
+      output.writeLong(binding.storeId());
+      output.writeLong(binding.keySpaceId());
+      output.writeLong(binding.contentId());
+      output.writeLong(table.getId());
       table.writeTable(output, MAX_BACKUP_KEY_COUNT);
       output.flush();
       output.writeInt(computeChecksum(bytes.toByteArray(), bytes.size()));

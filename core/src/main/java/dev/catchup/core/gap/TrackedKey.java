@@ -24,21 +24,33 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
     return new TrackedKey(KeyState.createCorrect(unread, Positions.NONE, 0), false, null, facts);
   }
 
-  /** Returns this row as the only key of another table's {@code group}; a gap keeps its age. */
-  TrackedKey joinGroup(GapGroup group) {
-    // No stored record has the fingerprint UNDECODABLE, so an unread one counts as changed.
-    long fingerprint = isStateCurrent ? state.held().fingerprint() : Fingerprints.UNDECODABLE;
+  /** Returns this row as a key of another table's group; a gap keeps its age. */
+  TrackedKey joinGroup(long groupId, GapKey key) {
+    // No stored record has the fingerprint UNDECODABLE, so one without a gap counts as changed.
     return withGap(
         new Gap(
             Gap.Stage.RESTORED,
-            new Gap.Target(group.kind(), group.toPosition()),
+            new Gap.Target(key.kind(), key.expectedPosition()),
             gap == null ? Positions.NONE : gap.validUntil(),
-            gap == null ? fingerprint : gap.fingerprint(),
+            gap == null ? Fingerprints.UNDECODABLE : gap.fingerprint(),
             gap == null ? Positions.NONE : gap.heldPosition(),
             gap != null && gap.isOlderVersion(),
             false,
             gap == null ? 0 : gap.ageNanos(),
-            group.id()));
+            groupId));
+  }
+
+  /** Takes the age of {@code other} if that is the same gap, and older. */
+  TrackedKey inheritAge(@Nullable TrackedKey other) {
+    Gap earlier = other == null ? null : other.gap;
+    return gap != null
+            && earlier != null
+            && earlier.fingerprint() == gap.fingerprint()
+            && earlier.validUntil() == gap.validUntil()
+            && earlier.position() <= gap.position()
+            && earlier.ageNanos() > gap.ageNanos()
+        ? withGap(gap.withAge(earlier.ageNanos()))
+        : this;
   }
 
   /** Returns whether the source would not report a change of the state without being asked. */

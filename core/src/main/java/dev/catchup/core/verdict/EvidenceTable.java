@@ -2,6 +2,7 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.TableBackup;
@@ -14,14 +15,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
 final class EvidenceTable {
+  /** The last backup of one gap table. */
+  private record Backup(TableBackup content, long tableId, boolean hasGaps) {}
+
+  /** The backup of an earlier table with gaps, and when another table was first seen. */
+  private record ReplacedBackup(TableBackup content, long replacedNanos) {}
+
+  /** Bounds the offers of a backup whose findings the present table cannot adopt. */
+  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** For this long it is offered without a finding, for the ages of its gaps. */
+  private static final long AGE_OFFER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Each list is indexed by shard. */
   private final Map<String, List<@Nullable LatestReport>> reportsByView = new HashMap<>();
 
-  private final Map<ViewShard, TableBackup> backups = new HashMap<>();
+  private final Map<ViewShard, Backup> backups = new HashMap<>();
+  private final Map<ViewShard, ReplacedBackup> replacedBackups = new HashMap<>();
   private final Set<ViewShard> viewShardsWithoutResult = new HashSet<>();
   private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
 
@@ -41,8 +56,8 @@ final class EvidenceTable {
     if (!latest.recordReport(report, epoch, call)) {
       return;
     }
-    if (report.backup() != null) {
-      backups.put(viewShard, report.backup());
+    if (report.backup() != null && report.result() != null) {
+      recordBackup(viewShard, report.backup(), report.result(), call.requestNanos());
     }
     if (latest.hasResult()) {
       viewShardsWithoutResult.remove(viewShard);
@@ -67,6 +82,7 @@ final class EvidenceTable {
     }
     viewShardsWithoutResult.remove(viewShard);
     backups.remove(viewShard);
+    replacedBackups.remove(viewShard);
   }
 
   @Nullable LatestReport getLatestReport(ViewShard viewShard) {
@@ -86,21 +102,29 @@ final class EvidenceTable {
     return evidence != null && evidence.epoch() == assignment.epoch() ? evidence : null;
   }
 
-  /** Returns the backups of those of an agent's view-shards for which it has no result now. */
-  Map<ViewShard, TableBackup> listBackups(String agent, Map<ViewShard, Assignment> assignments) {
+  /**
+   * Returns a backup for each of an agent's view-shards that has no result now, or has a finding of
+   * an earlier table.
+   */
+  Map<ViewShard, TableBackup> listBackups(
+      String agent, Map<ViewShard, Assignment> assignments, FindingTable findings) {
     boolean hasCallFailed = getCallFailure(agent) != null;
-    if (!hasCallFailed && viewShardsWithoutResult.isEmpty()) {
+    if (!hasCallFailed && viewShardsWithoutResult.isEmpty() && replacedBackups.isEmpty()) {
       return Map.of();
     }
     Map<ViewShard, TableBackup> selected = new LinkedHashMap<>();
     long byteCount = 0;
     for (Map.Entry<ViewShard, Assignment> entry : assignments.entrySet()) {
       ViewShard viewShard = entry.getKey();
-      TableBackup backup = backups.get(viewShard);
-      boolean isNeeded =
-          (hasCallFailed || viewShardsWithoutResult.contains(viewShard))
-              && getOwnerEvidence(viewShard, entry.getValue()) != null;
-      if (backup != null && isNeeded && backup.fitsAfter(byteCount)) {
+      Backup last = backups.get(viewShard);
+      if (last == null || getOwnerEvidence(viewShard, entry.getValue()) == null) {
+        continue;
+      }
+      TableBackup backup =
+          hasCallFailed || viewShardsWithoutResult.contains(viewShard)
+              ? last.content()
+              : findReplacedBackup(viewShard, last.tableId(), findings);
+      if (backup != null && backup.fitsAfter(byteCount)) {
         selected.put(viewShard, backup);
         byteCount += backup.getBytes().length;
       }
@@ -110,5 +134,35 @@ final class EvidenceTable {
 
   @Nullable Failure getCallFailure(String agent) {
     return callFailuresByAgent.get(agent);
+  }
+
+  private void recordBackup(
+      ViewShard viewShard, TableBackup content, AuditResult result, long nanos) {
+    long tableId = result.round().tableId();
+    boolean hasGaps = !result.gaps().groups().isEmpty();
+    Backup previous = backups.put(viewShard, new Backup(content, tableId, hasGaps));
+    replacedBackups.computeIfPresent(
+        viewShard, (_, replaced) -> isExpired(replaced, nanos) ? null : replaced);
+    if (previous != null && previous.tableId() != tableId && previous.hasGaps()) {
+      replacedBackups.put(viewShard, new ReplacedBackup(previous.content(), nanos));
+    }
+  }
+
+  private @Nullable TableBackup findReplacedBackup(
+      ViewShard viewShard, long tableId, FindingTable findings) {
+    ReplacedBackup replaced = replacedBackups.get(viewShard);
+    LatestReport latest = getLatestReport(viewShard);
+    if (replaced == null || latest == null || isExpired(replaced, latest.getRequestNanos())) {
+      return null;
+    }
+    boolean isNeeded =
+        latest.getRequestNanos() - replaced.replacedNanos() < AGE_OFFER_NANOS
+            || findings.getOpenFindings(viewShard).stream()
+                .anyMatch(finding -> finding.round().tableId() != tableId);
+    return isNeeded ? replaced.content() : null;
+  }
+
+  private static boolean isExpired(ReplacedBackup backup, long nowNanos) {
+    return nowNanos - backup.replacedNanos() >= OFFER_TIMEOUT_NANOS;
   }
 }

@@ -117,7 +117,8 @@ public final class MonitorState {
 
   /** Returns the backups to send with the next call to {@code agent}, if it may have restarted. */
   public Map<ViewShard, TableBackup> listBackups(String agent) {
-    return evidenceTable.listBackups(agent, replicated.getInventory().getAssignments(agent));
+    return evidenceTable.listBackups(
+        agent, replicated.getInventory().getAssignments(agent), replicated.getFindings());
   }
 
   /** Returns the findings to send with the next call to {@code agent}. */

@@ -45,6 +45,7 @@ final class AuditFixture {
   private final SharedLimit sourceKeyLimit;
   private final GapLimits limits;
   GapPolicy gapPolicy;
+  TableKeeper.Binding binding = new TableKeeper.Binding(1, 1, 1, 1);
   TableKeeper keeper;
   AuditSession session;
 
@@ -204,7 +205,7 @@ final class AuditFixture {
   }
 
   private TableKeeper createKeeper() {
-    return new TableKeeper(1, limits, () -> ++lastTableId << 32);
+    return new TableKeeper(binding, limits, () -> ++lastTableId << 32);
   }
 
   SourceMessage sendSnapshot(Snapshot snapshot) {

@@ -4,6 +4,7 @@ import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** An old entry is in flight from when the watermark passes it. */
@@ -53,5 +54,17 @@ class BacklogTest {
     fixture.putRecord(7, 7, -1);
 
     assertThat(listConfirmed(fixture.runRounds(5))).isEmpty();
+  }
+
+  @Test
+  void agesARewrittenKeyByTheIntervalOfASlowdown() {
+    fixture.gapPolicy = fixture.gapPolicy.withRoundInterval(Duration.ofSeconds(8));
+
+    for (int round = 0; round < 7; round++) {
+      fixture.skipWrite(7, round);
+      fixture.putRecord(7, fixture.head, -1 - round);
+      fixture.advanceTime(Duration.ofSeconds(7));
+      assertThat(listConfirmed(fixture.runRound())).hasSize(round < 6 ? 0 : 1);
+    }
   }
 }

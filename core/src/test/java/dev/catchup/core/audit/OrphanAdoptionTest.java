@@ -2,12 +2,17 @@ package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Orphan;
+import dev.catchup.core.report.TableBackup;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new gap table takes over the finding of key 10, while key 5 is incorrect too. */
 class OrphanAdoptionTest {
@@ -65,6 +70,46 @@ class OrphanAdoptionTest {
     fixture.putRecord(10, 10, 10);
 
     assertThat(offerOrphan("other").gaps().addedCountsOfEmptyGroups()).isEmpty();
+  }
+
+  @Test
+  void adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions() throws IOException {
+    fixture.deleteRecord(11);
+    fixture.deleteRecord(12);
+    GapGroup range = fixture.runRounds(2).gaps().groups().getLast();
+    TableBackup backup = fixture.keeper.getBackup();
+    fixture.binding = new TableKeeper.Binding(2, 2, 2, 1);
+    fixture.restartCopyAgent(null);
+    fixture.copy.setWatermark(2);
+    fixture.deleteRecord(15);
+    fixture.runRounds(20);
+
+    fixture.keeper.restoreBackup(backup, fixture.nowNanos);
+
+    assertThat(fixture.runRounds(2).gaps().groups())
+        .filteredOn(listed -> listed.fromPosition() >= 10)
+        .singleElement()
+        .matches(listed -> listed.id() == range.id() && listed.recordCount() == 3);
+    IntStream.range(10, 13).forEach(key -> fixture.putRecord(key, key, key));
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(range.id(), 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inheritsTheAgeOfAGapOnlyUnderEqualOptions(boolean hasEqualOptions) throws IOException {
+    AuditFixture moved = new AuditFixture(false);
+    moved.replicateWrite(1, 1);
+    moved.skipWrite(2, 2);
+    moved.runRounds(35);
+    TableBackup backup = moved.keeper.getBackup();
+    moved.binding = new TableKeeper.Binding(2, 2, hasEqualOptions ? 1 : 2, 1);
+    moved.restartCopyAgent(null);
+    moved.runRound();
+
+    moved.keeper.restoreBackup(backup, moved.nowNanos);
+
+    assertThat(moved.runRounds(15).gaps().groups().getFirst().isConfirmed())
+        .isEqualTo(hasEqualOptions);
   }
 
   private AuditResult offerOrphan(String historyId) {

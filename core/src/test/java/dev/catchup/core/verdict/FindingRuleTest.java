@@ -16,6 +16,7 @@ import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.Resolution;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
@@ -297,6 +298,28 @@ class FindingRuleTest {
     assertThat(monitor.state.listBackups(OWNER)).isEmpty();
     monitor.state.recordCallFailure(OWNER, "refused", monitor.nowNanos);
     assertThat(monitor.state.listBackups(OWNER)).containsExactly(Map.entry(VIEW_SHARD, backup));
+  }
+
+  @Test
+  void offersTheBackupOfAnEarlierTableWhileItsFindingIsAnOrphan() {
+    TableBackup backup = new TableBackup(new byte[] {1});
+    GapGroup range = createGroup(7, 10, 12, true, 0);
+    recordBackup(buildResult(1, 1, range).build(), backup);
+    recordBackup(
+        buildResult(2, 1).withWatermark(9).withLagMillis(1_000).build(),
+        new TableBackup(new byte[] {2}));
+    monitor.advanceMillis(20_000);
+    monitor.commitResult(buildResult(2, 2).withWatermark(9).withLagMillis(1_000));
+
+    assertThat(monitor.state.listBackups(OWNER)).containsExactly(Map.entry(VIEW_SHARD, backup));
+    monitor.commitResult(buildResult(2, 3, range));
+    assertThat(monitor.state.listBackups(OWNER)).isEmpty();
+  }
+
+  private void recordBackup(AuditResult result, TableBackup backup) {
+    monitor.recordReport(
+        OWNER, new ViewShardReport("search", 0, result, 0, "source-0", null, 0, 0, null, backup));
+    monitor.commitBatches();
   }
 
   private static GapGroup shrinkGroup(GapGroup group, long from) {

@@ -2,7 +2,9 @@ package dev.catchup.simulation.check;
 
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.CommittedFinding;
+import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.GapOracle;
+import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -47,6 +49,17 @@ final class ClosingClocks {
             .allMatch(
                 gap ->
                     oracle.getValidUntil(gap.getKey()) >= Math.max(gap.getValue(), watermark)
-                        && decidability.isDecidable(gap.getKey(), watermark));
+                        && decidability.isDecidable(gap.getKey(), watermark)
+                        && isRepairProven(gap.getKey(), gap.getValue()));
+  }
+
+  /** The source may only have passed through the content of a record that is unchanged. */
+  private boolean isRepairProven(int key, long position) {
+    CopyStore store = cluster.getStore();
+    return store.getOracle().getValidUntil(key) == Positions.MAX
+        || findingChecker
+            .findLastIncorrectRead(key, position)
+            .filter(read -> read.getRead().rows().get(key).hasContentOf(store.getRow(key)))
+            .isEmpty();
   }
 }

@@ -54,6 +54,12 @@ final class FindingChecker {
     return reads.getLast();
   }
 
+  Optional<JudgedRead> findLastIncorrectRead(int key, long position) {
+    return reads.reversed().stream()
+        .filter(read -> read.findValidUntil(key) < Math.max(position, read.getJudgedThrough()))
+        .findFirst();
+  }
+
   int getFindingCount() {
     return findingCount;
   }

@@ -197,7 +197,11 @@ public final class PromiseChecker implements ClusterObserver {
       Invariant.P2_LATE_KEY_IS_OVERDUE.check(
           !clocks.hasKeyLateFor(DETECTION_TIMEOUT_MILLIS), verdict::toString);
       Invariant.P2_LATE_KEY_IS_OVERDUE.check(
-          !clocks.hasKeyUndecidableFor(TRANSIENT_UNKNOWN_MILLIS), verdict::toString);
+          !clocks.hasKeyUndecidableFor(
+              cluster.parameters.watermarkKind.isStored()
+                  ? TRANSIENT_UNKNOWN_MILLIS
+                  : DETECTION_TIMEOUT_MILLIS),
+          verdict::toString);
       if (areWallClocksEqual) {
         Invariant.P2_LATE_KEY_IS_OVERDUE.check(
             stallClock.getStalledMillis() < DETECTION_TIMEOUT_MILLIS, verdict::toString);

@@ -169,8 +169,9 @@ public final class CopyAgentNode extends Node {
         cluster.parameters.hasLowGapLimit
             ? new GapLimits(new SharedLimit(Parameters.LOW_GAP_LIMIT - 2, 2), new SharedLimit(1, 1))
             : GapLimits.createForMemory(1 << 24);
+    int storeId = cluster.copyAgents.indexOf(this);
     TableKeeper keeper =
-        new TableKeeper(cluster.copyAgents.indexOf(this), limits, this::generateId);
+        new TableKeeper(new TableKeeper.Binding(storeId, -1, storeId, 0), limits, this::generateId);
     ShardOutcome outcome = new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, keeper, () -> {}, this);
     AuditedShard shard = new AuditedShard(0, outcome, false, policy, new AtomicBoolean(), this);
     shard.setSourceAgents(

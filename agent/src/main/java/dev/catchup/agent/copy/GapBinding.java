@@ -1,0 +1,31 @@
+package dev.catchup.agent.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.catchup.core.gap.TableKeeper;
+import java.util.List;
+
+/**
+ * What the gap tables of a store depend on. They outlast a new password or {@code health_url}. The
+ * agent is part of it, because equal options on another host may name another store.
+ */
+record GapBinding(StoreAuditor.Identity identity, String agentName, String contentSignature) {
+  String formatBinding() {
+    return List.of(identity.view(), identity.projectionFingerprint(), agentName, contentSignature)
+        .toString();
+  }
+
+  TableKeeper.Binding createTableBinding() {
+    String content = List.of(identity.view(), contentSignature).toString();
+    return new TableKeeper.Binding(
+        hashText(formatBinding()),
+        hashText(identity.toString()),
+        hashText(content),
+        identity.projectionFingerprint());
+  }
+
+  private static long hashText(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).asLong();
+  }
+}
