@@ -208,15 +208,26 @@ def audit_trimmed_topic(case, attributes):
 
 
 @register_case(control={"attributes": {}})
-def check_upgrade_trimmed_repair(case, attributes=None):
+def check_upgrade_trimmed_repair(case, attributes=None, added_attributes=None):
     """After an upgrade from 73584b5f, a repair closes the finding of a row whose entry has left the topic."""
     audit_trimmed_topic(case, attributes)
     case.copy.execute_sql("DELETE FROM items WHERE id = 7")
     case.assert_missing(7)
+    if added_attributes:
+        case.stop_nodes("monitor", "source-0", "agent")
+        view, = case.config["views"].values()
+        view["projection"]["fields"]["size"].update(added_attributes)
+        (case.directory / "catchup.yaml").write_text(json.dumps(case.config))
     start_release(case, PROJECT_DIRECTORY)
     sleep_seconds(15)
     case.copy.execute_sql("INSERT INTO items VALUES (7, 'title 7', 5)")
     case.assert_within(DETECTION_SECONDS, "no finding after the repair", is_expected=lambda verdict: not verdict["findings"])
+
+
+@register_case(control={"attributes": {"expression": "int(doc.size)"}, "added_attributes": None})
+def check_upgrade_trimmed_repair_with_step(case, **arguments):
+    """The same, with the upgrade step that keeps the projection. The control's expression needs none."""
+    check_upgrade_trimmed_repair(case, **{"added_attributes": {"exact_numbers": False}, **arguments})
 
 
 @register_case(control={"locale": "C.UTF-8"})

@@ -11,6 +11,7 @@ import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
 import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.types.CelKind;
 import dev.cel.common.types.MapType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.common.values.NullValue;
@@ -38,11 +39,14 @@ final class CelExpression {
   /** Bounds the time that nested macros can spend on one document. */
   private static final int MAX_ITERATION_COUNT = 1_000_000;
 
+  private static final Set<CelKind> NON_DECIMAL_KINDS =
+      Set.of(CelKind.INT, CelKind.UINT, CelKind.BOOL, CelKind.STRING, CelKind.TIMESTAMP);
+
   private final String optionName;
   private final CelRuntime.Program program;
   private final FilterMembers members;
   private final Set<String> identifiers;
-  private final boolean convertsToDouble;
+  private final boolean mayReturnInputDecimal;
 
   /** Compiles the value of {@code optionName}, which may also use {@code variableNames}. */
   CelExpression(String optionName, String text, boolean isPredicate, String... variableNames) {
@@ -73,11 +77,12 @@ final class CelExpression {
               .allNodes()
               .map(node -> node.expr().identOrDefault().name())
               .collect(Collectors.toUnmodifiableSet());
-      convertsToDouble =
-          CelNavigableAst.fromAst(tree)
-              .getRoot()
-              .allNodes()
-              .anyMatch(node -> node.expr().callOrDefault().function().equals("double"));
+      mayReturnInputDecimal =
+          !NON_DECIMAL_KINDS.contains(tree.getResultType().kind())
+              && CelNavigableAst.fromAst(tree)
+                  .getRoot()
+                  .allNodes()
+                  .noneMatch(node -> node.expr().callOrDefault().function().equals("double"));
     } catch (CelException e) {
       throw new InvalidOptionException(
           optionName,
@@ -94,8 +99,9 @@ final class CelExpression {
     return identifiers.contains(name);
   }
 
-  boolean convertsToDouble() {
-    return convertsToDouble;
+  /** Returns false if the result's type has no decimal, or the expression asks for doubles. */
+  boolean mayReturnInputDecimal() {
+    return mayReturnInputDecimal;
   }
 
   Object evaluate(

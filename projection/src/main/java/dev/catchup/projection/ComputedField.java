@@ -39,9 +39,7 @@ final class ComputedField {
   List<Node> computeValues(Node document, Node row) {
     RoundedNumbers numbers = new RoundedNumbers();
     Function<BigDecimal, Double> rounder =
-        keepsExactNumbers && !expression.convertsToDouble()
-            ? numbers::roundDecimal
-            : BigDecimal::doubleValue;
+        keepsExactNumbers ? numbers::roundDecimal : BigDecimal::doubleValue;
     Object value =
         expression.evaluate(
             document,

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSinglePrecision whether a double is compared as a 32-bit float
  * @param isOptional whether it is legal that no source record has the field
  * @param expression computes the value in CEL, instead of {@code from}
+ * @param hasExactNumbers whether {@code expression} returns a document's numbers with all their
+ *     digits, instead of as doubles
  */
 public record FieldDeclaration(
     String name,
@@ -36,7 +38,8 @@ public record FieldDeclaration(
     Rounding rounding,
     boolean isSinglePrecision,
     boolean isOptional,
-    @Nullable String expression) {
+    @Nullable String expression,
+    boolean hasExactNumbers) {
 
   private enum Flag {
     TRUE,
@@ -52,6 +55,7 @@ public record FieldDeclaration(
           "type",
           "from",
           "expression",
+          "exact_numbers",
           "analyzer",
           "precision",
           "epoch_unit",
@@ -86,7 +90,7 @@ public record FieldDeclaration(
   }
 
   public FieldDeclaration(String name, FieldType type, String from) {
-    this(name, type, from, null, null, null, Rounding.DOWN, false, false, null);
+    this(name, type, from, null, null, null, Rounding.DOWN, false, false, null, true);
   }
 
   /** Parses the attributes of a field as the configuration file spells them. */
@@ -111,6 +115,11 @@ public record FieldDeclaration(
       throw new InvalidOptionException(
           "expression", "field '" + name + "' has both from and expression; remove one");
     }
+    if (attributes.containsKey("exact_numbers") && !attributes.containsKey("expression")) {
+      throw new InvalidOptionException(
+          "exact_numbers",
+          "exact_numbers requires an expression, but field '" + name + "' has none");
+    }
     Rounding rounding = parseConstant(attributes, "rounding", Rounding.values());
     requireType(name, "rounding", rounding, type, FieldType.TIMESTAMP);
     return new FieldDeclaration(
@@ -123,7 +132,8 @@ public record FieldDeclaration(
         rounding == null ? Rounding.DOWN : rounding,
         isFloat,
         parseConstant(attributes, "optional", Flag.values()) == Flag.TRUE,
-        attributes.get("expression"));
+        attributes.get("expression"),
+        parseConstant(attributes, "exact_numbers", Flag.values()) != Flag.FALSE);
   }
 
   /** Returns whether a copy can store this field under several spellings, and serve them all. */
@@ -134,7 +144,12 @@ public record FieldDeclaration(
   /** Returns whether its expression must return a document's numbers with all their digits. */
   boolean computesExactNumbers() {
     return expression != null
-        && (type == FieldType.INTEGER || type == FieldType.DECIMAL || type == FieldType.JSON);
+        && hasExactNumbers
+        && (type == FieldType.INTEGER
+            || type == FieldType.DECIMAL
+            || type == FieldType.JSON
+            || epochUnit != null)
+        && ComputedField.compileExpression(expression).mayReturnInputDecimal();
   }
 
   static String formatConstant(Enum<?> constant) {

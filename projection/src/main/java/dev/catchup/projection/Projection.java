@@ -3,6 +3,7 @@ package dev.catchup.projection;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.projection.value.Rounding;
+import dev.catchup.projection.value.TimestampUnit;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
@@ -168,7 +169,7 @@ public record Projection(
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
       putAttributes(stream, field.isSinglePrecision(), field.rounding() != Rounding.DOWN);
-      if (field.rounding() == Rounding.NEAREST
+      if ((field.rounding() == Rounding.NEAREST && field.precision() != TimestampUnit.NANOS)
           || field.computesExactNumbers()
           || (ignoresRepeats(field) && field.type() != FieldType.STRING)
           || (field.hasDottedName() && field.from().contains("."))) {

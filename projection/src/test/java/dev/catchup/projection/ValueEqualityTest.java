@@ -17,6 +17,8 @@ class ValueEqualityTest {
     "nearest, micros,  2027-01-07 09:14:03.0078125, 2027-01-07 09:14:03.007812",
     "nearest, micros,  2027-01-07 09:14:03.0234375, 2027-01-07 09:14:03.023438",
     "half_up, micros,  2027-01-07 09:14:03.0078125, 2027-01-07 09:14:03.007813",
+    "nearest, millis,  2027-01-07 09:14:03.0004996, 2027-01-07 09:14:03.001",
+    "half_up, millis,  2027-01-07 09:14:03.0004996, 2027-01-07 09:14:03.000",
     "nearest, seconds, 1999-06-01 00:00:01.5,       1999-06-01 00:00:01",
     "half_up, seconds, 1999-06-01 00:00:01.5,       1999-06-01 00:00:02"
   })
@@ -91,6 +93,9 @@ class ValueEqualityTest {
           """
           double(doc.v)                 | 1234567890123456.01 | 1234567890123456
           double(doc.v.price)           | {"price": 0.10000000000000000001} | 0.1
+          doc.v == null ? 0 : doc.v     | 1234567890123456.01 | 1234567890123456.01
+          doc.v != null ? doc.v : 0     | 1234567890123456.01 | 1234567890123456.01
+          [0, doc.v][1]                 | 1234567890123456.01 | 1234567890123456.01
           doc.v.price                   | {"price": 19.99, "raw": 19.989999999999998} | 19.99
           doc.v.raw                     | {"price": 19.99, "raw": 19.989999999999998} | 19.989999999999998
           doc.v.map(x, x.a)[1]          | [{"a": 0.1}, {"a": 0.10000000000000000001}] | 0.10000000000000000001
@@ -101,5 +106,43 @@ class ValueEqualityTest {
 
     assertThat(hashSource(projection, "{\"v\": " + source + "}"))
         .isEqualTo(hashStored(projection, "{\"v\": " + stored + "}").hash());
+  }
+
+  @Test
+  void keepsDigitsOfEpochNumberThatExpressionSelects() {
+    Projection projection =
+        createProjection(
+            "v",
+            Map.of(
+                "type",
+                "timestamp",
+                "epoch_unit",
+                "seconds",
+                "precision",
+                "nanos",
+                "expression",
+                "doc.v"));
+    String document = "{\"v\": 1799000000.123456789}";
+
+    assertThat(hashSource(projection, document)).isEqualTo(hashStored(projection, document).hash());
+  }
+
+  /** The fingerprints are those of 73584b5f. */
+  @ParameterizedTest
+  @CsvSource({
+    "doc.v,           true,  2690579774181368673, false",
+    "doc.v,           false, 2690579774181368673, true",
+    "size(doc.v),     true,  7738797512438767055, true",
+    "int(doc.v) + 1,  true,  2611000240355152703, true",
+    "double(doc.v),   true,  -1872754101202016469, true"
+  })
+  void changesFingerprintOnlyIfExpressionReturnsExactNumbers(
+      String expression, String isExact, long released, boolean isKept) {
+    long fingerprint =
+        createProjection(
+                "v", Map.of("type", "integer", "expression", expression, "exact_numbers", isExact))
+            .computeFingerprint(1);
+
+    assertThat(fingerprint == released).isEqualTo(isKept);
   }
 }

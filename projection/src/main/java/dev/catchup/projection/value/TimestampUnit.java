@@ -23,6 +23,12 @@ public enum TimestampUnit {
   }
 
   public Instant round(Instant value, Rounding rounding) {
+    // PostgreSQL's parser rounds to microseconds before a column rounds to its precision.
+    boolean isRoundedTwice = rounding == Rounding.NEAREST && nanos > MICROS.nanos;
+    return roundOnce(isRoundedTwice ? MICROS.roundOnce(value, rounding) : value, rounding);
+  }
+
+  private Instant roundOnce(Instant value, Rounding rounding) {
     int remainder = value.getNano() % nanos;
     boolean isUp =
         rounding != Rounding.DOWN
