@@ -102,9 +102,19 @@ public final class Main extends RootCommand {
         .registerConverter(Duration.class, text -> parseValue(text, Scalars::parseDuration))
         .registerConverter(
             Position.class, text -> new Position(parseValue(text, Scalars::parsePosition)))
+        .registerConverter(String.class, Main::requireDecodedText)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  /** The JVM substitutes U+FFFD for the bytes of an argument that it cannot decode. */
+  private static String requireDecodedText(String text) {
+    if (text.contains("\uFFFD")) {
+      throw new CommandLine.TypeConversionException(
+          "the text is not valid in the locale's encoding; use a UTF-8 locale, or --key-hex for a key");
+    }
+    return text;
   }
 
   private static <T> T parseValue(String text, Function<String, T> parser) {

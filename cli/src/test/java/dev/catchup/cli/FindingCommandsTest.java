@@ -184,6 +184,8 @@ class FindingCommandsTest extends ClusterTestBase {
         .containsSubsequence("by ada: note 0", "by ada: note 1", "by ada: note 2");
     assertThat(cluster.runCommand("findings", "ack", "f-1", "--note= \t\u00a0").errorOutput())
         .contains("must not be blank");
+    assertThat(cluster.runCommand("findings", "ack", "f-1", "--note=Z\uFFFDrich").errorOutput())
+        .contains("--note", "use a UTF-8 locale");
     assertThat(cluster.waitForOutput("MISSING:", "status").exitCode()).isEqualTo(2);
   }
 

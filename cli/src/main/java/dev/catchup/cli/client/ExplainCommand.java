@@ -81,11 +81,6 @@ public final class ExplainCommand implements Callable<Integer> {
         || (position != null && options.shard == null)) {
       throw new CommandException("give either --key, or --key-hex, or --shard and --position");
     }
-    // The JVM substitutes this character for undecodable bytes, and another key would be looked up.
-    if (key != null && key.contains("\uFFFD")) {
-      throw new CommandException(
-          "--key is not valid in the locale's encoding; use a UTF-8 locale or --key-hex");
-    }
     Map<String, String> parameters = options.createParameters();
     Optional.ofNullable(key).ifPresent(value -> parameters.put("key", value));
     Optional.ofNullable(keyHex).ifPresent(value -> parameters.put("key_hex", value));
