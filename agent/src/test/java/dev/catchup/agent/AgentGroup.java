@@ -57,6 +57,8 @@ public class AgentGroup implements AutoCloseable {
       new AuditConfig(
           Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
   List<String> sourceAgents = SOURCE_AGENTS;
+  int sourceShardCount = SHARD_COUNT;
+  String sourceContentSignature = "memory";
   long hashSeed = 1;
   String sourceSignature = "memory";
   URI healthUrl;
@@ -132,7 +134,8 @@ public class AgentGroup implements AutoCloseable {
       DescribeShardsRequest request =
           DescribeShardsRequest.newBuilder()
               .setCompatibilityHash(
-                  new SourceBinding("memory", hashSeed).computeCompatibilityHash())
+                  SourceBinding.createBinding(createConfig().source(), hashSeed, Map.of())
+                      .computeCompatibilityHash())
               .addShards(shard)
               .build();
       return CheckpointTransferGrpc.newBlockingStub(peerChannel)
@@ -234,11 +237,11 @@ public class AgentGroup implements AutoCloseable {
         List.of(),
         new SourceConfig(
             "memory",
-            SHARD_COUNT,
+            sourceShardCount,
             2,
             source,
             sourceSignature,
-            "memory",
+            sourceContentSignature,
             false,
             SourceConfig.Scope.COMPLETE,
             List.of()),

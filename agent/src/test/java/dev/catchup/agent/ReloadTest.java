@@ -54,6 +54,25 @@ class ReloadTest extends LaggingCopyTestBase {
   }
 
   @Test
+  void keepsStateOfTrimmedLogThroughUpgradeAndAddedShards() throws IOException {
+    // 73584b5f bound each checkpoint to the shard count.
+    agents.sourceContentSignature = "memory/" + AgentGroup.SHARD_COUNT;
+    startWithLaggingCopy();
+    source.logStart = (int) source.getHead() + 1;
+    agents.stopAgents();
+    agents.sourceContentSignature = "memory";
+    agents.startAgents();
+    SOURCE_AGENTS.forEach(this::waitForHead);
+
+    agents.sourceShardCount++;
+    reloadAgents();
+    SOURCE_AGENTS.forEach(this::waitForHead);
+
+    assertCopyIsDecidable();
+    assertThat(source.rebuildCount).hasValue(0);
+  }
+
+  @Test
   void keepsHistoryWithinRaisedSizeLimit() throws IOException {
     AuditConfig audit = agents.audit;
     agents.audit =

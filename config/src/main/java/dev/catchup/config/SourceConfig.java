@@ -9,7 +9,8 @@ import java.util.List;
  * @param agentsPerShard at most the number of source agents
  * @param signature equal in two configurations if and only if the connector, its options and the
  *     shard count are; reveals no option value
- * @param contentSignature like {@code signature}, without the options that only give access
+ * @param contentSignature like {@code signature}, without the shard count and the options that only
+ *     give access
  * @param servers empty unless the file lists them; each then has its own signatures
  */
 public record SourceConfig(

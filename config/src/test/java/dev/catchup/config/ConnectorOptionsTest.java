@@ -131,6 +131,18 @@ class ConnectorOptionsTest {
         .isNotEqualTo(signature);
   }
 
+  @Test
+  void omitsShardCountFromContentSignature() throws IOException {
+    Path file = writeSourceOptions("topic: a");
+    SourceConfig before = ConfigLoader.load(file).source();
+    Files.writeString(file, Files.readString(file).replace("shards: 1000", "shards: 1001"));
+
+    SourceConfig after = ConfigLoader.load(file).source();
+
+    assertThat(after.contentSignature()).isEqualTo(before.contentSignature());
+    assertThat(after.signature()).isNotEqualTo(before.signature());
+  }
+
   private SourceConfig loadSource(String options) throws IOException {
     return ConfigLoader.load(writeSourceOptions(options)).source();
   }

@@ -15,7 +15,10 @@ public interface SourceConnector {
    */
   Source configure(Options options);
 
-  /** Configures a source that can compare {@code source.shards} with the shards of its store. */
+  /**
+   * Configures a source that can compare {@code source.shards} with the shards of its store. Agents
+   * keep a shard's state when the count changes, unless its history ID changes too.
+   */
   default Source configure(Options options, int shardCount) {
     return configure(options);
   }

@@ -64,8 +64,13 @@ public final class CheckpointDirectory {
 
   /** Opens the checkpoint {@code name}, which is valid only for an equal {@code binding}. */
   public CheckpointFile openFile(String name, String binding) {
+    return openFile(name, List.of(binding));
+  }
+
+  /** Opens a checkpoint that is written with the first of {@code bindings}, and read with any. */
+  public CheckpointFile openFile(String name, List<String> bindings) {
     CheckpointFile file =
-        new CheckpointFile(this, path.resolve(name), CheckpointFormat.hashBinding(binding));
+        new CheckpointFile(this, path.resolve(name), CheckpointFormat.hashBindings(bindings));
     files.add(file);
     return file;
   }
@@ -75,9 +80,11 @@ public final class CheckpointDirectory {
     return openFile("%s-%016x".formatted(prefix, CheckpointFormat.hashBinding(binding)), binding);
   }
 
-  /** Creates an empty file for a checkpoint that is valid only for an equal {@code binding}. */
-  public TransferFile createTransferFile(String binding) throws IOException {
-    return new TransferFile(transferPath, CheckpointFormat.hashBinding(binding));
+  /**
+   * Creates an empty file that is written with the first of {@code bindings}, and read with any.
+   */
+  public TransferFile createTransferFile(List<String> bindings) throws IOException {
+    return new TransferFile(transferPath, CheckpointFormat.hashBindings(bindings));
   }
 
   /** Deletes the files of the transfers that a crash has interrupted. */

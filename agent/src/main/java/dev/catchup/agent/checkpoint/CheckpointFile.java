@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,7 @@ public final class CheckpointFile {
 
   private final CheckpointDirectory directory;
   private final Path path;
-  private final long bindingHash;
+  private final List<Long> bindingHashes;
   private @Nullable CheckpointWriter writer;
   private @Nullable Thread commitThread;
   private volatile @Nullable Object savedVersion;
@@ -52,10 +53,10 @@ public final class CheckpointFile {
   private volatile double jitterFactor = 1 + ThreadLocalRandom.current().nextDouble(MAX_JITTER);
   private boolean isOutdated;
 
-  CheckpointFile(CheckpointDirectory directory, Path path, long bindingHash) {
+  CheckpointFile(CheckpointDirectory directory, Path path, List<Long> bindingHashes) {
     this.directory = directory;
     this.path = path;
-    this.bindingHash = bindingHash;
+    this.bindingHashes = bindingHashes;
   }
 
   public boolean exists() {
@@ -69,7 +70,7 @@ public final class CheckpointFile {
     }
     long startNanos = System.nanoTime();
     try {
-      CheckpointFormat.readFile(path, bindingHash, decoder);
+      CheckpointFormat.readFile(path, bindingHashes, decoder);
       byteCount = Files.size(path);
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("Discarding checkpoint {}: {}", path, e.toString());
@@ -113,7 +114,7 @@ public final class CheckpointFile {
     try {
       if (writer == null) {
         waitForCommit();
-        writer = new CheckpointWriter(Path.of(path + TEMPORARY_SUFFIX), bindingHash);
+        writer = new CheckpointWriter(Path.of(path + TEMPORARY_SUFFIX), bindingHashes.getFirst());
       }
       encoder.writeBody(writer.getOutput());
       return true;

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The layout of a checkpoint file: magic, version, binding, body, and the CRC-32C of all those. */
@@ -31,6 +32,10 @@ final class CheckpointFormat {
     return Hashing.sha256().hashString(ByteOrder.nativeOrder() + binding, UTF_8).asLong();
   }
 
+  static List<Long> hashBindings(List<String> bindings) {
+    return bindings.stream().map(CheckpointFormat::hashBinding).toList();
+  }
+
   static long hashFormat(String binding) {
     return hashBinding(VERSION + binding);
   }
@@ -42,7 +47,7 @@ final class CheckpointFormat {
   }
 
   /** Passes the body to {@code decoder} only after the whole file has matched its checksum. */
-  static void readFile(Path path, long bindingHash, CheckpointFile.Decoder decoder)
+  static void readFile(Path path, List<Long> bindingHashes, CheckpointFile.Decoder decoder)
       throws IOException {
     long byteCount = Files.size(path);
     try (InputStream stream = new FileInputStream(path.toFile())) {
@@ -52,7 +57,7 @@ final class CheckpointFormat {
       CheckpointInput.checkValue(magic == MAGIC, "magic number", magic);
       int version = input.readInt();
       CheckpointInput.checkValue(version == VERSION, "format version", version);
-      if (input.readLong() != bindingHash) {
+      if (!bindingHashes.contains(input.readLong())) {
         throw new IOException("it belongs to another store, projection or hash_seed");
       }
       verifyChecksum(path, byteCount);

@@ -8,20 +8,21 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A checkpoint on its way to or from another agent. It is never synced, and closing deletes it. */
 public final class TransferFile implements Closeable {
   private final Path path;
-  private final long bindingHash;
+  private final List<Long> bindingHashes;
 
-  TransferFile(Path directory, long bindingHash) throws IOException {
+  TransferFile(Path directory, List<Long> bindingHashes) throws IOException {
     path = Files.createTempFile(Files.createDirectories(directory), "checkpoint", ".tmp");
-    this.bindingHash = bindingHash;
+    this.bindingHashes = bindingHashes;
   }
 
   /** Writes a whole checkpoint, with its header and its checksum. */
   public void writeCheckpoint(CheckpointFile.Encoder encoder) throws IOException {
-    try (CheckpointWriter writer = new CheckpointWriter(path, bindingHash)) {
+    try (CheckpointWriter writer = new CheckpointWriter(path, bindingHashes.getFirst())) {
       encoder.writeBody(writer.getOutput());
       writer.writeChecksum();
     }
@@ -29,7 +30,7 @@ public final class TransferFile implements Closeable {
 
   /** Calls {@code decoder} only if the header and the checksum match. */
   public void readCheckpoint(CheckpointFile.Decoder decoder) throws IOException {
-    CheckpointFormat.readFile(path, bindingHash, decoder);
+    CheckpointFormat.readFile(path, bindingHashes, decoder);
   }
 
   public InputStream openInput() throws IOException {

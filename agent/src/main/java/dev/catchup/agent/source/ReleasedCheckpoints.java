@@ -22,7 +22,7 @@ record ReleasedCheckpoints(ClusterConfig cluster, AgentConfig agent, SourceBindi
     Map<Integer, CheckpointFile> files = new HashMap<>();
     for (int shard : candidates) {
       CheckpointFile file =
-          SourceCheckpoints.openFile(directory, shard, binding.formatBinding(shard));
+          SourceCheckpoints.openFile(directory, shard, binding.listStoredBindings(shard));
       if (file.exists()) {
         files.put(shard, file);
       } else {

@@ -32,7 +32,7 @@ final class SourceCheckpoints implements AutoCloseable {
 
   SourceCheckpoints(
       CheckpointDirectory directory,
-      IntFunction<String> bindings,
+      IntFunction<List<String>> bindings,
       Map<Integer, FollowedShard> shards) {
     this.directory = directory;
     loadingShards.addAll(shards.keySet());
@@ -42,8 +42,8 @@ final class SourceCheckpoints implements AutoCloseable {
                 new ShardFile(number, shard, openFile(directory, number, bindings.apply(number)))));
   }
 
-  static CheckpointFile openFile(CheckpointDirectory directory, int shard, String binding) {
-    return directory.openFile("source-" + shard, binding);
+  static CheckpointFile openFile(CheckpointDirectory directory, int shard, List<String> bindings) {
+    return directory.openFile("source-" + shard, bindings);
   }
 
   void start() {

@@ -119,7 +119,8 @@ final class SourceReplica implements AutoCloseable {
     layout = createLayout(listProjections(cluster));
     definition.shards().forEach(shard -> shards.put(shard, createShard()));
     checkpoints =
-        new SourceCheckpoints(checkpointDirectory, definition.binding()::formatBinding, shards);
+        new SourceCheckpoints(
+            checkpointDirectory, definition.binding()::listStoredBindings, shards);
     exchange =
         new PeerExchange(
             Map.copyOf(

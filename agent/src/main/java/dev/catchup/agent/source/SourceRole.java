@@ -160,8 +160,7 @@ public final class SourceRole {
     }
     return new SourceReplica.Definition(
         signature.toString(),
-        new SourceBinding(
-            cluster.source().contentSignature(), cluster.hashSeed(), serverSignatures),
+        SourceBinding.createBinding(cluster.source(), cluster.hashSeed(), serverSignatures),
         shards);
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,8 +16,8 @@ class TransferFileTest {
   @Test
   void rejectsCheckpointThatChangedInTransit(@TempDir Path path) throws IOException {
     CheckpointDirectory directory = new CheckpointDirectory(path);
-    try (TransferFile sent = directory.createTransferFile("binding");
-        TransferFile received = directory.createTransferFile("binding")) {
+    try (TransferFile sent = directory.createTransferFile(List.of("binding"));
+        TransferFile received = directory.createTransferFile(List.of("binding"))) {
       sent.writeCheckpoint(output -> output.writeLong(7));
       sent.readCheckpoint(input -> assertThat(input.readLong()).isEqualTo(7));
       try (InputStream input = sent.openInput();

@@ -67,7 +67,7 @@ public final class SourceParser {
         Math.min(agentsPerShard, sourceAgentCount),
         configured.store(),
         configured.signature() + suffix,
-        configured.contentSignature() + suffix,
+        configured.contentSignature(),
         storeParser.hasCrossShardEntries(source, configured),
         source
             .findScalar("scope", text -> Scalars.parseConstant(text, SourceConfig.Scope.values()))

@@ -63,7 +63,7 @@ final class PeerClient implements AutoCloseable {
 
   /** Downloads a new checkpoint of a shard, verifies its checksum, and decodes it. */
   ReceivedState fetchState(NodeAddress peer, int number, LocalShard shard) throws IOException {
-    try (TransferFile file = directory.createTransferFile(binding.formatBinding(number))) {
+    try (TransferFile file = directory.createTransferFile(binding.listTransferBindings(number))) {
       long savedNanos = downloadCheckpoint(peer, number, file);
       AtomicReference<ReceivedState> state = new AtomicReference<>();
       file.readCheckpoint(input -> state.set(shard.readCheckpoint(input, savedNanos)));

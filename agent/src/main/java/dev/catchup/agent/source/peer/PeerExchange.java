@@ -151,7 +151,7 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   TransferFile createTransferFile(int shard) throws IOException {
-    return directory.createTransferFile(binding.formatBinding(shard));
+    return directory.createTransferFile(binding.listTransferBindings(shard));
   }
 
   private Duration pollPeers() throws InterruptedException {
