@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -165,10 +166,19 @@ final class AvroDecoder {
         ObjectNode converted = convertSchema(field.schema(), fieldsByRecord);
         fields.add(converted.put("field", field.name()));
         if (field.hasDefaultValue()) {
-          converted.set("default", convertDatum(GenericData.get().getDefaultValue(field)));
+          convertDefault(field).ifPresent(value -> converted.set("default", value));
         }
       }
     }
     return fields;
+  }
+
+  /** A registry accepts a default that does not fit its type, and no record depends on it. */
+  private static Optional<JsonNode> convertDefault(Schema.Field field) {
+    try {
+      return Optional.of(convertDatum(GenericData.get().getDefaultValue(field)));
+    } catch (RuntimeException _) {
+      return Optional.empty(); // The type of the exception depends on that of the field.
+    }
   }
 }

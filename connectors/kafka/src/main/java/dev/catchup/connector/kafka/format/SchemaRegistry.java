@@ -23,7 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -137,9 +136,10 @@ final class SchemaRegistry {
         parseSchema(client, fetchEntry(client, path), parser, fetchedPaths);
       }
     }
+    String text = entry.required("schema").stringValue();
     try {
-      return parser.parse(entry.required("schema").stringValue());
-    } catch (AvroRuntimeException _) {
+      return parser.parse(text);
+    } catch (RuntimeException _) {
       throw new UndecodableException("it is not a valid Avro schema");
     }
   }

@@ -23,6 +23,8 @@ import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvroFormatTest {
   private static final byte[] KEY = "k".getBytes(UTF_8);
@@ -77,6 +79,21 @@ class AvroFormatTest {
     assertThat(parseFormat(Map.of()).decodeRecord(KEY, value).document)
         .asString(UTF_8)
         .isEqualTo(DOCUMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "5", "{}"})
+  void ignoresDefaultThatDoesNotFitItsType(String defaultValue) throws IOException {
+    String schema =
+        """
+        {"type": "record", "name": "Row", "fields": [{"name": "a", "type": "string", "default": %s}]}"""
+            .formatted(defaultValue);
+    registry.putEntry("/schemas/ids/1", Map.of("schema", schema));
+    byte[] value = HexFormat.of().parseHex("0000000001" + "0278");
+
+    assertThat(parseFormat(Map.of()).decodeRecord(KEY, value).document)
+        .asString(UTF_8)
+        .isEqualTo("{\"a\":\"x\"}");
   }
 
   @Test
