@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +40,32 @@ final class SchemaRegistry {
   /** A failing registry gets one request in this time, and an unknown ID is asked for as often. */
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A replica of the registry may not know a new ID yet, so its records wait this long. */
+  private static final long GRACE_PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** All IDs share one grace period in this time, so that many wrong IDs cannot stop a reader. */
+  private static final long GRACE_INTERVAL_NANOS = 2 * GRACE_PERIOD_NANOS;
+
   private static final int MAX_RESPONSE_BYTE_COUNT = 8 << 20;
   private static final int MAX_ANSWER_COUNT = 1000;
   private static final int MAX_REFERENCE_COUNT = 100;
   private static final int SCHEMA_NOT_FOUND_CODE = 40403;
+  private static final String UNKNOWN_ID_REASON = "the schema registry does not know it";
 
   private final String baseUrl;
   private final @Nullable String authorization;
   private final LinkedHashMap<Integer, Answer> answersById = new LinkedHashMap<>(16, 0.75f, true);
   private @Nullable IOException lastFailure;
   private long lastFailureNanos;
+  private final LongSupplier clock;
+  private long graceStartNanos;
 
-  private SchemaRegistry(String baseUrl, @Nullable String authorization) {
+  /** The ID whose absence began the grace period. */
+  private int graceSchemaId;
+
+  SchemaRegistry(String baseUrl, @Nullable String authorization, LongSupplier clock) {
+    this.clock = clock;
+    graceStartNanos = clock.getAsLong() - GRACE_INTERVAL_NANOS;
     this.baseUrl = baseUrl;
     this.authorization = authorization;
   }
@@ -73,14 +88,15 @@ final class SchemaRegistry {
             .findString("schema_registry_username")
             .map(username -> username + ":" + options.getString("schema_registry_password"))
             .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
-            .orElse(null));
+            .orElse(null),
+        System::nanoTime);
   }
 
   synchronized AvroDecoder findDecoder(int schemaId) throws IOException, UndecodableException {
     Answer answer = answersById.get(schemaId);
     if (answer == null
         || (answer.decoder() == null
-            && System.nanoTime() - answer.receivedNanos() > RETRY_DELAY_NANOS)) {
+            && clock.getAsLong() - answer.receivedNanos() > RETRY_DELAY_NANOS)) {
       answer = requestAnswer(schemaId);
       answersById.put(schemaId, answer);
       if (answersById.size() > MAX_ANSWER_COUNT) {
@@ -94,7 +110,7 @@ final class SchemaRegistry {
   }
 
   private Answer requestAnswer(int schemaId) throws IOException {
-    if (lastFailure != null && System.nanoTime() - lastFailureNanos < RETRY_DELAY_NANOS) {
+    if (lastFailure != null && clock.getAsLong() - lastFailureNanos < RETRY_DELAY_NANOS) {
       throw lastFailure;
     }
     // Schemas are rarely requested, so no connection or thread is kept.
@@ -106,18 +122,41 @@ final class SchemaRegistry {
               entry,
               new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false),
               new HashSet<>());
-      return new Answer(new AvroDecoder(schema), "", System.nanoTime());
+      if (schemaId == graceSchemaId) {
+        graceStartNanos = clock.getAsLong() - GRACE_INTERVAL_NANOS;
+      }
+      return new Answer(new AvroDecoder(schema), "", clock.getAsLong());
     } catch (UndecodableException e) {
-      return new Answer(null, "schema ID " + schemaId + ": " + e.getReason(), System.nanoTime());
+      if (e.getReason().equals(UNKNOWN_ID_REASON) && grantGracePeriod(schemaId)) {
+        throw recordFailure(schemaId, "it does not know that ID yet", e);
+      }
+      return new Answer(null, "schema ID " + schemaId + ": " + e.getReason(), clock.getAsLong());
     } catch (IOException | JacksonException e) {
-      lastFailure =
-          new IOException(
-              "cannot read schema ID %d from the schema registry %s: %s"
-                  .formatted(schemaId, baseUrl, e.getMessage()),
-              e);
-      lastFailureNanos = System.nanoTime();
-      throw lastFailure;
+      throw recordFailure(schemaId, e.getMessage(), e);
     }
+  }
+
+  /** Returns false for an ID that has had its grace period, and between two periods. */
+  private boolean grantGracePeriod(int schemaId) {
+    if (answersById.containsKey(schemaId)) {
+      return false;
+    }
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - graceStartNanos >= GRACE_INTERVAL_NANOS) {
+      graceStartNanos = nowNanos;
+      graceSchemaId = schemaId;
+    }
+    return nowNanos - graceStartNanos < GRACE_PERIOD_NANOS;
+  }
+
+  private IOException recordFailure(int schemaId, @Nullable String detail, Exception cause) {
+    lastFailure =
+        new IOException(
+            "cannot read schema ID %d from the schema registry %s: %s"
+                .formatted(schemaId, baseUrl, detail),
+            cause);
+    lastFailureNanos = clock.getAsLong();
+    return lastFailure;
   }
 
   private Schema parseSchema(
@@ -157,7 +196,7 @@ final class SchemaRegistry {
     // Any other 404 is a wrong URL, which must not make records undecodable for good.
     if (response.statusCode() == 404
         && new String(response.body(), UTF_8).contains(Integer.toString(SCHEMA_NOT_FOUND_CODE))) {
-      throw new UndecodableException("the schema registry does not know it");
+      throw new UndecodableException(UNKNOWN_ID_REASON);
     }
     throw new IOException("GET " + path + " returned the status " + response.statusCode());
   }

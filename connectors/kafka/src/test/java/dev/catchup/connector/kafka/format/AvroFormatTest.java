@@ -13,11 +13,13 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.AfterEach;
@@ -100,12 +102,13 @@ class AvroFormatTest {
   void makesMalformedRecordUndecodable() throws IOException {
     RecordFormat format = parseFormat(Map.of());
     byte[] row = encodeRow();
+    registry.putEntry("/schemas/ids/99", Map.of("schemaType", "PROTOBUF"));
     HexFormat hex = HexFormat.of();
     List<byte[]> values =
         List.of(
             Arrays.copyOf(row, row.length - 1),
             Arrays.copyOf(row, row.length + 1),
-            // An unknown schema ID, 2 GB of bytes, 2 billion elements, and very deep nesting.
+            // A Protobuf schema, 2 GB of bytes, 2 billion elements, and very deep nesting.
             hex.parseHex("000000006300"),
             hex.parseHex("000000000100" + "80d0acf30e"),
             hex.parseHex("00000000010000" + "80d0acf30e"),
@@ -116,6 +119,34 @@ class AvroFormatTest {
       assertThat(format.decodeRecord(KEY, value).kind).isEqualTo(Change.Kind.UNDECODABLE);
     }
     assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedByteCount).isLessThan(1 << 29);
+  }
+
+  @Test
+  void decodesRecordOnceRegistryKnowsItsSchema() throws IOException {
+    RecordFormat format = parseFormat(Map.of());
+    byte[] key = HexFormat.of().parseHex("0000000063" + "0278");
+    assertThatThrownBy(() -> format.decodeRecord(key, null)).isInstanceOf(IOException.class);
+
+    registry.putEntry("/schemas/ids/99", Map.of("schema", STRING.toString()));
+
+    Change change =
+        await().ignoreExceptions().until(() -> format.decodeRecord(key, null), _ -> true);
+    assertThat(change.key).asString(UTF_8).isEqualTo("x");
+  }
+
+  @Test
+  void makesUnknownIdsUndecodableAfterOneGracePeriod() {
+    AtomicLong nanos = new AtomicLong();
+    SchemaRegistry client = new SchemaRegistry(registry.getUrl(), null, nanos::get);
+    assertThatThrownBy(() -> client.findDecoder(98)).isInstanceOf(IOException.class);
+
+    nanos.addAndGet(Duration.ofSeconds(30).toNanos());
+    assertThatThrownBy(() -> client.findDecoder(98)).isInstanceOf(UndecodableException.class);
+    assertThatThrownBy(() -> client.findDecoder(99)).isInstanceOf(UndecodableException.class);
+
+    nanos.addAndGet(Duration.ofSeconds(30).toNanos());
+    assertThatThrownBy(() -> client.findDecoder(98)).isInstanceOf(UndecodableException.class);
+    assertThatThrownBy(() -> client.findDecoder(100)).isInstanceOf(IOException.class);
   }
 
   @Test
