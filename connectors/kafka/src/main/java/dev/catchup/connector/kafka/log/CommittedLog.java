@@ -62,9 +62,9 @@ final class CommittedLog {
     return endOffset;
   }
 
-  /** Returns whether the cursor has stopped at the first batch of an open transaction. */
-  boolean isAwaitingMarker() {
-    return isAwaitingMarker;
+  /** Returns the end of the readable log, which lies past the cursor at an open transaction. */
+  long getReadableOffset() {
+    return (isAwaitingMarker && markerCursor != null ? markerCursor : cursor).getNextOffset();
   }
 
   /** Returns whether the last read stopped early because of its {@code mustYield}. */

@@ -231,7 +231,7 @@ final class ReplicaFollower {
    */
   private long findClaimedOffset(CommittedLog current, long checkpointOffset, FileTime time) {
     long readOffset = current.getCursor().getNextOffset();
-    if (checkpointOffset <= readOffset || current.isAwaitingMarker()) {
+    if (checkpointOffset <= current.getReadableOffset()) {
       shortfallTime = null;
       return readOffset;
     }

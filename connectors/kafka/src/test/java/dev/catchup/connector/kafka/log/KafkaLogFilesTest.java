@@ -202,6 +202,15 @@ class KafkaLogFilesTest {
   }
 
   @Test
+  void claimsTailThatIsLostInsideTransaction() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "a"), createTransaction(1, 1, "b"));
+    logs.setHighWatermark(0, 5);
+    assertState(0, createRow("a", 0));
+    logs.setHighWatermark(0, 5);
+    assertState(4, createRow("a", 0));
+  }
+
+  @Test
   void resumesInsideTransactionAndScrubsBytesFromBeforeEachCheckpoint() throws IOException {
     logs.appendBatches(0, 0, createBatch(0, "first"));
     logs.appendBatches(0, 1, createBatch(1, "second"), createTransaction(2, 1, "third"));
