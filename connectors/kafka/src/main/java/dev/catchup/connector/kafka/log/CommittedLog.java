@@ -24,7 +24,7 @@ final class CommittedLog {
         throws IOException;
   }
 
-  private record Marker(long offset, boolean isCommit) {}
+  private record Marker(long offset, boolean isCommit, boolean isDamaged) {}
 
   /** Reading ahead stops at this count, unless the marker that is needed lies further on. */
   private static final int MARKER_COUNT_TARGET = 10_000;
@@ -107,8 +107,8 @@ final class CommittedLog {
       removeMarker(batch);
       return true;
     }
+    Marker marker = batch.needsMarker() ? findMarker(batch.getProducerId()) : null;
     if (batch.needsMarker()) {
-      Marker marker = findMarker(batch.getProducerId());
       isAwaitingMarker = marker == null;
       if (marker == null || !marker.isCommit()) {
         return !isAwaitingMarker;
@@ -120,7 +120,7 @@ final class CommittedLog {
                 record.offset(),
                 Utils.toNullableArray(record.key()),
                 Utils.toNullableArray(record.value()),
-                isDamaged));
+                isDamaged || (marker != null && marker.isDamaged())));
     return true;
   }
 
@@ -146,12 +146,12 @@ final class CommittedLog {
   private void addMarker(StoredBatch batch) throws IOException {
     if (batch.isControlBatch()) {
       batch.readRecords(
-          (record, _) -> {
+          (record, isDamaged) -> {
             ControlRecordType type = ControlRecordType.parse(record.key());
             if (type == ControlRecordType.COMMIT || type == ControlRecordType.ABORT) {
               markersByProducer
                   .computeIfAbsent(batch.getProducerId(), _ -> new ArrayDeque<>())
-                  .add(new Marker(record.offset(), type == ControlRecordType.COMMIT));
+                  .add(new Marker(record.offset(), type == ControlRecordType.COMMIT, isDamaged));
               markerCount++;
             }
           });

@@ -166,6 +166,23 @@ class KafkaLogFilesTest {
   }
 
   @Test
+  void namesTransactionWhoseCommitMarkerHasFlippedBit() throws IOException {
+    MemoryRecords marker = createMarker(2, 1, ControlRecordType.COMMIT);
+    logs.appendBatches(0, 0, createTransaction(0, 1, "a"), createBatch(1, "b"), marker);
+    logs.setHighWatermark(0, 3);
+    List<Row> rows = List.of(createRow("a", 0), createRow("b", 1));
+    assertThat(findDamagedRows(rows)).isEmpty();
+    Path segment = logs.getSegment(0, 0);
+    for (int index = DefaultRecordBatch.CRC_OFFSET - 1; index < marker.sizeInBytes(); index++) {
+      long byteIndex = Files.size(segment) - marker.sizeInBytes() + index;
+      LogDirectory.flipBit(segment, byteIndex, 0);
+      assertThat(findDamagedRows(rows)).as("byte %d", index).containsExactly(rows.getFirst());
+      LogDirectory.flipBit(segment, byteIndex, 0);
+    }
+    assertThat(findDamagedRows(rows)).isEmpty();
+  }
+
+  @Test
   void healsDamagedKeyOnNewerWrite() throws IOException {
     logs.appendBatches(0, 0, createBatch(0, "key"));
     logs.setHighWatermark(0, 1);
