@@ -11,8 +11,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** What the brokers may remove from the topic. */
-public record CleanupPolicy(
-    boolean isCompacted, boolean isTrimmed, Duration minCompactionLag, Duration deleteRetention) {
+public record CleanupPolicy(boolean isCompacted, boolean isTrimmed, Duration deleteRetention) {
   public static KafkaFuture<CleanupPolicy> describePolicy(Admin admin, String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     return requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
@@ -24,13 +23,7 @@ public record CleanupPolicy(
     return new CleanupPolicy(
         policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
         policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
-        parseDuration(config, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG),
         parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG));
-  }
-
-  /** Returns 0 unless live records may be lost; compaction alone also raises the start offset. */
-  public long getFirstPosition(long logStartOffset) {
-    return isCompacted && !isTrimmed ? 0 : logStartOffset;
   }
 
   private static Duration parseDuration(Config config, String name) {

@@ -54,7 +54,8 @@ final class KafkaSourceReader implements SourceReader {
       if (snapshot != null) {
         checkPartitionCount(snapshot);
         if (snapshot.policy().isCompacted()) {
-          sink.setCompactionAge(snapshot.policy().minCompactionLag());
+          // min.compaction.lag.ms counts from a record's timestamp, which its producer chooses.
+          sink.setCompactionAge(Duration.ZERO);
         }
         selectTopicReader(snapshot).readToHeads(snapshot, deadlineNanos, sink);
       }

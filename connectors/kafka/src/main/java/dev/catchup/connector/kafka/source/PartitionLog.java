@@ -354,8 +354,8 @@ final class PartitionLog {
     if (head.startOffset() > 0 && policy.isCompacted()) {
       compaction.recordHole();
     }
-    sink.beginHistory(
-        partition.partition(), historyId, policy.getFirstPosition(head.startOffset()));
+    // The cleaner never raises the start offset, whatever the present cleanup.policy is.
+    sink.beginHistory(partition.partition(), historyId, head.startOffset());
   }
 
   /**

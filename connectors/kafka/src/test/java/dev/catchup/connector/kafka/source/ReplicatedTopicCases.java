@@ -22,11 +22,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +297,32 @@ abstract class ReplicatedTopicCases {
       assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(Positions.NONE);
       assertThat(reader.findRemovedPositions(0, LongStream.range(0, 6).toArray())).isEmpty();
     }
+  }
+
+  @Test
+  void expectsCompactionOfOldTimestampsDespiteMinimumLag() throws Exception {
+    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    readShard();
+    assertThat(sink.getCompactionAge()).isZero();
+  }
+
+  @Test
+  void statesFirstPositionOfTopicThatWasTrimmedBeforeItBecameCompacted() throws Exception {
+    topic = fixture.useNewTopic(List.of(0), Map.of());
+    commitDistinctKeys();
+    var firstOffsets = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3));
+    admin.deleteRecords(firstOffsets).all().get();
+    var change =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+        .all()
+        .get();
+
+    await().atMost(TIMEOUT).until(() -> readShard().compactedPosition != Positions.NONE);
+
+    assertThat(sink.getShard(0).firstPosition).isEqualTo(3);
   }
 
   private TopicPartitionInfo describeFirstShard() throws Exception {
