@@ -48,4 +48,17 @@ public final class CheckpointInput extends DataInputStream {
       MemorySegment.copy(block, 0, segment, JAVA_BYTE, offset, length);
     }
   }
+
+  /** Reverses {@link CheckpointOutput#writeLongText}. */
+  public String readLongText() throws IOException {
+    String first = readUTF();
+    if (!first.equals(CheckpointOutput.LONG_TEXT_MARKER)) {
+      return first;
+    }
+    StringBuilder text = new StringBuilder();
+    for (long remaining = readCount(Short.BYTES); remaining > 0; remaining--) {
+      text.append(readUTF());
+    }
+    return text.toString();
+  }
 }

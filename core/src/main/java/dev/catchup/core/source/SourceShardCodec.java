@@ -67,7 +67,8 @@ public final class SourceShardCodec {
       ChunkPool pool,
       ToLongFunction<ClockReading> saveTimeConverter)
       throws IOException {
-    ResumePoint point = new ResumePoint(input.readUTF(), input.readPosition(), input.readUTF());
+    ResumePoint point =
+        new ResumePoint(input.readUTF(), input.readPosition(), input.readLongText());
     long firstPosition = input.readPosition();
     SourceShard shard =
         new SourceShard(point.historyId(), firstPosition, readProjectionIds(input, pool), pool);

@@ -49,7 +49,7 @@ public final class SourceShardWriter {
       throws IOException {
     output.writeUTF(point.historyId());
     output.writeLong(point.position());
-    output.writeUTF(point.token());
+    output.writeLongText(point.token());
     output.writeLong(shard.getFirstPosition());
     output.writeLong(shard.getProjectionIds().size());
     for (long projectionId : shard.getProjectionIds()) {

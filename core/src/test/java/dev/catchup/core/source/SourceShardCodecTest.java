@@ -63,6 +63,19 @@ class SourceShardCodecTest {
     assertThat(stepped.getCommitNanos(0)).isEqualTo(-60 * SECOND_NANOS);
   }
 
+  @Test
+  void restoresResumeTokenOfAnyLength() throws IOException {
+    ResumePoint point = new ResumePoint("history", 0, "€".repeat(100_000));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    SourceShardCodec.writeShard(
+        new CheckpointOutput(bytes), createShard(1, 1), point, 0, SAVE_TIME);
+    CheckpointInput input =
+        new CheckpointInput(new ByteArrayInputStream(bytes.toByteArray()), bytes.size());
+
+    assertThat(SourceShardCodec.readShard(input, 1, createPool(), SAVE_TIME).resumePoint())
+        .isEqualTo(point);
+  }
+
   /** Runs without the file's checksum, which would reject all of these inputs. */
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

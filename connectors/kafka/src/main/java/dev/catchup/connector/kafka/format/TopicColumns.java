@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * column's first event states.
  */
 public final class TopicColumns {
-  /** Writes a column as an array, since the length of a resume token is limited. */
+  /** Writes a column as an array, since every resume token has the columns. */
   private static final JsonMapper COMPACT_JSON =
       JsonMapper.builder()
           .withConfigOverride(

@@ -5,27 +5,29 @@ import dev.catchup.connector.kafka.format.TopicColumns;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSink;
 import java.util.Optional;
-import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the columns of one partition, and states them as the schema of its shard. */
 final class ColumnTracker {
-  /** A checkpoint limits a token to 65,535 bytes, and a character to three. */
-  private static final int MAX_TEXT_LENGTH = 21_000;
-
   private final boolean isEnabled;
-  private final Consumer<TopicColumns> listener;
+  private final StatedColumns shared;
+  private final Uuid topicId;
+  private final int shard;
   private TopicColumns columns = TopicColumns.NONE;
   private @Nullable TopicColumns statedColumns;
   private String statedText = "";
 
-  ColumnTracker(boolean isEnabled, Consumer<TopicColumns> listener) {
+  ColumnTracker(boolean isEnabled, StatedColumns shared, Uuid topicId, int shard) {
     this.isEnabled = isEnabled;
-    this.listener = listener;
+    this.shared = shared;
+    this.topicId = topicId;
+    this.shard = shard;
   }
 
-  void clearColumns() {
-    columns = TopicColumns.NONE;
+  /** Precedes a read from the log start, which may no longer show that a column was added. */
+  void resetColumns() {
+    columns = isEnabled ? shared.getColumns(topicId, shard) : TopicColumns.NONE;
   }
 
   /** Returns false if {@code text}, from {@link #stateColumns}, does not have the columns. */
@@ -33,6 +35,7 @@ final class ColumnTracker {
     Optional<TopicColumns> restored =
         isEnabled ? TopicColumns.parseColumns(text) : Optional.of(TopicColumns.NONE);
     columns = restored.orElse(columns);
+    restored.ifPresent(present -> shared.putColumns(topicId, shard, present));
     statedColumns = null;
     return restored.isPresent();
   }
@@ -44,16 +47,15 @@ final class ColumnTracker {
   }
 
   /** States the columns if they have changed, and returns them as text for a resume token. */
-  String stateColumns(int shard, SourceSink sink) {
+  String stateColumns(SourceSink sink) {
     if (!columns.equals(statedColumns)) {
       statedColumns = columns;
-      listener.accept(columns);
+      shared.putColumns(topicId, shard, columns);
       SourceSchema schema = columns.createSchema();
       if (schema != null) {
         sink.setSchema(shard, schema);
       }
-      String text = columns.formatColumns();
-      statedText = !isEnabled || text.length() > MAX_TEXT_LENGTH ? "" : text;
+      statedText = isEnabled ? columns.formatColumns() : "";
     }
     return statedText;
   }

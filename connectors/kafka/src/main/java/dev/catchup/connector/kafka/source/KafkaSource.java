@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * A topic whose partition N is shard N.
  *
  * @param statesColumns whether readers state each partition's columns as its schema
- * @param columnsByShard as a reader last stated them, so that a single record gets the same
- *     document as its entry
  */
 public record KafkaSource(
     KafkaSettings settings,
@@ -41,7 +38,7 @@ public record KafkaSource(
     int shardCount,
     BrokerBudgets budgets,
     boolean statesColumns,
-    Map<Integer, TopicColumns> columnsByShard)
+    StatedColumns statedColumns)
     implements Source {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
 
@@ -50,7 +47,7 @@ public record KafkaSource(
 
   public KafkaSource(
       KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets) {
-    this(settings, format, shardCount, budgets, format.hasSchemas(), new ConcurrentHashMap<>());
+    this(settings, format, shardCount, budgets, format.hasSchemas(), new StatedColumns());
   }
 
   @Override
@@ -68,12 +65,12 @@ public record KafkaSource(
         shardCount,
         budgets.divideAmong(agentCount),
         statesColumns,
-        columnsByShard);
+        statedColumns);
   }
 
   @Override
   public Source withColumns() {
-    return new KafkaSource(settings, format, shardCount, budgets, true, columnsByShard);
+    return new KafkaSource(settings, format, shardCount, budgets, true, statedColumns);
   }
 
   @Override
@@ -150,7 +147,7 @@ public record KafkaSource(
   }
 
   private TopicColumns getColumns(int shard) {
-    return columnsByShard.getOrDefault(shard, TopicColumns.NONE);
+    return statedColumns.getColumns(shard);
   }
 
   /** A default that was set after ADD COLUMN has left NULL in the existing rows. */

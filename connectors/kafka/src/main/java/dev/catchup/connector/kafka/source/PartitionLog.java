@@ -271,7 +271,7 @@ final class PartitionLog {
             writer.getLastTruncation(),
             writer.getLastEvent(),
             writer.isLastTruncationForeign(),
-            writer.getColumns().stateColumns(partition.partition(), sink));
+            writer.getColumns().stateColumns(sink));
     OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
     if (transaction != null) {
       sink.markOpenTransaction(partition.partition(), transaction);
@@ -348,7 +348,7 @@ final class PartitionLog {
     moveToOffset(head.startOffset());
     lastEpoch = NO_EPOCH;
     writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
-    writer.getColumns().clearColumns();
+    writer.getColumns().resetColumns();
     compaction.recordRebuildStart(head);
     backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());
     if (head.startOffset() > 0 && policy.isCompacted()) {

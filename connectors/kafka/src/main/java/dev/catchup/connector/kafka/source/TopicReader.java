@@ -71,8 +71,7 @@ final class TopicReader implements AutoCloseable {
                             recordFetcher,
                             truncations,
                             new ColumnTracker(
-                                source.statesColumns(),
-                                columns -> source.columnsByShard().put(shard, columns)))))
+                                source.statesColumns(), source.statedColumns(), topicId, shard))))
             .toList();
     fetcher =
         new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());

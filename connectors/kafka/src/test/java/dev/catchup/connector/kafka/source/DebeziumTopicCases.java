@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -97,10 +99,7 @@ abstract class DebeziumTopicCases {
   void makesOnlyTheKeyUndecodableWhoseValueWasTrimmed() throws Exception {
     sendUpdate(1, "a", "trimmed");
     sendUpdate(2, "a", "retained");
-    admin
-        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
-        .all()
-        .get();
+    trimPartition(0, 1);
     sendUpdate(1, "a", PLACEHOLDER);
     sendUpdate(2, "a", PLACEHOLDER);
     assertThat(readShards(Map.of()).entries).endsWith("1=", "2=" + formatRow("a", "retained"));
@@ -175,6 +174,40 @@ abstract class DebeziumTopicCases {
       LogDirectory.flipBit(segment, "damagdd-key");
       assertThat(sink.readToHead(reader, 1).head).isEqualTo(Positions.BEFORE_FIRST);
     }
+  }
+
+  @Test
+  void resumesTableWithMostColumns() throws Exception {
+    String row =
+        IntStream.range(0, 1600)
+            .mapToObj("\"attribute_number_%d\":1"::formatted)
+            .collect(Collectors.joining(",", "{", "}"));
+    sendEvent(0, "{\"id\":1}", "{\"op\":\"c\",\"after\":" + row + "}");
+    ShardState shard = readShards(Map.of());
+
+    assertThat(readShards(listResumePoints())).isSameAs(shard);
+  }
+
+  @Test
+  void keepsInitialValueOfAddedColumnInSecondReadOfLog() throws Exception {
+    String row =
+        "{'schema':{'type':'struct','fields':[{'field':'a','type':'int32'}%s]},'payload':%s}";
+    String addedField = ",{'field':'b','type':'int32','default':5}";
+    sendEvent(0, "{\"id\":1}", row.formatted("", "{'a':1}").replace('\'', '"'));
+    sendEvent(0, "{\"id\":1}", row.formatted(addedField, "{'a':2,'b':5}").replace('\'', '"'));
+    String expectedEntry = readShards(Map.of()).entries.getLast();
+    assertThat(expectedEntry).contains("{\"b\":5}");
+    trimPartition(0, 1);
+
+    assertThat(readShards(Map.of()).entries).containsExactly(expectedEntry);
+  }
+
+  private void trimPartition(int partition, long startOffset) throws Exception {
+    admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(startOffset)))
+        .all()
+        .get();
   }
 
   private Map<Integer, ResumePoint> listResumePoints() {
