@@ -30,6 +30,7 @@ final class PartitionLog {
   private final FollowerSelection followers = new FollowerSelection();
   private final Backlog backlog = new Backlog();
   private CompactionTracker compaction = new CompactionTracker();
+  private TruncatedOffsets truncatedOffsets = new TruncatedOffsets();
   private String historyId;
   private boolean hasHistory;
   private boolean isTruncated;
@@ -139,6 +140,7 @@ final class PartitionLog {
     long headNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     compaction.recordHeadReached(headNanos);
     backlog.resumeAt(nextOffset, headNanos);
+    truncatedOffsets.recordHead(nextOffset, token.lastEvent());
   }
 
   /** Seeking reads the last entry again, so a partition that has not moved keeps its position. */
@@ -262,6 +264,7 @@ final class PartitionLog {
       sink.markCompacted(partition.partition(), position);
     }
     followers.resetSelection();
+    truncatedOffsets.recordHead(nextOffset, writer.getLastEvent());
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - head.requestedNanos());
     ResumeToken token =
         new ResumeToken(
@@ -293,7 +296,14 @@ final class PartitionLog {
     clearTarget();
   }
 
+  /** Reads the log again, since events that follow {@code truncation} were delivered before it. */
+  void recordMissedTruncation(EventOrder truncation) {
+    truncatedOffsets.applyTruncation(truncation);
+    discardHistory();
+  }
+
   void recordTruncation() {
+    truncatedOffsets = new TruncatedOffsets();
     isTruncated = true;
     discardHistory();
   }
@@ -351,11 +361,12 @@ final class PartitionLog {
     writer.getColumns().resetColumns();
     compaction.recordRebuildStart(head);
     backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());
-    if (head.startOffset() > 0 && policy.isCompacted()) {
+    // The cleaner never raises the start offset, whatever the present cleanup.policy is.
+    boolean isComplete = head.startOffset() <= truncatedOffsets.getEndOffset();
+    if (head.startOffset() > 0 && (isComplete || policy.isCompacted())) {
       compaction.recordHole();
     }
-    // The cleaner never raises the start offset, whatever the present cleanup.policy is.
-    sink.beginHistory(partition.partition(), historyId, head.startOffset());
+    sink.beginHistory(partition.partition(), historyId, isComplete ? 0 : head.startOffset());
   }
 
   /**

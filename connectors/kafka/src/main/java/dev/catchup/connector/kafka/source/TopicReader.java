@@ -175,7 +175,7 @@ final class TopicReader implements AutoCloseable {
                 .formatted(log.getPartition(), partitionCount));
       }
       if (log.getWriter().hasMissedTruncation()) {
-        log.discardHistory();
+        log.recordMissedTruncation(truncations.findLast());
       }
     }
   }

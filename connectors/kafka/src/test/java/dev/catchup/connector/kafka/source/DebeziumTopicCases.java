@@ -30,6 +30,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Change events that depend on other records, on the brokers of {@link KafkaSourceTest}. */
 abstract class DebeziumTopicCases {
@@ -117,6 +119,28 @@ abstract class DebeziumTopicCases {
       assertThat(sink.readToHead(reader, 0).entries).containsExactly("1={}", "*=null", "2={}");
     }
     assertThat(readShards(Map.of()).entries).containsExactly("1={}", "*=null", "2={}");
+  }
+
+  /** Offset 2 follows the truncation, so only a log that still has it is complete. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 3"})
+  void staysCompleteIfLateTruncationCoversTrimmedRecords(long startOffset, long firstPosition)
+      throws Exception {
+    sendInsert(0, 1, 10);
+    sendInsert(0, 2, 11);
+    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+      sink.readToHead(reader, 0);
+      sendInsert(0, 3, 30);
+      sendInsert(0, 4, 40);
+      sink.readToHead(reader, 0);
+      trimPartition(0, startOffset);
+      sendTruncation(1, 20);
+
+      ShardState shard = sink.readToHead(reader, 0);
+
+      assertThat(shard.entries).contains("*=null").endsWith("4={}");
+      assertThat(shard.firstPosition).isEqualTo(firstPosition);
+    }
   }
 
   @Test
