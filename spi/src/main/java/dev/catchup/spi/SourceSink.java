@@ -140,6 +140,9 @@ public interface SourceSink {
   default void appendPendingEntry(
       int shard, long position, byte[] key, byte @Nullable [] document) {}
 
+  /** Forgets the pending entries of a shard. Those that the log still has follow again. */
+  default void clearPendingEntries(int shard) {}
+
   /** Describes what lies above the head of the next {@link #markSynchronized}, and of no other. */
   default void markOpenTransaction(int shard, OpenTransaction transaction) {}
 

@@ -199,6 +199,11 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void clearPendingEntries(int shard) {
+    addCall(shard, FollowedShard::clearPendingEntries);
+  }
+
+  @Override
   public void markOpenTransaction(int shard, OpenTransaction transaction) {
     addCall(shard, target -> target.markOpenTransaction(transaction));
   }

@@ -70,7 +70,6 @@ public final class FollowedShard {
   private @Nullable ResumePoint restoredPoint;
   private @Nullable Problem failure;
   private @Nullable Duration compactionAge;
-
   private volatile long retainedByteCount;
 
   public FollowedShard(SharedLimit keyLimit, Environment environment) {
@@ -200,6 +199,10 @@ public final class FollowedShard {
 
   synchronized void appendPendingEntry(ProjectedEntry entry, List<Long> projectionIds) {
     pendingEntries.appendEntry(entry.position(), entry.key(), projectionIds, entry.fingerprints());
+  }
+
+  synchronized void clearPendingEntries() {
+    pendingEntries = new PendingEntries();
   }
 
   synchronized void markOpenTransaction(OpenTransaction transaction) {

@@ -121,6 +121,11 @@ public final class RecordingSourceSink implements SourceSink {
   }
 
   @Override
+  public void clearPendingEntries(int shard) {
+    getShard(shard).pendingKeys.clear();
+  }
+
+  @Override
   public void markOpenTransaction(int shard, OpenTransaction transaction) {
     getShard(shard).nextOpenTransaction = transaction;
   }

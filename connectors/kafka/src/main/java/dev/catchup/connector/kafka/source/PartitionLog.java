@@ -179,6 +179,9 @@ final class PartitionLog {
     if (!isPositioned || (head.leaderEpoch() != headEpoch && !hasUnreadEntries)) {
       seekConsumer(head);
     }
+    if (head.leaderEpoch() != headEpoch) {
+      discardPendingEntries(sink);
+    }
     headEpoch = head.leaderEpoch();
     backlog.acceptHead(head.endOffset(), head.requestedNanos());
     // A shard that is still reading keeps its target, so that a busy one is synchronized too.
@@ -339,6 +342,13 @@ final class PartitionLog {
     // Every reader that sees this truncation under the same leader derives the same ID.
     String epochId = topicId + "." + head.leaderEpoch();
     return historyId.startsWith(epochId) ? historyId + "+" : epochId;
+  }
+
+  /** An unclean election may have dropped them, and nothing below them. They are read again. */
+  private void discardPendingEntries(SourceSink sink) {
+    pending = new PendingLog(partition, format);
+    pending.advanceTo(nextOffset);
+    sink.clearPendingEntries(partition.partition());
   }
 
   private void moveToOffset(long offset) {
