@@ -44,7 +44,7 @@ public final class KafkaSettings {
   private static final Set<String> RESERVED_PROPERTY_NAMES =
       Set.of("bootstrap.servers", "client.id", "client.rack", "group.id", "interceptor.classes");
 
-  private static final int LOOKUP_FETCH_BYTE_COUNT = 128 << 10;
+  private static final int LOOKUP_FETCH_BYTE_COUNT = 16 << 10;
 
   private final String bootstrapServers;
   private final String topic;

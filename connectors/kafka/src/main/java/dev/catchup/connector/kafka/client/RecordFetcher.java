@@ -2,14 +2,18 @@ package dev.catchup.connector.kafka.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -25,9 +29,29 @@ public final class RecordFetcher implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(4);
 
+  private static final long MAX_CACHED_BYTE_COUNT = 16 << 20;
+
+  /** The heap memory of a cached record, besides its key and value. */
+  private static final int RECORD_BYTE_COUNT = 256;
+
+  private record Location(int partitionIndex, long offset) {}
+
+  /** A fetch returns whole batches, whose other records later lookups often need. */
+  private final Cache<Location, ConsumerRecord<byte[], byte[]>> cache =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTE_COUNT)
+          .weigher(
+              (Location _, ConsumerRecord<byte[], byte[]> record) ->
+                  RECORD_BYTE_COUNT + ByteCounts.countRecordBytes(record))
+          .build();
+
   private final KafkaSettings settings;
   private final String clientId;
   private @Nullable Consumer<byte[], byte[]> consumer;
+  private LongSupplier consumerByteCount = () -> 0;
+  private long closedByteCount;
+  private volatile long receivedByteCount;
 
   public RecordFetcher(KafkaSettings settings, String clientId) {
     this.settings = settings;
@@ -40,6 +64,23 @@ public final class RecordFetcher implements AutoCloseable {
     List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     scanRecords(partitionIndex, offset, offset + 1, records::add);
     return records.isEmpty() ? null : records.getFirst();
+  }
+
+  /** Like {@link #findRecord}, but may return a record that the log has removed since a fetch. */
+  public @Nullable ConsumerRecord<byte[], byte[]> findCachedRecord(int partitionIndex, long offset)
+      throws IOException {
+    ConsumerRecord<byte[], byte[]> cached =
+        cache.getIfPresent(new Location(partitionIndex, offset));
+    return cached != null ? cached : findRecord(partitionIndex, offset);
+  }
+
+  /** Must follow anything that may have given an offset to another record. */
+  public void clearCache() {
+    cache.invalidateAll();
+  }
+
+  public long getReceivedByteCount() {
+    return receivedByteCount;
   }
 
   /**
@@ -67,6 +108,8 @@ public final class RecordFetcher implements AutoCloseable {
       close(); // The client may hold the response that failed.
       throw new IOException(
           "cannot read %s at offset %d: %s".formatted(partition, startOffset, e.getMessage()), e);
+    } finally {
+      receivedByteCount = closedByteCount + consumerByteCount.getAsLong();
     }
   }
 
@@ -89,6 +132,8 @@ public final class RecordFetcher implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (consumer != null) {
+      closedByteCount += consumerByteCount.getAsLong();
+      consumerByteCount = () -> 0;
       consumer.close(CloseOptions.timeout(Duration.ZERO));
       consumer = null;
     }
@@ -120,7 +165,10 @@ public final class RecordFetcher implements AutoCloseable {
             "cannot read the offsets %d to %d of %s within %s"
                 .formatted(startOffset, endOffset - 1, partition, SCAN_TIMEOUT));
       }
-      for (ConsumerRecord<byte[], byte[]> record : client.poll(POLL_TIMEOUT)) {
+      ConsumerRecords<byte[], byte[]> records = client.poll(POLL_TIMEOUT);
+      records.forEach(
+          record -> cache.put(new Location(record.partition(), record.offset()), record));
+      for (ConsumerRecord<byte[], byte[]> record : records) {
         if (record.offset() >= endOffset || !visitor.visitRecord(record)) {
           return;
         }
@@ -131,6 +179,7 @@ public final class RecordFetcher implements AutoCloseable {
   private Consumer<byte[], byte[]> getConsumer() {
     if (consumer == null) {
       consumer = settings.createLookupConsumer(clientId);
+      consumerByteCount = ByteCounts.createReceivedByteCounter(consumer);
     }
     return consumer;
   }

@@ -72,6 +72,9 @@ public final class PartitionDecoder {
 
   /** States that the next record is the one at or after {@code offset}, whatever came before. */
   public void seekToOffset(long offset) {
+    if (fetcher != null) {
+      fetcher.clearCache();
+    }
     indexesByColumn.replaceAll((_, _) -> new ColumnIndex(offset));
   }
 
@@ -104,7 +107,8 @@ public final class PartitionDecoder {
     for (String column : new TreeSet<>(change.omittedColumns)) {
       ColumnIndex index = indexesByColumn.computeIfAbsent(column, _ -> new ColumnIndex(offset));
       long valueOffset = findValueOffset(fetcher, column, index, hashKey(change.key));
-      var record = valueOffset == NO_OFFSET ? null : fetcher.findRecord(partition, valueOffset);
+      var record =
+          valueOffset == NO_OFFSET ? null : fetcher.findCachedRecord(partition, valueOffset);
       Change earlier = record == null ? null : format.decodeRecord(record.key(), record.value());
       ObjectNode earlierRow =
           earlier != null && Arrays.equals(earlier.key, change.key) ? parseRow(earlier) : null;

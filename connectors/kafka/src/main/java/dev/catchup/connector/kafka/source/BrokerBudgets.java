@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 
 /** One agent's share of each broker's budget, for all of its readers. Thread-safe. */
@@ -71,19 +70,17 @@ public final class BrokerBudgets {
                 log.getBacklog().getReadFraction()));
   }
 
-  /** Charges the {@code records} that {@code log} has just read from {@code startOffset} on. */
+  /**
+   * Charges the {@code byteCount} with which {@code log} has just read from {@code startOffset} on.
+   */
   void chargeRead(
-      PartitionLog log,
-      long startOffset,
-      List<ConsumerRecord<byte[], byte[]>> records,
-      TopicDescription description) {
-    double paidFraction = log.getBacklog().recordRead(startOffset, log.getNextOffset());
+      PartitionLog log, long startOffset, long byteCount, TopicDescription description) {
+    // A search for a TOAST value may take several reads that deliver nothing.
+    double paidFraction =
+        log.getNextOffset() == startOffset && !log.getBacklog().isEmpty()
+            ? 1
+            : log.getBacklog().recordRead(startOffset, log.getNextOffset());
     if (paidFraction > 0) {
-      long byteCount = 0;
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        byteCount += Math.max(0, record.serializedKeySize());
-        byteCount += Math.max(0, record.serializedValueSize());
-      }
       getBudget(log, description).chargeBytes((long) (paidFraction * byteCount * agentCount));
     }
   }

@@ -19,6 +19,7 @@ final class EntryWriter {
   private final int shard;
   private final RecordFormat format;
   private final PartitionDecoder decoder;
+  private final RecordFetcher fetcher;
   private final TableTruncations truncations;
   private final ColumnTracker columns;
   private EventOrder lastTruncation = EventOrder.START;
@@ -34,6 +35,7 @@ final class EntryWriter {
       ColumnTracker columns) {
     this.columns = columns;
     this.shard = shard;
+    this.fetcher = fetcher;
     this.format = format;
     this.truncations = truncations;
     decoder = new PartitionDecoder(format, fetcher, shard);
@@ -41,6 +43,11 @@ final class EntryWriter {
 
   ColumnTracker getColumns() {
     return columns;
+  }
+
+  /** Returns the bytes that the lookups of TOAST values have fetched, for all partitions. */
+  long getLookupByteCount() {
+    return fetcher.getReceivedByteCount();
   }
 
   EventOrder getLastTruncation() {

@@ -19,8 +19,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the partitions that are behind their head; all others stay paused. */
 final class PartitionFetcher implements AutoCloseable {
-  private final Consumer<byte[], byte[]> consumer;
+  private final TopicConsumer consumer;
   private final HoleInspector holeInspector;
   private final FollowerReader followerReader;
   private final PendingReader pendingReader;
@@ -52,7 +50,7 @@ final class PartitionFetcher implements AutoCloseable {
   private final Set<TopicPartition> suspectPartitions = new HashSet<>();
 
   PartitionFetcher(
-      Consumer<byte[], byte[]> consumer,
+      TopicConsumer consumer,
       BatchClient batchClient,
       String topic,
       Collection<PartitionLog> partitionLogs,
@@ -64,10 +62,6 @@ final class PartitionFetcher implements AutoCloseable {
     this.topic = topic;
     pendingReader = new PendingReader(batchClient);
     partitionLogs.forEach(log -> logs.put(log.getPartition(), log));
-    consumer.assign(logs.keySet());
-    consumer.pause(logs.keySet());
-    // A poll fails while any partition has no position, even a paused one.
-    logs.keySet().forEach(partition -> consumer.seek(partition, 0));
   }
 
   void beginRead() {
@@ -95,6 +89,7 @@ final class PartitionFetcher implements AutoCloseable {
     holesByLeader.forEach(holeInspector::inspectHoles);
     Map<PartitionLog, HoleFill> fills = followerReader.readFills(holes, description);
     holesByLeader.forEach(holeInspector::searchHiddenBatches);
+    Map<TopicPartition, Long> byteCounts = consumer.countPolledBytes(records);
     for (var next : records.nextOffsets().entrySet()) {
       TopicPartition partition = next.getKey();
       PartitionLog log = getLog(partition);
@@ -106,14 +101,17 @@ final class PartitionFetcher implements AutoCloseable {
         continue;
       }
       long startOffset = log.getNextOffset();
+      long startLookupByteCount = log.getWriter().getLookupByteCount();
       try {
         log.acceptRecords(
             records.records(partition), next.getValue(), inspection, fill, policy, sink);
-        budgets.chargeRead(log, startOffset, records.records(partition), description);
       } catch (IOException e) {
         log.resetPosition();
         reportFailure(partition, String.valueOf(e.getMessage()), description, sink);
       }
+      long lookupByteCount = log.getWriter().getLookupByteCount() - startLookupByteCount;
+      budgets.chargeRead(
+          log, startOffset, byteCounts.getOrDefault(partition, 0L) + lookupByteCount, description);
       if (fill != null && !fill.coversRange() && fill.getByteCount() == 0) {
         deferredPartitions.add(partition);
       }
@@ -123,7 +121,7 @@ final class PartitionFetcher implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer.close();
   }
 
   private static Map<Node, Map<TopicPartition, HoleInspection>> groupByLeader(
@@ -164,9 +162,9 @@ final class PartitionFetcher implements AutoCloseable {
         (partition, log) -> {
           boolean needsFetch = admittedLogs.contains(log);
           if (needsFetch && resumedPartitions.add(partition)) {
-            consumer.resume(List.of(partition));
+            consumer.getClient().resume(List.of(partition));
           } else if (!needsFetch && resumedPartitions.remove(partition)) {
-            consumer.pause(List.of(partition));
+            consumer.getClient().pause(List.of(partition));
           }
         });
   }
@@ -174,7 +172,7 @@ final class PartitionFetcher implements AutoCloseable {
   private ConsumerRecords<byte[], byte[]> pollRecords(
       Duration timeout, TopicDescription description, SourceSink sink) {
     try {
-      return consumer.poll(timeout);
+      return consumer.getClient().poll(timeout);
     } catch (OffsetOutOfRangeException e) {
       for (TopicPartition partition : e.partitions()) {
         if (e instanceof LogTruncationException) {
@@ -242,12 +240,12 @@ final class PartitionFetcher implements AutoCloseable {
     // Only an unassignment drops the buffered response, which would fail every later poll.
     Set<TopicPartition> otherPartitions = new HashSet<>(logs.keySet());
     otherPartitions.removeAll(partitions);
-    consumer.assign(otherPartitions);
-    consumer.assign(logs.keySet());
-    consumer.pause(partitions);
+    consumer.getClient().assign(otherPartitions);
+    consumer.getClient().assign(logs.keySet());
+    consumer.getClient().pause(partitions);
     for (TopicPartition partition : partitions) {
       getLog(partition).resetPosition();
-      consumer.seek(partition, 0);
+      consumer.getClient().seek(partition, 0);
       resumedPartitions.remove(partition);
     }
   }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -21,9 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The reader's progress in one partition of one incarnation of the topic. */
 final class PartitionLog {
+  /** The lookups of one poll of a backlog, after which the read budget must admit the rest. */
+  private static final long MAX_LOOKUP_BYTE_COUNT = 4 << 20;
+
   private final TopicPartition partition;
   private final String topicId;
-  private final Consumer<byte[], byte[]> consumer;
+  private final TopicConsumer consumer;
   private final RecordFormat format;
   private final EntryWriter writer;
   private PendingLog pending;
@@ -61,7 +63,7 @@ final class PartitionLog {
   PartitionLog(
       TopicPartition partition,
       String topicId,
-      Consumer<byte[], byte[]> consumer,
+      TopicConsumer consumer,
       RecordFormat format,
       EntryWriter writer) {
     this.partition = partition;
@@ -235,9 +237,9 @@ final class PartitionLog {
     if (fill == null && edge != null) {
       deliverPrefix(records, edge.endOffset(), sink);
     } else if (fill == null) {
-      deliverRecords(records, next, sink);
+      deliverRecords(records, next, !backlog.isEmpty(), sink);
     } else if (fill.coversRange() && !holes.hasEdge()) {
-      deliverRecords(fill.mergeRecords(records), next, sink);
+      deliverRecords(fill.mergeRecords(records), next, false, sink);
     } else {
       deliverPrefix(fill.mergeRecords(records), fill.getNextOffset(), sink);
     }
@@ -386,10 +388,13 @@ final class PartitionLog {
   private void seekConsumer(Head head) {
     isRereadingLastEntry =
         lastEpoch != NO_EPOCH && nextOffset == head.endOffset() && nextOffset > head.startOffset();
-    Optional<Integer> epoch = Optional.of(lastEpoch).filter(value -> value != NO_EPOCH);
-    long offset = isRereadingLastEntry ? nextOffset - 1 : nextOffset;
-    consumer.seek(partition, new OffsetAndMetadata(offset, epoch, ""));
+    seekToOffset(isRereadingLastEntry ? nextOffset - 1 : nextOffset);
     isPositioned = true;
+  }
+
+  private void seekToOffset(long offset) {
+    Optional<Integer> epoch = Optional.of(lastEpoch).filter(value -> value != NO_EPOCH);
+    consumer.getClient().seek(partition, new OffsetAndMetadata(offset, epoch, ""));
   }
 
   /**
@@ -401,15 +406,24 @@ final class PartitionLog {
       throws IOException {
     OffsetAndMetadata end = new OffsetAndMetadata(endOffset);
     deliverRecords(
-        records.stream().filter(record -> record.offset() < endOffset).toList(), end, sink);
+        records.stream().filter(record -> record.offset() < endOffset).toList(), end, false, sink);
     lastEpoch = NO_EPOCH;
-    consumer.seek(partition, end);
+    consumer.getClient().seek(partition, end);
   }
 
   private void deliverRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, SourceSink sink)
+      List<ConsumerRecord<byte[], byte[]>> records,
+      OffsetAndMetadata next,
+      boolean limitsLookups,
+      SourceSink sink)
       throws IOException {
+    long endLookupByteCount = writer.getLookupByteCount() + MAX_LOOKUP_BYTE_COUNT;
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (limitsLookups && writer.getLookupByteCount() > endLookupByteCount) {
+        seekToOffset(nextOffset);
+        lastReadNanos = System.nanoTime();
+        return;
+      }
       if (record.offset() >= nextOffset) {
         writer.writeRecord(record, sink);
         nextOffset = record.offset() + 1;

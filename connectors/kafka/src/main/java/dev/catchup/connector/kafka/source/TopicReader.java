@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -55,7 +54,12 @@ final class TopicReader implements AutoCloseable {
     this.completions = completions;
     batchClient = settings.createBatchClient(clientId);
     recordFetcher = new RecordFetcher(settings, clientId);
-    Consumer<byte[], byte[]> consumer = settings.createConsumer(clientId);
+    TopicConsumer consumer =
+        new TopicConsumer(
+            () -> settings.createConsumer(clientId),
+            shards.stream()
+                .map(shard -> new TopicPartition(settings.getTopic(), shard))
+                .collect(Collectors.toSet()));
     logs =
         shards.stream()
             .map(

@@ -55,12 +55,10 @@ class PartitionLogTest {
     MapOptions options =
         new MapOptions(Map.of("bootstrap_servers", "127.0.0.1:1", "topic", PARTITION.topic()));
     RecordFormat format = RecordFormat.parseOptions(options);
-    MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");
-    consumer.assign(Set.of(PARTITION));
     return new PartitionLog(
         PARTITION,
         "topic-id",
-        consumer,
+        new TopicConsumer(() -> new MockConsumer<>("none"), Set.of(PARTITION)),
         format,
         new EntryWriter(
             0,
