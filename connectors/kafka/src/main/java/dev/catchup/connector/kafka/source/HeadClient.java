@@ -86,6 +86,14 @@ final class HeadClient implements AutoCloseable {
     }
   }
 
+  /** Returns how many connections {@code admin} has opened; a broker's restart raises that. */
+  static long countConnections(Admin admin) {
+    return admin.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+        .mapToLong(metric -> ((Number) metric.metricValue()).longValue())
+        .sum();
+  }
+
   @Override
   public void close() {
     adminsByLeader.values().forEach(admin -> admin.close(Duration.ZERO));

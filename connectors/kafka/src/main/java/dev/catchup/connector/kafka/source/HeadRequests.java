@@ -1,9 +1,12 @@
 package dev.catchup.connector.kafka.source;
 
+import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.Head;
+import dev.catchup.connector.kafka.source.LogContinuity.Connection;
 import dev.catchup.spi.SourceSink;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ final class HeadRequests implements AutoCloseable {
       PartitionLog log, Request request, @Nullable Head head, @Nullable Throwable failure) {}
 
   private final HeadClient client;
+  private final BatchClient batchClient;
   private final Completions completions;
   private final Map<PartitionLog, Request> pendingRequests = new HashMap<>();
   private final List<Response> responses = new ArrayList<>();
@@ -36,7 +41,8 @@ final class HeadRequests implements AutoCloseable {
 
   private long requestCount;
 
-  HeadRequests(HeadClient client, Completions completions) {
+  HeadRequests(HeadClient client, BatchClient batchClient, Completions completions) {
+    this.batchClient = batchClient;
     this.client = client;
     this.completions = completions;
   }
@@ -75,6 +81,8 @@ final class HeadRequests implements AutoCloseable {
   }
 
   void applyResponses(CleanupPolicy policy, SourceSink sink) {
+    Map<Admin, Long> connectionCounts = new HashMap<>();
+    Map<Node, IOException> failuresByLeader = new HashMap<>();
     for (Response response : responses) {
       PartitionLog log = response.log();
       Request request = response.request();
@@ -88,7 +96,15 @@ final class HeadRequests implements AutoCloseable {
         }
         reportFailure(
             log, "broker " + request.leader().id() + " gave no head: " + response.failure(), sink);
-      } else if (request.hasStartOffset() || !log.needsStartOffset()) {
+        continue;
+      }
+      Connection connection =
+          new Connection(
+              request.leader(),
+              request.admin(),
+              connectionCounts.computeIfAbsent(request.admin(), HeadClient::countConnections));
+      if (verifyLog(log, connection, response.head(), failuresByLeader, sink)
+          && (request.hasStartOffset() || !log.needsStartOffset())) {
         failedLogs.remove(log);
         log.acceptHead(response.head(), request.offset(), policy, sink);
       }
@@ -99,6 +115,39 @@ final class HeadRequests implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Returns whether {@code head} is of the log that was read. A failing leader is asked once. */
+  private boolean verifyLog(
+      PartitionLog log,
+      Connection connection,
+      Head head,
+      Map<Node, IOException> failuresByLeader,
+      SourceSink sink) {
+    if (log.getContinuity().isVerified(connection)) {
+      return true;
+    }
+    Exception failure = failuresByLeader.get(connection.leader());
+    if (failure == null) {
+      try {
+        if (log.getContinuity().verifyLog(batchClient, connection, log.getPartition(), head)) {
+          return true;
+        }
+        log.recordTruncation();
+        return false;
+      } catch (IOException e) {
+        failuresByLeader.put(connection.leader(), e);
+        failure = e;
+      } catch (KafkaException e) {
+        failure = e;
+      }
+    }
+    reportFailure(
+        log,
+        "broker %d did not return the last record that was read: %s"
+            .formatted(connection.leader().id(), failure.getMessage()),
+        sink);
+    return false;
   }
 
   private void sendToLeader(Node leader, List<PartitionLog> logs) {

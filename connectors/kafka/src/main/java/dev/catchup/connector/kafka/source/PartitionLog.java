@@ -31,6 +31,7 @@ final class PartitionLog {
   private PendingLog pending;
   private final FollowerSelection followers = new FollowerSelection();
   private final Backlog backlog = new Backlog();
+  private final LogContinuity continuity = new LogContinuity();
   private CompactionTracker compaction = new CompactionTracker();
   private TruncatedOffsets truncatedOffsets = new TruncatedOffsets();
   private String historyId;
@@ -99,6 +100,10 @@ final class PartitionLog {
     return pending;
   }
 
+  LogContinuity getContinuity() {
+    return continuity;
+  }
+
   boolean needsStartOffset() {
     return !isPositioned;
   }
@@ -135,6 +140,7 @@ final class PartitionLog {
     hasSeenCorruption = false;
     truncationOffset = token.nextOffset() == point.position() ? point.position() : -1;
     moveToOffset(truncationOffset < 0 ? point.position() + 1 : truncationOffset);
+    continuity.resumeFrom(token.lastRecord());
     lastEpoch = token.nextOffset() == nextOffset ? token.leaderEpoch() : NO_EPOCH;
     writer.seekToOffset(
         nextOffset, token.lastTruncation(), token.lastEvent(), token.isLastTruncationForeign());
@@ -279,6 +285,7 @@ final class PartitionLog {
             writer.getLastTruncation(),
             writer.getLastEvent(),
             writer.isLastTruncationForeign(),
+            continuity.getLastRecord(),
             writer.getColumns().stateColumns(sink));
     OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
     if (transaction != null) {
@@ -316,6 +323,7 @@ final class PartitionLog {
   /** Rebuilds the shard from the log start, after the next head. */
   void discardHistory() {
     hasHistory = false;
+    continuity.resumeFrom(RecordChecksum.NONE);
     writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     resetPosition();
   }
@@ -371,6 +379,7 @@ final class PartitionLog {
     lastEpoch = NO_EPOCH;
     writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     writer.getColumns().resetColumns();
+    continuity.resumeFrom(RecordChecksum.NONE);
     compaction.recordRebuildStart(head);
     backlog.beginRebuild(nextOffset, head.endOffset(), head.requestedNanos());
     // The cleaner never raises the start offset, whatever the present cleanup.policy is.
@@ -426,6 +435,7 @@ final class PartitionLog {
       }
       if (record.offset() >= nextOffset) {
         writer.writeRecord(record, sink);
+        continuity.recordDelivery(record);
         nextOffset = record.offset() + 1;
         lastEpoch = record.leaderEpoch().orElse(NO_EPOCH);
       } else if (record.leaderEpoch().orElse(NO_EPOCH) != lastEpoch) {

@@ -79,7 +79,7 @@ final class TopicReader implements AutoCloseable {
             .toList();
     fetcher =
         new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());
-    headRequests = new HeadRequests(new HeadClient(settings, clientId), completions);
+    headRequests = new HeadRequests(new HeadClient(settings, clientId), batchClient, completions);
   }
 
   boolean isReaderOf(Snapshot snapshot) {

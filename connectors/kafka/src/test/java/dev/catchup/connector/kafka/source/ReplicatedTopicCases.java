@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.source;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,7 @@ import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -323,6 +325,28 @@ abstract class ReplicatedTopicCases {
     await().atMost(TIMEOUT).until(() -> readShard().compactedPosition != Positions.NONE);
 
     assertThat(sink.getShard(0).firstPosition).isEqualTo(3);
+  }
+
+  /** The other partition's segment has the same offsets and leader epoch. */
+  @Test
+  void beginsNewHistoryWhenBrokerReturnsWithOtherRecords() throws Exception {
+    topic = fixture.useNewTopic(List.of(1), Map.of());
+    sendRecord(producer, 0, "a", DOCUMENT);
+    sendRecord(producer, 1, "b", DOCUMENT);
+    ResumePoint point;
+    try (SourceReader reader = openReader(Map.of())) {
+      point = sink.readToHead(reader, 0).getResumePoint();
+      cluster.killBroker(1);
+      Files.copy(getFiles(0, 1).getFile(0), getFiles(1, 0).getFile(0), REPLACE_EXISTING);
+      cluster.startBroker(1);
+      assertThat(sink.readToHead(reader, 0).entries).containsExactly("b=" + DOCUMENT);
+    }
+    try (SourceReader reader =
+        fixture.getSource().openReader("resumed", Set.of(0), Map.of(0, point))) {
+      ShardState shard = new RecordingSourceSink().readToHead(reader, 0);
+      assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
+      assertThat(shard.historyId).isNotEqualTo(point.historyId());
+    }
   }
 
   private TopicPartitionInfo describeFirstShard() throws Exception {
