@@ -28,6 +28,8 @@ public final class TestCluster implements AutoCloseable {
   private final int securePort = findFreePort();
   private final int proxiedPort = findFreePort();
   private final StoreProxy proxy = new StoreProxy(proxiedPort);
+  private final int controllerPort = findFreePort();
+  private final StoreProxy controllerProxy = new StoreProxy(controllerPort);
   private final Path directory;
   private final List<Integer> ports = new ArrayList<>();
   private final Process[] processes;
@@ -36,11 +38,10 @@ public final class TestCluster implements AutoCloseable {
     this.directory = directory;
     processes = new Process[brokerCount];
     generateKeyStore();
-    int controllerPort = findFreePort();
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < brokerCount; id++) {
       ports.add(findFreePort());
-      String configFile = writeConfig(id, controllerPort);
+      String configFile = writeConfig(id);
       Process format =
           startJava(id, "kafka.tools.StorageTool", "format", "-t", clusterId, "-c", configFile);
       assertThat(format.waitFor()).as("exit code of the storage tool").isZero();
@@ -55,6 +56,11 @@ public final class TestCluster implements AutoCloseable {
   /** Returns the proxy in front of a listener that only broker 0 has. */
   public StoreProxy getProxy() {
     return proxy;
+  }
+
+  /** Returns the proxy through which broker 1 reaches the controller. */
+  public StoreProxy getControllerProxy() {
+    return controllerProxy;
   }
 
   public String getSecureServer() {
@@ -109,6 +115,7 @@ public final class TestCluster implements AutoCloseable {
       killBroker(id);
     }
     Utils.closeQuietly(proxy, "proxy");
+    Utils.closeQuietly(controllerProxy, "controller proxy");
   }
 
   private Path getKeyStore() {
@@ -132,7 +139,7 @@ public final class TestCluster implements AutoCloseable {
     return directory.resolve(id + ".properties");
   }
 
-  private String writeConfig(int id, int controllerPort) throws IOException {
+  private String writeConfig(int id) throws IOException {
     String config =
         """
         node.id=%d
@@ -169,7 +176,7 @@ public final class TestCluster implements AutoCloseable {
                         .formatted(controllerPort, proxiedPort)
                     : "",
                 id == 0 ? ",PROXIED://127.0.0.1:" + proxy.getPort() : "",
-                controllerPort,
+                id == 1 ? controllerProxy.getPort() : controllerPort,
                 getLogDirectory(id),
                 formatLogin("user_auditor"),
                 getKeyStore(),

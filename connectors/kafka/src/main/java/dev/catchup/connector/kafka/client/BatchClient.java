@@ -17,12 +17,16 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -113,9 +117,36 @@ public final class BatchClient implements AutoCloseable {
     return lookups;
   }
 
+  /**
+   * Returns whether {@code broker} reaches the active controller, to which it must forward the
+   * request. A denied authorization is the controller's answer too. A cluster without KRaft has no
+   * such request, and is trusted.
+   */
+  public boolean isControllerReachable(Node broker) {
+    try {
+      return sendRequest(
+              broker,
+              new DescribeQuorumRequest.Builder(
+                  DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)))
+          .errorCounts()
+          .keySet()
+          .stream()
+          .noneMatch(error -> error.exception() instanceof RetriableException);
+    } catch (UnsupportedVersionException _) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the most that one response holds for one partition. */
   public int getMaxPageByteCount() {
     return config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+  }
+
+  /** Fails the present request, and all later ones. May be called on any thread. */
+  public void cancelRequests() {
+    client.initiateClose();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka.client;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
@@ -10,6 +11,7 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -98,8 +100,14 @@ public final class KafkaSettings {
     return Admin.create(adminProperties);
   }
 
-  public Consumer<byte[], byte[]> createConsumer(String clientId) {
+  /** Bootstraps from {@code brokers}, unless that is empty. */
+  public Consumer<byte[], byte[]> createConsumer(String clientId, List<Node> brokers) {
     Map<String, Object> consumerProperties = new HashMap<>(properties);
+    if (!brokers.isEmpty()) {
+      consumerProperties.put(
+          "bootstrap.servers",
+          brokers.stream().map(broker -> broker.host() + ":" + broker.port()).toList());
+    }
     consumerProperties.put("client.id", clientId);
     return new KafkaConsumer<>(consumerProperties);
   }

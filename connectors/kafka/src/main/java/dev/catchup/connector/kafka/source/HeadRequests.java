@@ -14,10 +14,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +37,7 @@ final class HeadRequests implements AutoCloseable {
 
   private final HeadClient client;
   private final BatchClient batchClient;
+  private final Function<Node, LeaderProbe> probes;
   private final Completions completions;
   private final Map<PartitionLog, Request> pendingRequests = new HashMap<>();
   private final List<Response> responses = new ArrayList<>();
@@ -41,7 +48,12 @@ final class HeadRequests implements AutoCloseable {
 
   private long requestCount;
 
-  HeadRequests(HeadClient client, BatchClient batchClient, Completions completions) {
+  HeadRequests(
+      HeadClient client,
+      BatchClient batchClient,
+      Function<Node, LeaderProbe> probes,
+      Completions completions) {
+    this.probes = probes;
     this.batchClient = batchClient;
     this.client = client;
     this.completions = completions;
@@ -77,7 +89,7 @@ final class HeadRequests implements AutoCloseable {
         logsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(log);
       }
     }
-    logsByLeader.forEach(this::sendToLeader);
+    logsByLeader.forEach((leader, leaderLogs) -> sendToLeader(leader, leaderLogs, topic));
   }
 
   void applyResponses(CleanupPolicy policy, SourceSink sink) {
@@ -90,6 +102,12 @@ final class HeadRequests implements AutoCloseable {
         continue;
       }
       awaitedLogs.remove(log);
+      if (response.failure() instanceof FencedLeaderEpochException) {
+        // The leader has changed. The next read asks again, with new metadata.
+        client.disconnectLeader(request.leader(), request.admin());
+        failedLogs.add(log);
+        continue;
+      }
       if (response.head() == null) {
         if (response.failure() instanceof TimeoutException) {
           client.disconnectLeader(request.leader(), request.admin());
@@ -150,7 +168,26 @@ final class HeadRequests implements AutoCloseable {
     return false;
   }
 
-  private void sendToLeader(Node leader, List<PartitionLog> logs) {
+  private static Head checkEpoch(Head head, @Nullable Integer confirmedEpoch) {
+    if (confirmedEpoch == null || head.leaderEpoch() < confirmedEpoch) {
+      throw new FencedLeaderEpochException(
+          "leader epoch " + head.leaderEpoch() + " is not confirmed");
+    }
+    return head;
+  }
+
+  private void sendToLeader(Node leader, List<PartitionLog> logs, TopicDescription topic) {
+    // No other broker can lead a partition that has one replica.
+    Set<TopicPartition> replicated =
+        logs.stream()
+            .map(PartitionLog::getPartition)
+            .filter(
+                partition -> topic.partitions().get(partition.partition()).replicas().size() > 1)
+            .collect(Collectors.toSet());
+    CompletionStage<Map<Integer, Integer>> epochs =
+        replicated.isEmpty()
+            ? CompletableFuture.completedStage(Map.of())
+            : probes.apply(leader).requestEpochs(replicated);
     Admin admin = client.connectLeader(leader);
     client
         .requestHeads(leader, logs)
@@ -164,7 +201,12 @@ final class HeadRequests implements AutoCloseable {
                 awaitedLogs.add(log);
               }
               completions.addRequest(
-                  head,
+                  replicated.contains(log.getPartition())
+                      ? head.thenCombine(
+                          epochs,
+                          (result, confirmed) ->
+                              checkEpoch(result, confirmed.get(log.getPartition().partition())))
+                      : head,
                   result -> responses.add(new Response(log, request, result, null)),
                   failure -> responses.add(new Response(log, request, null, failure)));
             });

@@ -40,7 +40,7 @@ final class KafkaSourceReader implements SourceReader {
     this.shards = Set.copyOf(shards);
     this.resumePoints = Map.copyOf(resumePoints);
     try {
-      watcher = new TopicWatcher(settings.createAdmin(clientId), settings.getTopic(), completions);
+      watcher = new TopicWatcher(settings, clientId, completions);
     } catch (KafkaException e) {
       throw createReadException(e);
     }

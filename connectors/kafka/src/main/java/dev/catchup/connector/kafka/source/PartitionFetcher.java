@@ -38,6 +38,8 @@ final class PartitionFetcher implements AutoCloseable {
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
   private final Set<TopicPartition> resumedPartitions = new HashSet<>();
 
+  private final Map<TopicPartition, StallDetector> stalls = new HashMap<>();
+
   /** The logs whose wait for the budget the present read has reported. */
   private final Set<PartitionLog> waitingLogs = new HashSet<>();
 
@@ -116,12 +118,31 @@ final class PartitionFetcher implements AutoCloseable {
         deferredPartitions.add(partition);
       }
     }
+    replaceStalledConsumer(records, timeout, description);
     return true;
   }
 
   @Override
   public void close() {
     consumer.close();
+  }
+
+  /** A deposed leader answers fetches without an error, so the consumer would stay with it. */
+  private void replaceStalledConsumer(
+      ConsumerRecords<byte[], byte[]> records, Duration timeout, TopicDescription description) {
+    Node newLeader = null;
+    for (TopicPartition partition : resumedPartitions) {
+      StallDetector stall = stalls.computeIfAbsent(partition, _ -> new StallDetector());
+      stall.recordPoll(records.nextOffsets().containsKey(partition), timeout);
+      if (getLog(partition).hasNewLeader() && stall.detectStall()) {
+        newLeader = findLeader(partition, description);
+      }
+    }
+    if (newLeader != null) {
+      consumer.replaceClient(newLeader);
+      resumedPartitions.clear();
+      logs.values().forEach(PartitionLog::resetPosition);
+    }
   }
 
   private static Map<Node, Map<TopicPartition, HoleInspection>> groupByLeader(

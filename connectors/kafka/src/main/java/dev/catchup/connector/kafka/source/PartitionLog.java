@@ -104,6 +104,11 @@ final class PartitionLog {
     return continuity;
   }
 
+  /** Returns whether the head is of a later leader than the last record that was read. */
+  boolean hasNewLeader() {
+    return headEpoch > lastEpoch;
+  }
+
   boolean needsStartOffset() {
     return !isPositioned;
   }

@@ -3,37 +3,41 @@ package dev.catchup.connector.kafka.source;
 import dev.catchup.connector.kafka.client.ByteCounts;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** The consumer that the partitions of a reader share, which can be replaced. */
 final class TopicConsumer implements AutoCloseable {
-  private final Supplier<Consumer<byte[], byte[]>> factory;
+  private final Function<List<Node>, Consumer<byte[], byte[]>> factory;
   private final Set<TopicPartition> partitions;
   private Consumer<byte[], byte[]> client;
   private LongSupplier receivedByteCount;
   private long accountedByteCount;
 
-  TopicConsumer(Supplier<Consumer<byte[], byte[]>> factory, Set<TopicPartition> partitions) {
+  /** The {@code factory} gets brokers to bootstrap from, or none for the configured ones. */
+  TopicConsumer(
+      Function<List<Node>, Consumer<byte[], byte[]>> factory, Set<TopicPartition> partitions) {
     this.factory = factory;
     this.partitions = partitions;
-    openClient();
+    openClient(List.of());
   }
 
   Consumer<byte[], byte[]> getClient() {
     return client;
   }
 
-  /** Discards the metadata and the connections. Every partition is then paused at offset 0. */
-  void replaceClient() {
+  /** Starts anew with the metadata of {@code broker}, and every partition paused at offset 0. */
+  void replaceClient(Node broker) {
     close();
-    openClient();
+    openClient(List.of(broker));
   }
 
   /**
@@ -61,8 +65,8 @@ final class TopicConsumer implements AutoCloseable {
     client.close(CloseOptions.timeout(Duration.ZERO));
   }
 
-  private void openClient() {
-    client = factory.get();
+  private void openClient(List<Node> brokers) {
+    client = factory.apply(brokers);
     receivedByteCount = ByteCounts.createReceivedByteCounter(client);
     accountedByteCount = 0;
     client.assign(partitions);

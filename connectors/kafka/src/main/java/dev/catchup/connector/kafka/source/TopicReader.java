@@ -56,7 +56,7 @@ final class TopicReader implements AutoCloseable {
     recordFetcher = new RecordFetcher(settings, clientId);
     TopicConsumer consumer =
         new TopicConsumer(
-            () -> settings.createConsumer(clientId),
+            brokers -> settings.createConsumer(clientId, brokers),
             shards.stream()
                 .map(shard -> new TopicPartition(settings.getTopic(), shard))
                 .collect(Collectors.toSet()));
@@ -79,7 +79,9 @@ final class TopicReader implements AutoCloseable {
             .toList();
     fetcher =
         new PartitionFetcher(consumer, batchClient, settings.getTopic(), logs, source.budgets());
-    headRequests = new HeadRequests(new HeadClient(settings, clientId), batchClient, completions);
+    headRequests =
+        new HeadRequests(
+            new HeadClient(settings, clientId), batchClient, watcher::getProbe, completions);
   }
 
   boolean isReaderOf(Snapshot snapshot) {

@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Completions;
+import dev.catchup.connector.kafka.client.KafkaSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +29,13 @@ final class TopicWatcher implements AutoCloseable {
   private static final long POLICY_MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MAX_PENDING_REQUEST_COUNT = 8;
 
-  private final Admin admin;
+  private final KafkaSettings settings;
+  private final String clientId;
+  private final Map<Node, LeaderProbe> probesByBroker = new HashMap<>();
   private final String topic;
   private final Completions completions;
+  private Admin admin;
+  private boolean needsNewClient;
   private @Nullable Snapshot snapshot;
   private @Nullable String failure;
   private int pendingRequestCount;
@@ -35,10 +44,16 @@ final class TopicWatcher implements AutoCloseable {
   private long lastResultNanos = lastRequestNanos;
   private long policyRequestNanos;
 
-  TopicWatcher(Admin admin, String topic, Completions completions) {
-    this.admin = admin;
-    this.topic = topic;
+  TopicWatcher(KafkaSettings settings, String clientId, Completions completions) {
+    this.settings = settings;
+    this.clientId = clientId;
     this.completions = completions;
+    topic = settings.getTopic();
+    admin = settings.createAdmin(clientId);
+  }
+
+  LeaderProbe getProbe(Node broker) {
+    return probesByBroker.computeIfAbsent(broker, _ -> new LeaderProbe(settings, clientId, broker));
   }
 
   /** Returns null if the topic has not been described yet, or no longer exists. */
@@ -57,6 +72,15 @@ final class TopicWatcher implements AutoCloseable {
     if (pendingRequestCount == MAX_PENDING_REQUEST_COUNT
         || (isLastRequestPending && nowNanos - lastRequestNanos < HEDGE_DELAY_NANOS)) {
       return;
+    }
+    if (needsNewClient && pendingRequestCount == 0) {
+      if (nowNanos - lastRequestNanos < HEDGE_DELAY_NANOS) {
+        return;
+      }
+      // A client keeps asking the broker that it is connected to.
+      admin.close(Duration.ZERO);
+      admin = settings.createAdmin(clientId);
+      needsNewClient = false;
     }
     pendingRequestCount++;
     isLastRequestPending = true;
@@ -79,17 +103,41 @@ final class TopicWatcher implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+    probesByBroker.values().forEach(LeaderProbe::close);
   }
 
   private void completeRequest(
       long requestedNanos, @Nullable Snapshot newSnapshot, @Nullable String newFailure) {
     pendingRequestCount--;
     isLastRequestPending &= requestedNanos != lastRequestNanos;
-    if (requestedNanos - lastResultNanos >= 0) {
+    if (requestedNanos - lastResultNanos >= 0
+        && (newSnapshot == null || checkLeaders(newSnapshot))) {
       lastResultNanos = requestedNanos;
       snapshot = newSnapshot;
       failure = newFailure;
     }
+  }
+
+  /**
+   * Returns false if {@code candidate} gives a partition back to an isolated broker, as that
+   * broker's own metadata does.
+   */
+  private boolean checkLeaders(Snapshot candidate) {
+    List<TopicPartitionInfo> known =
+        snapshot == null ? List.of() : snapshot.description().partitions();
+    boolean isCurrent = true;
+    for (TopicPartitionInfo partition : candidate.description().partitions()) {
+      LeaderProbe probe = probesByBroker.get(partition.leader());
+      if (probe != null && probe.isIsolated()) {
+        needsNewClient = true;
+        if (partition.partition() < known.size()
+            && !partition.leader().equals(known.get(partition.partition()).leader())) {
+          probe.requestContactCheck();
+          isCurrent = false;
+        }
+      }
+    }
+    return isCurrent;
   }
 
   private KafkaFuture<TopicDescription> describeTopic() {

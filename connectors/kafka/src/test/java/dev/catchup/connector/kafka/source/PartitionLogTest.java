@@ -58,7 +58,7 @@ class PartitionLogTest {
     return new PartitionLog(
         PARTITION,
         "topic-id",
-        new TopicConsumer(() -> new MockConsumer<>("none"), Set.of(PARTITION)),
+        new TopicConsumer(_ -> new MockConsumer<>("none"), Set.of(PARTITION)),
         format,
         new EntryWriter(
             0,

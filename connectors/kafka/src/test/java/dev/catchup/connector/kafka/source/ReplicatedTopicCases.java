@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.kafka.LogDirectory;
@@ -33,6 +34,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -346,6 +348,33 @@ abstract class ReplicatedTopicCases {
       ShardState shard = new RecordingSourceSink().readToHead(reader, 0);
       assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
       assertThat(shard.historyId).isNotEqualTo(point.historyId());
+    }
+  }
+
+  /** Broker 1 keeps answering as the leader, so broker 2's files show the election. */
+  @Test
+  void leavesLeaderThatHasLostController() throws Exception {
+    topic = fixture.useNewTopic(List.of(1, 2), Map.of());
+    sendRecord(producer, 0, "a", DOCUMENT);
+    String newLeader = Splitter.on(',').splitToList(cluster.getBootstrapServers()).get(2);
+    try (SourceReader reader = openReader(Map.of())) {
+      ShardState shard = sink.readToHead(reader, 0);
+      try (var _ = cluster.getControllerProxy().stallRequests()) {
+        sink.readUntil(reader, () -> shard.unavailableDetail != null);
+        assertThat(shard.unavailableDetail).contains("controller quorum");
+        Path epochFile = getFiles(2, 0).getFile(0).resolveSibling("leader-epoch-checkpoint");
+        await().atMost(TIMEOUT).until(() -> Files.readAllLines(epochFile).contains("1 1"));
+        try (var newProducer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", newLeader),
+                new StringSerializer(),
+                new StringSerializer())) {
+          sendRecord(newProducer, 0, "b", DOCUMENT);
+        }
+
+        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
+      }
     }
   }
 
