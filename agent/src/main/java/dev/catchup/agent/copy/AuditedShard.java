@@ -207,6 +207,21 @@ public final class AuditedShard {
   }
 
   /**
+   * Fails over from an agent that has not answered a lookup, so that no further call waits for it.
+   * An open round or a flood fails over by itself.
+   */
+  synchronized void leaveSourceAgent(AgentConfig agent) {
+    if (!isInRound
+        && !isFlooded
+        && sourceAgents.size() > 1
+        && listSourceAgents().getFirst().equals(agent)) {
+      lastFailoverNanos = environment.readNanos();
+      sourceAgentIndex = (sourceAgentIndex + 1) % sourceAgents.size();
+      session.endSession();
+    }
+  }
+
+  /**
    * Returns every key that the next round could confirm. While a round is open, it defers the next
    * until a later call.
    */

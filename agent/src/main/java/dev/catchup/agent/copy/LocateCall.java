@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.report.Problem;
@@ -71,11 +72,14 @@ final class LocateCall {
   void sendRequests(SourceAgentClient client) {
     Set<Integer> remainingShards =
         Set.copyOf(request.getCommonRecordsCount() > 0 ? shards.keySet() : lookups.keySet());
+    // A failover during the call would otherwise repeat the agent that has just failed.
+    Map<Integer, List<AgentConfig>> agentsByShard =
+        Maps.toMap(remainingShards, shard -> requireNonNull(shards.get(shard)).listSourceAgents());
     for (int attempt = 0; !remainingShards.isEmpty(); attempt++) {
       Map<String, AgentConfig> agentsByName = new HashMap<>();
       Map<String, KeyLookupRequest.Builder> requestsByName = new HashMap<>();
       for (int shard : remainingShards) {
-        List<AgentConfig> agents = requireNonNull(shards.get(shard)).listSourceAgents();
+        List<AgentConfig> agents = requireNonNull(agentsByShard.get(shard));
         if (attempt < agents.size()) {
           AgentConfig agent = agents.get(attempt);
           agentsByName.put(agent.name(), agent);
@@ -140,7 +144,10 @@ final class LocateCall {
           new Problem(
               Reason.SOURCE_AGENT_UNREACHABLE,
               "the call failed with " + Transport.describeError(e));
-      part.getShardsList().forEach(lookup -> recordProblem(agent, lookup.getShard(), problem));
+      for (ShardLookupProto lookup : part.getShardsList()) {
+        recordProblem(agent, lookup.getShard(), problem);
+        requireNonNull(shards.get(lookup.getShard())).leaveSourceAgent(agent);
+      }
       return;
     }
     recordResponse(agent, part, response);

@@ -49,6 +49,15 @@ class AuditedShardTest {
     assertThat(round.snapshot().start()).isNull();
   }
 
+  @Test
+  void leavesOnlyThePresentAgentAfterFailedLookup() {
+    shard.leaveSourceAgent(PREFERRED);
+    assertThat(shard.listSourceAgents()).containsExactly(STANDBY, PREFERRED);
+
+    shard.leaveSourceAgent(STANDBY);
+    assertThat(TestShards.openRound(shard).sourceAgent()).isEqualTo(PREFERRED);
+  }
+
   private static AgentConfig createAgent(String name) {
     Address address = Address.parse("127.0.0.1:1");
     return new AgentConfig(name, address, address, Path.of(""), true, 1, List.of());
