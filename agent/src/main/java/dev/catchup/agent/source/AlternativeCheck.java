@@ -1,10 +1,17 @@
 package dev.catchup.agent.source;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.SourceMessage;
+import dev.catchup.core.round.SourceMessage.Evaluation;
+import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.AlternativeDocument;
@@ -15,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +40,15 @@ final class AlternativeCheck {
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
 
+  private static final int MAX_OUTCOME_COUNT = 4096;
+
+  private record Subject(StoredRecord held, long position) {}
+
+  /** The {@code problem} is null if the record matches no alternative document. */
+  private record Outcome(@Nullable Problem problem) {}
+
+  private final Cache<Subject, Outcome> outcomes =
+      CacheBuilder.newBuilder().maximumSize(MAX_OUTCOME_COUNT).build();
   private final Source source;
   private final Projection projection;
   private final int projectionIndex;
@@ -46,36 +63,90 @@ final class AlternativeCheck {
     this.hashSeed = hashSeed;
   }
 
-  /** Returns the problem if {@code states}, or recent ones of the view, show another form. */
-  Optional<Problem> findProblem(int shardNumber, FollowedShard shard, List<KeyState> states) {
-    // The version that the copy holds is known only for a key without a later write.
-    List<KeyState> samples =
-        states.stream()
-            .filter(state -> state.type() == KeyState.Type.INCORRECT)
-            .filter(state -> state.kind() == GapKind.CORRUPT)
-            .sorted(Comparator.comparing(AlternativeCheck::hasLaterWrite))
-            .limit(MAX_SAMPLE_COUNT)
+  /**
+   * Returns a replacement for {@code evaluation} if its keys, or recent ones of the view, show
+   * another form. A corrupt key is then undecidable until it is known to have no such form.
+   */
+  Optional<SourceMessage> reviseEvaluation(
+      int shardNumber, FollowedShard shard, Evaluation evaluation) {
+    KeyReport keys = evaluation.keys();
+    List<KeyState> corruptStates =
+        keys.states().stream().filter(AlternativeCheck::isCorrupt).toList();
+    Problem found = corruptStates.isEmpty() ? null : findProblem(shardNumber, shard, corruptStates);
+    if (found == null || corruptStates.stream().noneMatch(this::mayHaveOtherForm)) {
+      return Optional.empty();
+    }
+    if (keys.overflow() != null) {
+      return Optional.of(new Refusal(found)); // Those keys have no states.
+    }
+    List<KeyState> states =
+        keys.states().stream()
+            .map(state -> mayHaveOtherForm(state) ? makeUndecidable(state) : state)
             .toList();
-    return samples.isEmpty() ? Optional.empty() : checkSamples(shardNumber, shard, samples);
+    return Optional.of(evaluation.withKeys(keys.withStates(states), found));
   }
 
-  private synchronized Optional<Problem> checkSamples(
-      int shardNumber, FollowedShard shard, List<KeyState> samples) {
+  private synchronized @Nullable Problem findProblem(
+      int shardNumber, FollowedShard shard, List<KeyState> states) {
     if (System.nanoTime() - nextCheckNanos >= 0) {
-      try {
-        Problem found = null;
-        for (int index = 0; found == null && index < samples.size(); index++) {
-          found = compareRecord(shardNumber, shard, samples.get(index));
-        }
-        if (found != null || !hasLaterWrite(samples.getFirst())) {
-          problem = found;
-        }
-      } catch (IOException e) {
-        LOGGER.warn("Cannot read a differing record of shard {}: {}", shardNumber, e.getMessage());
+      // The version that the copy holds is known only for a key without a later write.
+      List<KeyState> samples =
+          states.stream()
+              .filter(state -> getOutcome(state) == null)
+              .sorted(Comparator.comparing(AlternativeCheck::hasLaterWrite))
+              .limit(MAX_SAMPLE_COUNT)
+              .toList();
+      if (!samples.isEmpty()) {
+        checkSamples(shardNumber, shard, samples);
+        nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
       }
-      nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
     }
-    return Optional.ofNullable(problem);
+    return states.stream()
+        .map(this::getOutcome)
+        .flatMap(outcome -> Stream.ofNullable(outcome == null ? null : outcome.problem()))
+        .findFirst()
+        .orElse(problem);
+  }
+
+  private void checkSamples(int shardNumber, FollowedShard shard, List<KeyState> samples) {
+    try {
+      Problem firstFound = null;
+      for (KeyState sample : samples) {
+        Problem found = compareRecord(shardNumber, shard, sample);
+        if (found != null || !hasLaterWrite(sample)) {
+          outcomes.put(new Subject(sample.held(), sample.position()), new Outcome(found));
+        }
+        firstFound = firstFound == null ? found : firstFound;
+      }
+      if (firstFound != null || !hasLaterWrite(samples.getFirst())) {
+        problem = firstFound;
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read a differing record of shard {}: {}", shardNumber, e.getMessage());
+    }
+  }
+
+  private @Nullable Outcome getOutcome(KeyState state) {
+    return outcomes.getIfPresent(new Subject(state.held(), state.position()));
+  }
+
+  private boolean mayHaveOtherForm(KeyState state) {
+    return isCorrupt(state) && !new Outcome(null).equals(getOutcome(state));
+  }
+
+  private static boolean isCorrupt(KeyState state) {
+    return state.type() == KeyState.Type.INCORRECT && state.kind() == GapKind.CORRUPT;
+  }
+
+  private static KeyState makeUndecidable(KeyState state) {
+    return new KeyState(
+        state.held(),
+        KeyState.Type.UNDECIDABLE,
+        state.validUntil(),
+        state.kind(),
+        state.position(),
+        state.previousPosition(),
+        state.traitMask());
   }
 
   private @Nullable Problem compareRecord(int shardNumber, FollowedShard shard, KeyState state)

@@ -155,23 +155,21 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
                 shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
             case Answer answer -> shard.acceptAnswer(key, answer);
           };
-      Optional<Problem> formProblem =
-          reply instanceof SourceMessage.Evaluation evaluation
-              ? view.alternatives()
-                  .findProblem(message.getShard(), shard, evaluation.keys().states())
-              : Optional.empty();
       // The reader may meet a hole while the round waits for the head. A renewal needs no history.
-      Optional<Problem> lateProblem =
+      Optional<SourceMessage> replacement =
           message.hasSnapshot()
-                  && formProblem.isEmpty()
                   && !(reply instanceof Refusal || reply instanceof SourceMessage.Renewal)
-              ? view.replica().getExchange().findRedirect(key.view(), message.getShard())
-              : formProblem;
-      if (lateProblem.isPresent()) {
-        shard.discardSession(key);
-        return new Refusal(lateProblem.get());
+              ? view.replica()
+                  .getExchange()
+                  .findRedirect(key.view(), message.getShard())
+                  .map(Refusal::new)
+              : Optional.empty();
+      if (replacement.isEmpty() && reply instanceof SourceMessage.Evaluation evaluation) {
+        replacement = view.alternatives().reviseEvaluation(message.getShard(), shard, evaluation);
       }
-      return reply;
+      // The session would not repeat the states that the copy agent has not received.
+      replacement.ifPresent(_ -> shard.discardSession(key));
+      return replacement.orElse(reply);
     } catch (RuntimeException e) {
       // A failed invariant costs one view-shard one round, and leaves no doubtful state behind.
       LOGGER.error("The round of view {}, shard {} failed", key.view(), message.getShard(), e);

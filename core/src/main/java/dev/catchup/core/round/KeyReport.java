@@ -28,6 +28,18 @@ public record KeyReport(
     List<KeyState> overflowSample,
     boolean hasNoMatch,
     boolean hasMatch) {
+  public KeyReport withStates(List<KeyState> newStates) {
+    return new KeyReport(
+        newStates,
+        names,
+        isProven,
+        coveredPosition,
+        overflow,
+        overflowSample,
+        hasNoMatch,
+        hasMatch);
+  }
+
   /** A key as text; {@code name} is null if the source does not have the key. */
   public record KeyName(KeyId key, @Nullable String name) {}
 

@@ -24,6 +24,10 @@ public sealed interface SourceMessage {
       List<StoredRecord> adoptions,
       long historyFloor)
       implements SourceMessage {
+    public Evaluation withKeys(KeyReport newKeys, Problem newProblem) {
+      return new Evaluation(progress, newKeys, newProblem, adoptions, historyFloor);
+    }
+
     /** See {@link Progress.Lag#subtractDelay}. */
     public Evaluation subtractDelay(long delayMillis) {
       Progress corrected =

@@ -294,6 +294,30 @@ class TopicVerdictTest {
   /** The key {@code plain} matches in both forms, so the view has had a match. */
   @Test
   void namesOptionForSinkThatStoresEncodedValues() throws Exception {
+    auditSinkWithEncodedValue();
+    Thread.sleep(DETECTION_TIME.multipliedBy(2));
+    TITLES_BY_KEY.put("encoded", "\\x0102");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+    auditor.assertNoFinding("sink", Duration.ZERO);
+
+    TITLES_BY_KEY.put("encoded", "damaged");
+    auditor.waitForFinding("sink", "corrupt", "encoded");
+  }
+
+  @Test
+  void findsDamageBesideEncodedValue() throws Exception {
+    auditSinkWithEncodedValue();
+
+    TITLES_BY_KEY.remove("plain");
+    auditor.waitForFinding("sink", "absent", "plain");
+    TITLES_BY_KEY.put("plain", "AQI=");
+    auditor.waitForUnknown("sink", "set the source's option decode_logical_types to false");
+
+    TITLES_BY_KEY.put("plain", "damaged");
+    auditor.waitForFinding("sink", "corrupt", "plain");
+  }
+
+  private void auditSinkWithEncodedValue() throws Exception {
     createTopic(1, Map.of());
     for (Map.Entry<String, String> row : Map.of("plain", "string", "encoded", "bytes").entrySet()) {
       String value =
@@ -307,13 +331,6 @@ class TopicVerdictTest {
     commitOffset(0, 2);
     startAuditor("", "format: debezium,", "");
     auditor.waitForUnknown("sink", "set the source's option decode_logical_types to false");
-    Thread.sleep(DETECTION_TIME.multipliedBy(2));
-    TITLES_BY_KEY.put("encoded", "\\x0102");
-    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
-    auditor.assertNoFinding("sink", Duration.ZERO);
-
-    TITLES_BY_KEY.put("encoded", "damaged");
-    auditor.waitForFinding("sink", "corrupt", "encoded");
   }
 
   private void createTopic(int partitionCount, Map<String, String> config) throws Exception {
