@@ -210,8 +210,9 @@ final class RecordPlacer {
     for (KeyId key : keys) {
       Set<Integer> gapShards = gapShardsByKey.get(key);
       if (failure.isPresent()) {
-        // The key may have moved to a shard that has not answered.
-        gapShards.forEach(shard -> skipRound(shard, failure.get()));
+        if (mayBeExcusedElsewhere(key, call)) {
+          gapShards.forEach(shard -> skipRound(shard, failure.get()));
+        }
         if (records.listShards(key).isEmpty()
             && (!call.getHolders(key).isEmpty()
                 || streamGapShards(key, false).findAny().isPresent())) {
@@ -229,6 +230,15 @@ final class RecordPlacer {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether a shard that has not answered may explain what the copy holds for {@code key}.
+   * No table explains the absence of another's row.
+   */
+  private boolean mayBeExcusedElsewhere(KeyId key, LocateCall call) {
+    return records.getFingerprint(key) != Fingerprints.ABSENT
+        || call.getHolders(key).stream().allMatch(KeyHolder::isOrdered);
   }
 
   /** Returns false if no shard has answered. One that has not may be missing its records. */

@@ -70,7 +70,12 @@ public record KeyHolder(
 
   /** Returns whether the latest entry is a delete that also ends other shards' earlier versions. */
   public boolean isOrderedDelete() {
-    return !isLive() && !time.equals(CommitTime.UNORDERED);
+    return !isLive() && isOrdered();
+  }
+
+  /** Returns whether the source's shards overwrite each other's keys. */
+  public boolean isOrdered() {
+    return !time.equals(CommitTime.UNORDERED);
   }
 
   /** Returns whether the latest entry certainly follows the live version of {@code other}. */

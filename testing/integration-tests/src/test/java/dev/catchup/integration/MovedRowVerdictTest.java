@@ -8,7 +8,42 @@ import org.junit.jupiter.api.Test;
 class MovedRowVerdictTest extends SinkTestBase {
   @Test
   void followsRowsToAnotherTableWithoutReindex() throws Exception {
+    startAuditor();
+
+    postgres.executeSql("INSERT INTO part_1 SELECT * FROM part_0 WHERE id <= 3");
+    waitUntilCaughtUp();
+    postgres.executeSql("DELETE FROM part_0 WHERE id <= 2");
+    waitUntilCaughtUp();
+
+    // The old table still has its version of a row that the new one has changed.
     postgres.executeSql(
+        "INSERT INTO pause SELECT pg_current_wal_flush_lsn()",
+        "UPDATE part_1 SET title = 'b' WHERE id = 3");
+    putDocument("doc-3", "{'id': 3, 'title': 'b'}");
+    postgres.executeSql("DELETE FROM pause");
+    auditor.waitForUnknown("sink", "Which version is newer is not known");
+    postgres.executeSql("DELETE FROM part_0 WHERE id = 3");
+    waitUntilCaughtUp();
+
+    deleteDocument("doc-1");
+    deleteDocument("doc-4");
+    waitForFindings("1:absent:1", "0:absent:4");
+  }
+
+  @Test
+  void findsLostRowWhileOtherTableIsUnreadable() throws Exception {
+    startAuditor();
+    postgres.executeSql("DROP TABLE part_1");
+    auditor.waitForStatus("sink", 1, "UNKNOWN", _ -> true);
+
+    deleteDocument("doc-4");
+
+    waitForFindings("0:absent:4");
+  }
+
+  private void startAuditor() throws Exception {
+    postgres.executeSql(
+        "DROP TABLE IF EXISTS part_0, part_1, pause",
         "CREATE TABLE part_0 (id int PRIMARY KEY, title text)",
         "CREATE TABLE part_1 (LIKE part_0 INCLUDING ALL)",
         "INSERT INTO part_0 SELECT i, 'a' FROM generate_series(1, 4) i",
@@ -32,25 +67,6 @@ class MovedRowVerdictTest extends SinkTestBase {
         """
                 .formatted(formatIndexCopy("key_template: 'doc-{id}'"), url));
     waitUntilCaughtUp();
-
-    postgres.executeSql("INSERT INTO part_1 SELECT * FROM part_0 WHERE id <= 3");
-    waitUntilCaughtUp();
-    postgres.executeSql("DELETE FROM part_0 WHERE id <= 2");
-    waitUntilCaughtUp();
-
-    // The old table still has its version of a row that the new one has changed.
-    postgres.executeSql(
-        "INSERT INTO pause SELECT pg_current_wal_flush_lsn()",
-        "UPDATE part_1 SET title = 'b' WHERE id = 3");
-    putDocument("doc-3", "{'id': 3, 'title': 'b'}");
-    postgres.executeSql("DELETE FROM pause");
-    auditor.waitForUnknown("sink", "Which version is newer is not known");
-    postgres.executeSql("DELETE FROM part_0 WHERE id = 3");
-    waitUntilCaughtUp();
-
-    deleteDocument("doc-1");
-    deleteDocument("doc-4");
-    waitForFindings("1:absent:1", "0:absent:4");
   }
 
   private void waitUntilCaughtUp() throws Exception {
