@@ -13,7 +13,6 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +33,15 @@ final class FindingRule {
   /** A longer key name is truncated, which bounds the size of a batch. */
   static final int MAX_KEY_NAME_LENGTH = 512;
 
-  /** Bounds the size of a command; further findings in a merged range inherit no notes. */
-  private static final int MAX_HEIR_COUNT = 128;
-
-  /** A key's position may have changed, so the nearest findings outside the range inherit too. */
-  private static final int NEAREST_HEIR_COUNT = 16;
+  /** Bounds the size of a batch; further merges follow in the next one. */
+  private static final int MAX_TOTAL_HEIR_COUNT = 16_384;
 
   private final ViewShard viewShard;
   private final AuditResult result;
   private final Progress progress;
   private final Map<Long, Finding> findingsByGroupId = new LinkedHashMap<>();
   private final Map<Long, GapGroup> listedGroups = new LinkedHashMap<>();
+  private int totalHeirCount;
 
   private FindingRule(ViewShard viewShard, AuditResult result, Collection<Finding> findings) {
     this.viewShard = viewShard;
@@ -155,28 +151,14 @@ final class FindingRule {
     if (heirs.accountedPosition() < recorded.toPosition() || wouldEndAlert) {
       return Optional.empty();
     }
-    List<Long> heirIds = selectHeirIds(recorded, heirs);
+    if (totalHeirCount >= MAX_TOTAL_HEIR_COUNT) {
+      return Optional.empty();
+    }
+    List<Long> heirIds = HeirRule.selectHeirIds(recorded, heirs.findings());
+    totalHeirCount += heirIds.size();
     return heirIds.isEmpty()
         ? Optional.empty()
         : Optional.of(closeFinding(finding, Resolution.MERGED, heirIds));
-  }
-
-  private static List<Long> selectHeirIds(GapGroup recorded, Heirs heirs) {
-    ToLongFunction<Map.Entry<Finding, GapGroup>> distance =
-        heir ->
-            Math.max(
-                heir.getValue().fromPosition() - recorded.toPosition(),
-                recorded.fromPosition() - heir.getValue().toPosition());
-    List<Map.Entry<Finding, GapGroup>> candidates =
-        heirs.findings().entrySet().stream()
-            .filter(heir -> heir.getValue().validUntil() < recorded.toPosition())
-            .sorted(Comparator.comparingLong(distance))
-            .toList();
-    long overlapCount = candidates.stream().filter(heir -> distance.applyAsLong(heir) <= 0).count();
-    return candidates.stream()
-        .limit(Math.clamp(overlapCount, NEAREST_HEIR_COUNT, MAX_HEIR_COUNT))
-        .map(heir -> heir.getKey().id())
-        .toList();
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {
@@ -216,7 +198,7 @@ final class FindingRule {
     return orphans.stream()
         .filter(
             orphan ->
-                orphan.group().firstKey().id().equals(group.firstKey().id())
+                HeirRule.isSameKey(orphan.group().firstKey(), group.firstKey())
                     || (orphan.historyId().equals(progress.historyId())
                         && orphan.group().fromPosition() <= group.toPosition()
                         && orphan.group().toPosition() >= group.fromPosition()))

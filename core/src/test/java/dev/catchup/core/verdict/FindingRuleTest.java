@@ -288,6 +288,64 @@ class FindingRuleTest {
   }
 
   @Test
+  void passesTheNotesToAllOfSeveralHundredHeirs() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 100, 399, true, 0)));
+    addNote(1);
+
+    monitor.commitResult(
+        buildResult(
+            2,
+            1,
+            LongStream.range(100, 400)
+                .mapToObj(position -> createGap(position, position))
+                .toArray(GapGroup[]::new)));
+
+    assertThat(listNamesWithNotes()).hasSize(300);
+  }
+
+  @Test
+  void passesNoNoteToAFindingOutsideTheRange() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+    addNote(1);
+
+    monitor.commitResult(buildResult(2, 1, createGap(6, 5), createGap(7, 12), createGap(8, 17)));
+
+    assertThat(listNamesWithNotes()).containsExactly("key-12", "key-17");
+  }
+
+  @Test
+  void passesTheNoteAndFirstSeenTimeOfOneKeyByItsNameAfterANewHashSeed() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+    long firstSeenMillis = monitor.state.listOpenFindings().getFirst().firstSeenMillis();
+    addNote(1);
+    monitor.advanceMillis(60_000);
+
+    monitor.commitResult(
+        buildResult(2, 1, createRehashedGap(7, "key-41"), createRehashedGap(8, "key-42")));
+
+    assertThat(listNamesWithNotes()).containsExactly("key-41");
+    assertThat(monitor.state.listOpenFindings().getFirst().firstSeenMillis())
+        .isEqualTo(firstSeenMillis);
+  }
+
+  private static GapGroup createRehashedGap(long groupId, String name) {
+    GapKey key = new GapKey(new KeyId(1, groupId), name, GapKind.ABSENT, 90, Positions.NONE);
+    return GapGroup.createForKey(groupId, GapStatus.CONFIRMED, key, Positions.NONE, 0);
+  }
+
+  private void addNote(long findingId) {
+    Command note = new Command.AcknowledgeFinding(VIEW_SHARD, findingId, "henrike", "reindex");
+    monitor.state.applyBatch(new Batch(Batch.ANY_VERSION, 5, List.of(note)), monitor.nowNanos);
+  }
+
+  private List<String> listNamesWithNotes() {
+    return monitor.state.listOpenFindings().stream()
+        .filter(finding -> !monitor.state.getAnnotation(finding.id()).notes().isEmpty())
+        .map(finding -> String.valueOf(finding.group().firstKey().name()))
+        .toList();
+  }
+
+  @Test
   void returnsTheBackupOnlyToAnAgentThatMayHaveRestarted() {
     TableBackup backup = new TableBackup(new byte[] {1});
     monitor.recordReport(
