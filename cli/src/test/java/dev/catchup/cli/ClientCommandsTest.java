@@ -28,6 +28,18 @@ class ClientCommandsTest {
   }
 
   @Test
+  void triesTheNextMonitorIfOneLacksTheViewOrTheToken() throws IOException {
+    String outdated =
+        startMonitor(404, "{\"error\": \"no view-shard matches\"}")
+            + ","
+            + startMonitor(401, "{\"error\": \"unknown token\"}");
+    String current = startMonitor(200, formatStatus(1, 0, 0, 0));
+
+    assertThat(runCommand("status", "--url", outdated + "," + current).exitCode()).isZero();
+    assertThat(runCommand("status", "--url", outdated).errorOutput()).contains("unknown token");
+  }
+
+  @Test
   void printsSummaryAndWorstViewShards() throws IOException {
     String url = startMonitor(200, Files.readString(STATUS_RESPONSE));
 

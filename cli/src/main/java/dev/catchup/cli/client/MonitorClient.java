@@ -128,6 +128,7 @@ final class MonitorClient {
   private <T> T tryMonitors(Exchange<T> exchange, Predicate<T> isFinal) {
     List<String> failures = new ArrayList<>();
     T fallbackResponse = null;
+    LocalRejection rejection = null;
     for (URI baseUrl : baseUrls) {
       try {
         T response = exchange.runExchange(baseUrl);
@@ -135,6 +136,8 @@ final class MonitorClient {
           return response;
         }
         fallbackResponse = response;
+      } catch (LocalRejection e) {
+        rejection = e;
       } catch (IOException e) {
         String cause =
             switch (e) {
@@ -144,6 +147,9 @@ final class MonitorClient {
             };
         failures.add(baseUrl + " (" + cause + ")");
       }
+    }
+    if (rejection != null) {
+      throw new CommandException(String.valueOf(rejection.getMessage()), rejection);
     }
     if (fallbackResponse == null) {
       throw new UnavailableException(failures);
@@ -185,10 +191,14 @@ final class MonitorClient {
     if (statusCode / 100 == 4
         && statusCode != HTTP_TOO_MANY_REQUESTS
         && body.path("error").isString()) {
-      boolean isUnauthorized = statusCode == HttpURLConnection.HTTP_UNAUTHORIZED;
-      throw new CommandException(
-          body.path("error").asString()
-              + (isUnauthorized ? "; see --token-file and CATCHUP_TOKEN" : ""));
+      String message = body.path("error").asString();
+      return switch (statusCode) {
+        case HttpURLConnection.HTTP_UNAUTHORIZED ->
+            new LocalRejection(message + "; see --token-file and CATCHUP_TOKEN");
+        case HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_NOT_FOUND ->
+            new LocalRejection(message);
+        default -> throw new CommandException(message);
+      };
     }
     return new IOException(
         "HTTP " + statusCode + ": " + body.path("error").stringValue("not a monitor's response"));
@@ -208,5 +218,14 @@ final class MonitorClient {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     parameters.forEach((name, value) -> query.add(name + "=" + URLEncoder.encode(value, UTF_8)));
     return query.toString();
+  }
+
+  /** Depends on one monitor's configuration file, which may lack a new view or token. */
+  private static final class LocalRejection extends IOException {
+    private static final long serialVersionUID = 1;
+
+    LocalRejection(String message) {
+      super(message);
+    }
   }
 }
