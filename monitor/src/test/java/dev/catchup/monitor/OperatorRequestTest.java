@@ -92,6 +92,36 @@ class OperatorRequestTest extends ClusterFixture {
     assertThat(cluster.addNote(leader, "f-1", "on two disks")).isEqualTo(503);
   }
 
+  @Test
+  void statesNoCountOfFindingsDuringARebuild() throws Exception {
+    startClusterWithNote(1);
+    cluster.stopMonitors(0);
+    cluster.getAgent().close();
+    wipeDisk(0);
+    cluster.startMonitors(0);
+    waitForQuorum(0);
+
+    assertThat(cluster.getText(0, "/metrics").body())
+        .contains("catchup_view_shards{")
+        .doesNotContain("catchup_open_findings{");
+    assertThat(cluster.get(0, "/api/v1/status?has_findings=true").statusCode()).isEqualTo(503);
+    assertThat(cluster.get(0, "/api/v1/status?status=MISSING").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void removesThePauseOfARemovedView() throws Exception {
+    startCluster(1);
+    String body = "{\"view\": \"" + FakeCopyAgent.VIEW + "\", \"mode\": \"%s\"}";
+    assertThat(cluster.post(0, THROTTLES, body.formatted("paused"), "a").body().get("throttles"))
+        .hasSize(1);
+    cluster.removeView();
+
+    TestCluster.Response response = cluster.post(0, THROTTLES, body.formatted("off"), "b");
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body().get("throttles")).isEmpty();
+  }
+
   /** Returns the notes that got status 200. */
   private List<String> addNotesConcurrently(int index, String id, int noteCount, Duration interval)
       throws InterruptedException {

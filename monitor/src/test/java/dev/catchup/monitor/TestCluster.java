@@ -150,6 +150,20 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  void removeView() {
+    ClusterConfig config = createConfig();
+    ClusterConfig reduced =
+        new ClusterConfig(
+            config.name(),
+            config.hashSeed(),
+            config.audit(),
+            config.monitors(),
+            config.source(),
+            List.of(),
+            List.of());
+    monitors.values().forEach(monitor -> monitor.applyConfig(reduced));
+  }
+
   void setShardCount(int newShardCount) {
     shardCount = newShardCount;
     monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));

@@ -9,6 +9,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.http.format.VerdictJson;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -62,6 +64,9 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
         api.listExecutor(),
         noQuorumSinceNanos -> {
           long timeMillis = System.currentTimeMillis();
+          // Precedes the verdicts, which then have the findings of a rebuild that has ended.
+          Set<ViewShard> incomplete =
+              Set.copyOf(api.state().read(MonitorState::listIncompleteViewShards));
           List<Verdict> verdicts = api.listVerdicts(filter, noQuorumSinceNanos);
           if (verdicts.isEmpty()) {
             throw query.createNoMatchError();
@@ -72,6 +77,13 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
             // Every verdict is UNKNOWN without a quorum; an empty list would read as "none
             // missing".
             ApiException.requireQuorum(noQuorumSinceNanos);
+          }
+          if ((requiresFindings || status == Status.MISSING)
+              && verdicts.stream().map(Verdict::viewShard).anyMatch(incomplete::contains)) {
+            throw new ApiException(
+                HttpStatus.SERVICE_UNAVAILABLE,
+                "the findings are being rebuilt; /api/v1/findings?partial=true lists the known ones",
+                Reason.NO_QUORUM);
           }
           List<Verdict> matching =
               verdicts.stream()
