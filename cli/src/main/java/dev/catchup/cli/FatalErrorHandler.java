@@ -2,6 +2,7 @@ package dev.catchup.cli;
 
 import dev.catchup.cli.terminal.ErrorText;
 import dev.catchup.cli.terminal.ExitCodes;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -15,18 +16,32 @@ final class FatalErrorHandler implements Thread.UncaughtExceptionHandler {
   private static final byte[] OUT_OF_MEMORY_MESSAGE =
       "catchup: out of memory; raise -Xmx\n".getBytes(StandardCharsets.UTF_8);
 
+  private final Runtime runtime = Runtime.getRuntime();
+  private final PrintStream errorOutput = System.err;
+
+  /** Loads what printing and halting need, which an exhausted heap would prevent. */
+  FatalErrorHandler() {
+    try {
+      Class.forName("java.lang.Shutdown");
+      Class.forName("java.lang.OutOfMemoryError");
+      errorOutput.write(OUT_OF_MEMORY_MESSAGE, 0, 0);
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   @Override
   public void uncaughtException(Thread thread, Throwable error) {
     try {
       if (error instanceof OutOfMemoryError) {
-        System.err.write(OUT_OF_MEMORY_MESSAGE, 0, OUT_OF_MEMORY_MESSAGE.length);
+        errorOutput.write(OUT_OF_MEMORY_MESSAGE, 0, OUT_OF_MEMORY_MESSAGE.length);
       }
       System.err.print("catchup: internal error in thread " + thread.getName() + ": ");
       System.err.print(ErrorText.formatStackTrace(error));
     } finally {
       if (error instanceof Error) {
         // Shutdown hooks would write checkpoints of state that the thread left half changed.
-        Runtime.getRuntime().halt(ExitCodes.ERROR);
+        runtime.halt(ExitCodes.ERROR);
       }
     }
   }

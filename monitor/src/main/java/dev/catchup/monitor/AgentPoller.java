@@ -7,6 +7,7 @@ import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
@@ -72,7 +73,7 @@ final class AgentPoller implements AutoCloseable {
     if (!isCallPending.compareAndSet(false, true)) {
       return;
     }
-    Call call = new Call(System.nanoTime());
+    Call call = new Call(EvidenceClock.SYSTEM.readNanos());
     try {
       checkAddress();
       ReportServiceGrpc.newStub(channel)
@@ -135,7 +136,7 @@ final class AgentPoller implements AutoCloseable {
 
     @Override
     public void onNext(CollectResponse response) {
-      long responseNanos = System.nanoTime();
+      long responseNanos = EvidenceClock.SYSTEM.readNanos();
       ProtocolVersion.checkVersion(response.getProtocolVersion());
       List<ViewShardReport> reports = ReportCodec.decodeViewShardReports(response.getReportsList());
       List<ReportRenewal> renewals =

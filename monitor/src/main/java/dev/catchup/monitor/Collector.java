@@ -1,5 +1,7 @@
 package dev.catchup.monitor;
 
+import static dev.catchup.monitor.state.TaskGuard.guardTask;
+
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
@@ -75,7 +77,10 @@ final class Collector implements AutoCloseable {
       long offsetNanos = intervalNanos * schedules.size() / pollers.size();
       schedules.add(
           scheduler.scheduleWithFixedDelay(
-              () -> poller.pollAgent(timeout), offsetNanos, intervalNanos, TimeUnit.NANOSECONDS));
+              guardTask(() -> poller.pollAgent(timeout)),
+              offsetNanos,
+              intervalNanos,
+              TimeUnit.NANOSECONDS));
     }
   }
 }

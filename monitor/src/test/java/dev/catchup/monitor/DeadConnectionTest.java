@@ -3,6 +3,14 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.config.Address;
+import dev.catchup.protocol.Transport;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -32,5 +40,53 @@ class DeadConnectionTest extends ClusterFixture {
     cluster.disconnectFromAgent(leader);
 
     assertThat(openFinding((leader + 1) % 3, 1)).hasSize(1);
+  }
+
+  @Test
+  void restartsItsReplicaAfterAThreadOfRatisHasDied() throws Exception {
+    cluster = new TestCluster(directory, 1, SHARD_COUNT);
+    ThreadGroup parent = new ThreadGroup("test");
+    FutureTask<JsonNode> start =
+        new FutureTask<>(
+            () -> {
+              startAllMonitors(1);
+              return openFinding(0, 1);
+            });
+    Thread.ofPlatform().group(parent).start(start);
+    JsonNode findings = start.get();
+    Thread leaderThread =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(
+                thread ->
+                    parent.parentOf(thread.getThreadGroup())
+                        && thread.getName().endsWith("LeaderStateImpl"))
+            .findFirst()
+            .orElseThrow();
+
+    leaderThread
+        .getUncaughtExceptionHandler()
+        .uncaughtException(leaderThread, new IllegalStateException("injected"));
+
+    assertThat(leaderThread.join(Duration.ofSeconds(30))).isTrue();
+    assertFindingsAfterRestart(0, 1, findings);
+  }
+
+  /** By default, gRPC closes a connection at its third keepalive, after 30 s. */
+  @Test
+  void acceptsKeepalivesOnTheRaftPort() throws Exception {
+    startCluster(1);
+    Address address = cluster.getNode(0).raftAddress();
+    ManagedChannel channel =
+        Transport.PLAINTEXT.openChannel("monitor", address.host(), address.port());
+    try {
+      waitUntilAsserted(
+          () -> assertThat(channel.getState(true)).isEqualTo(ConnectivityState.READY));
+      CountDownLatch stateChange = new CountDownLatch(1);
+      channel.notifyWhenStateChanged(ConnectivityState.READY, stateChange::countDown);
+
+      assertThat(stateChange.await(33, TimeUnit.SECONDS)).isFalse();
+    } finally {
+      channel.shutdownNow();
+    }
   }
 }

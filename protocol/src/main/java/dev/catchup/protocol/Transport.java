@@ -48,6 +48,9 @@ public final class Transport {
   /** The lowest interval that grpc-java permits. */
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
+  /** The interval of pings that a server must permit for the channels of this class. */
+  public static final int MIN_KEEPALIVE_SECONDS = KEEPALIVE_INTERVAL_SECONDS / 2;
+
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 5;
   private static final Executor RECONNECT_DELAY =
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
@@ -91,7 +94,7 @@ public final class Transport {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(host, port), createServerCredentials())
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-            .permitKeepAliveTime(KEEPALIVE_INTERVAL_SECONDS / 2, SECONDS)
+            .permitKeepAliveTime(MIN_KEEPALIVE_SECONDS, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .keepAliveTime(6 * KEEPALIVE_INTERVAL_SECONDS, SECONDS);
     List.of(services).forEach(builder::addService);

@@ -232,6 +232,6 @@ public final class ShardOutcome {
   }
 
   private long computeAgeMillis(long nanos) {
-    return Math.ceilDiv(environment.readNanos() - nanos, TimeUnit.MILLISECONDS.toNanos(1));
+    return Math.ceilDiv(environment.computeAgeNanos(nanos), TimeUnit.MILLISECONDS.toNanos(1));
   }
 }

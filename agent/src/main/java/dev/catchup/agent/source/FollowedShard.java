@@ -442,7 +442,8 @@ public final class FollowedShard {
   synchronized long getHeadAgeMillis() {
     return synchronization == null
         ? 0
-        : TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - synchronization.requestedNanos());
+        : TimeUnit.NANOSECONDS.toMillis(
+            environment.computeAgeNanos(synchronization.requestedNanos()));
   }
 
   /**

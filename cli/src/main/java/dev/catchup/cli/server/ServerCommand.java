@@ -7,6 +7,7 @@ import dev.catchup.config.ConfigStatus;
 import dev.catchup.config.ConfigWatcher;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,6 +45,7 @@ abstract class ServerCommand implements Callable<Integer> {
   final int runServer(String label, Predicate<String> isLocalAgent, ServerFactory factory)
       throws InterruptedException {
     LibraryLogging.installBridge();
+    ProcessWatchdog.start(Duration.ofSeconds(10));
     ConfigWatcher watcher = new ConfigWatcher(file, isLocalAgent);
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {

@@ -1,6 +1,9 @@
 package dev.catchup.monitor.nodes;
 
+import static dev.catchup.monitor.state.TaskGuard.guardTask;
+
 import dev.catchup.monitor.nodes.NodeHealth.State;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.NodeServiceGrpc;
 import dev.catchup.protocol.v1.NodeStatus;
@@ -65,7 +68,7 @@ final class NodePoller implements AutoCloseable {
   private void runPolls() {
     try {
       while (true) {
-        pollNode();
+        guardTask(this::pollNode).run();
         Thread.sleep(interval.get());
       }
     } catch (InterruptedException e) {
@@ -74,7 +77,7 @@ final class NodePoller implements AutoCloseable {
   }
 
   private void pollNode() {
-    long requestNanos = System.nanoTime();
+    long requestNanos = EvidenceClock.SYSTEM.readNanos();
     NodeStatusRequest request = NodeStatusRequest.newBuilder().setNodeName(node.name()).build();
     try {
       recordResponse(

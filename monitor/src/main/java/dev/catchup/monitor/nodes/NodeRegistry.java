@@ -1,6 +1,7 @@
 package dev.catchup.monitor.nodes;
 
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.NodeEndpoint;
 import dev.catchup.protocol.Transport;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class NodeRegistry implements AutoCloseable {
   }
 
   public synchronized ClusterHealth getHealth() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = EvidenceClock.SYSTEM.readNanos();
     List<NodeHealth> nodes =
         Node.listNodes(config).stream().map(node -> getNodeHealth(node, nowNanos)).toList();
     return new ClusterHealth(nodes, config.source().shardCount(), config.source().agentsPerShard());
@@ -51,7 +52,7 @@ public final class NodeRegistry implements AutoCloseable {
 
   /** Returns whether the last response of some other monitor came from the first release. */
   public synchronized boolean hasFirstReleaseMonitor() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = EvidenceClock.SYSTEM.readNanos();
     return pollers.entrySet().stream()
         .filter(entry -> entry.getKey().isMonitor())
         .map(entry -> entry.getValue().getHealth(nowNanos))

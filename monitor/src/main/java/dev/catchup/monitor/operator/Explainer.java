@@ -16,6 +16,7 @@ import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.FindGapRequest;
@@ -187,7 +188,8 @@ final class Explainer {
         ? ViewAnswer.createCorrect(RecordState.NEVER_COMMITTED)
         : ViewAnswer.createUnknown(
             ReadTime.NO_QUORUM,
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - noQuorumSinceNanos.getAsLong()));
+            TimeUnit.NANOSECONDS.toMillis(
+                EvidenceClock.SYSTEM.readNanos() - noQuorumSinceNanos.getAsLong()));
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.SessionProto;
 import java.time.Duration;
@@ -34,7 +35,8 @@ public record OperatorContext(
   public Optional<Verdict> findVerdict(ViewShard viewShard, OptionalLong noQuorumSinceNanos) {
     return state.read(
         locked ->
-            locked.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+            locked.getVerdict(
+                viewShard, new ReadTime(EvidenceClock.SYSTEM.readNanos(), noQuorumSinceNanos)));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.catchup.protocol.v1.FindGapRequest;
 import dev.catchup.protocol.v1.FindGapResponse;
 import dev.catchup.protocol.v1.GapKeysRequest;
 import dev.catchup.protocol.v1.GapKeysResponse;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
@@ -65,7 +66,7 @@ public record Rechecker(OperatorContext context) {
     }
     boolean isAudited = false;
     for (int round = 0; round < ROUND_COUNT && verdict != null; round++) {
-      long startNanos = System.nanoTime();
+      long startNanos = EvidenceClock.SYSTEM.readNanos();
       Predicate<Verdict> isNewer = candidate -> hasEvidenceSince(candidate, startNanos);
       boolean mayStopOnClosure = isAudited;
       verdict =
@@ -231,6 +232,6 @@ public record Rechecker(OperatorContext context) {
     return verdict.hasCurrentEvidence()
         && verdict.measurement() != null
         && TimeUnit.MILLISECONDS.toNanos(verdict.measurement().ageMillis())
-            < System.nanoTime() - nanos;
+            < EvidenceClock.SYSTEM.readNanos() - nanos;
   }
 }

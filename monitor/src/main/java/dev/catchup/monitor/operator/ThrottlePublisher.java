@@ -1,5 +1,7 @@
 package dev.catchup.monitor.operator;
 
+import static dev.catchup.monitor.state.TaskGuard.guardTask;
+
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.verdict.MonitorState;
@@ -25,6 +27,8 @@ public final class ThrottlePublisher implements AutoCloseable {
   private final OperatorContext context;
   private final Thread thread =
       Thread.ofPlatform().daemon().name("throttle-publisher").unstarted(this::runPublications);
+  private List<Throttle> published = List.of();
+  private long dueNanos = System.nanoTime();
 
   private ThrottlePublisher(OperatorContext context) {
     this.context = context;
@@ -42,22 +46,24 @@ public final class ThrottlePublisher implements AutoCloseable {
   }
 
   private void runPublications() {
-    List<Throttle> published = List.of();
-    long dueNanos = System.nanoTime();
     try {
       while (true) {
-        boolean isDue = System.nanoTime() - dueNanos >= 0 || !published.equals(listThrottles());
-        if (isDue && context.awaitReadBarrier().isEmpty()) {
-          List<Throttle> throttles = listThrottles();
-          publishThrottles(throttles);
-          boolean isIdle = throttles.isEmpty() && published.isEmpty();
-          dueNanos = System.nanoTime() + (isIdle ? IDLE_INTERVAL : ACTIVE_INTERVAL).toNanos();
-          published = throttles;
-        }
+        guardTask(this::publishIfDue).run();
         Thread.sleep(CHECK_INTERVAL);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void publishIfDue() {
+    boolean isDue = System.nanoTime() - dueNanos >= 0 || !published.equals(listThrottles());
+    if (isDue && context.awaitReadBarrier().isEmpty()) {
+      List<Throttle> throttles = listThrottles();
+      publishThrottles(throttles);
+      boolean isIdle = throttles.isEmpty() && published.isEmpty();
+      dueNanos = System.nanoTime() + (isIdle ? IDLE_INTERVAL : ACTIVE_INTERVAL).toNanos();
+      published = throttles;
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
-import org.apache.ratis.util.ExitUtils;
 
 /** The replicated log on Apache Ratis. */
 public final class RatisLog implements ReplicatedLog {
@@ -43,8 +42,7 @@ public final class RatisLog implements ReplicatedLog {
   /** Opens the log in the node's data directory, and begins to recover. Owns {@code context}. */
   public static ReplicatedLog start(ReplicaContext context, SpaceProbe spaceProbe)
       throws IOException {
-    // Otherwise Ratis ends the process when it cannot bind its port.
-    ExitUtils.disableSystemExit();
+    RatisThreads.disableSystemExit();
     RatisLog log = new RatisLog(context, spaceProbe);
     try {
       log.supervisor.start();

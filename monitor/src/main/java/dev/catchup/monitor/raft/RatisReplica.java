@@ -6,6 +6,7 @@ import dev.catchup.core.recovery.ReplicaStatus;
 import dev.catchup.monitor.raft.peer.PeerService;
 import dev.catchup.monitor.raft.peer.RatisTls;
 import dev.catchup.protocol.RecoveryCodec;
+import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -45,6 +47,7 @@ final class RatisReplica implements AutoCloseable {
   private final ReplicaContext context;
   private final AppliedState appliedState;
   private final RatisStateMachine stateMachine;
+  private final RatisThreads threads;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final CommitTracker commitTracker;
@@ -65,26 +68,32 @@ final class RatisReplica implements AutoCloseable {
         new PeerService(
             context.createRequest(context.node.name()), this::findStatus, this::readEntries);
     Parameters parameters = new Parameters();
+    RatisTls verifier = new RatisTls(context::getConfig, this::isKnownMonitor);
     context
         .transport
         .findCredentials()
-        .map(new RatisTls(context::getConfig, this::isKnownMonitor)::createTlsConfig)
+        .map(verifier::createTlsConfig)
         .ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
             builder
+                .permitKeepAliveTime(Transport.MIN_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
                 .addService(peerService.createDefinition())
                 .addService(PeerService.relocateNodeService(context.nodeEndpoint))
                 .addService(
                     PeerService.relocateWitnessService(context.knownMonitors::recordAnnouncement))
-                .intercept(gate));
+                .intercept(gate)
+                .intercept(verifier));
+    threads = new RatisThreads(context.node.name());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(context.node.name()))
             .setGroup(RatisSettings.createGroup(context.groupId, context.getConfig()))
             .setProperties(RatisSettings.createProperties(context.node))
             .setParameters(parameters)
+            .setThreadGroup(threads)
             .setStateMachine(stateMachine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
@@ -128,6 +137,7 @@ final class RatisReplica implements AutoCloseable {
     return stateMachine
         .findLogFailure()
         .map(cause -> "the Raft log cannot be written: " + cause)
+        .or(threads::findFailure)
         .or(() -> Optional.of("the Raft server has stopped").filter(_ -> !getInfo().isAlive()));
   }
 

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.protocol.EvidenceClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +9,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Shares one {@link QuorumRead} among all requests that arrived before it began. */
 final class ReadBarrier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadBarrier.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /**
@@ -45,7 +49,7 @@ final class ReadBarrier implements AutoCloseable {
   /** See {@link ReplicatedLog#awaitReadBarrier}. */
   synchronized CompletableFuture<OptionalLong> await() {
     if (nextResult == null || nextResult.isDone()) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = EvidenceClock.SYSTEM.readNanos();
       long sinceNanos = unconfirmedSinceNanos.orElse(nowNanos);
       Duration timeout = nowNanos - sinceNanos > TIMEOUT.toNanos() ? OUTAGE_TIMEOUT : TIMEOUT;
       nextResult =
@@ -68,7 +72,7 @@ final class ReadBarrier implements AutoCloseable {
       while (!Thread.currentThread().isInterrupted()) {
         beginRead().ifPresent(results::add);
         long startNanos = System.nanoTime();
-        if (quorumRead.awaitCurrentState(TIMEOUT)) {
+        if (tryRead()) {
           recordSuccess();
           results.forEach(result -> result.complete(OptionalLong.empty()));
           Thread.sleep(MIN_INTERVAL.minusNanos(System.nanoTime() - startNanos));
@@ -82,6 +86,17 @@ final class ReadBarrier implements AutoCloseable {
     }
   }
 
+  /** A read can meet a replica that is closing, and the thread must outlive that. */
+  private boolean tryRead() throws InterruptedException {
+    try {
+      return quorumRead.awaitCurrentState(TIMEOUT);
+    } catch (RuntimeException e) {
+      LOG.warn("A read of the quorum failed, and will be repeated", e);
+      Thread.sleep(OUTAGE_TIMEOUT);
+      return false;
+    }
+  }
+
   /** Waits until a read is due, and returns the result that the waiting requests share. */
   private synchronized Optional<CompletableFuture<OptionalLong>> beginRead()
       throws InterruptedException {
@@ -91,7 +106,8 @@ final class ReadBarrier implements AutoCloseable {
         && idleDeadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, idleDeadlineNanos - System.nanoTime());
     }
-    unconfirmedSinceNanos = OptionalLong.of(unconfirmedSinceNanos.orElseGet(System::nanoTime));
+    unconfirmedSinceNanos =
+        OptionalLong.of(unconfirmedSinceNanos.orElseGet(EvidenceClock.SYSTEM::readNanos));
     Optional<CompletableFuture<OptionalLong>> result = Optional.ofNullable(nextResult);
     nextResult = null;
     return result;

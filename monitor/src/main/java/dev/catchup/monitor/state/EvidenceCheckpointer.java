@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.SourceRead;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.EvidenceCheckpointProto;
 import dev.catchup.protocol.v1.SourceReadProto;
 import java.io.IOException;
@@ -51,7 +52,10 @@ public final class EvidenceCheckpointer implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the scheduler.
   public void start() {
     scheduler.scheduleWithFixedDelay(
-        this::writeCheckpoint, INTERVAL.toMillis(), INTERVAL.toMillis(), MILLISECONDS);
+        TaskGuard.guardTask(this::writeCheckpoint),
+        INTERVAL.toMillis(),
+        INTERVAL.toMillis(),
+        MILLISECONDS);
   }
 
   @Override
@@ -65,7 +69,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
     EvidenceCheckpointProto proto = EvidenceCheckpointProto.parseFrom(Files.readAllBytes(file));
     StateCodec.checkFormatVersion(proto.getFormatVersion());
     long downtimeMillis = Math.max(0, System.currentTimeMillis() - proto.getTimeMillis());
-    long nowNanos = System.nanoTime();
+    long nowNanos = EvidenceClock.SYSTEM.readNanos();
     Map<ViewShard, SourceRead> reads = new HashMap<>();
     for (SourceReadProto read : proto.getSourceReadsList()) {
       reads.put(
@@ -100,7 +104,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
         EvidenceCheckpointProto.newBuilder()
             .setFormatVersion(StateCodec.FORMAT_VERSION)
             .setTimeMillis(System.currentTimeMillis());
-    long nowNanos = System.nanoTime();
+    long nowNanos = EvidenceClock.SYSTEM.readNanos();
     reads.forEach(
         (viewShard, read) ->
             proto.addSourceReads(

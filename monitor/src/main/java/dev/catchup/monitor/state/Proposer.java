@@ -6,6 +6,7 @@ import dev.catchup.core.command.Command;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.BatchProto;
 import java.time.Duration;
 import java.util.HashMap;
@@ -178,7 +179,7 @@ public final class Proposer implements AutoCloseable {
         locked -> {
           locked.setMayMerge(mayMerge);
           return locked.planBatch(
-              System.nanoTime(),
+              EvidenceClock.SYSTEM.readNanos(),
               System.currentTimeMillis(),
               sharedSettings.isPresent()
                   && locked.findUncommittedSettings().equals(sharedSettings));

@@ -11,6 +11,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.raft.ReplicatedLog;
+import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.BatchProto;
 import dev.catchup.protocol.v1.MonitorSnapshotProto;
 import java.io.IOException;
@@ -37,7 +38,7 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   private final Lock proposalLock = new ReentrantLock(true);
 
   public SharedState(Settings settings) {
-    state = new MonitorState(settings, System.nanoTime());
+    state = new MonitorState(settings, EvidenceClock.SYSTEM.readNanos());
   }
 
   /** Runs concurrently with other readers, so {@code reader} must not change the state. */
@@ -81,7 +82,8 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     return readInSlices(
         filter,
         (locked, slice) ->
-            locked.listVerdicts(slice, new ReadTime(System.nanoTime(), noQuorumSinceNanos)));
+            locked.listVerdicts(
+                slice, new ReadTime(EvidenceClock.SYSTEM.readNanos(), noQuorumSinceNanos)));
   }
 
   public <T> T compute(Function<MonitorState, T> writer) {
@@ -117,7 +119,7 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     update(
         locked -> {
           long previousVersion = locked.getVersion();
-          locked.applyBatch(batch, System.nanoTime());
+          locked.applyBatch(batch, EvidenceClock.SYSTEM.readNanos());
           if (locked.getVersion() != previousVersion) {
             metadata.applyBatch(proto);
           }
@@ -140,7 +142,7 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     MonitorSnapshotProto proto = MonitorSnapshotProto.parseFrom(input);
     Snapshot snapshot = StateCodec.decodeSnapshot(proto);
     metadata.restoreSnapshot(proto);
-    update(locked -> locked.restoreSnapshot(snapshot, System.nanoTime()));
+    update(locked -> locked.restoreSnapshot(snapshot, EvidenceClock.SYSTEM.readNanos()));
   }
 
   @Override
@@ -151,7 +153,7 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   @Override
   public void resetState() {
     metadata.restoreSnapshot(MonitorSnapshotProto.getDefaultInstance());
-    update(locked -> locked.resetReplicatedState(System.nanoTime()));
+    update(locked -> locked.resetReplicatedState(EvidenceClock.SYSTEM.readNanos()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.catchup.monitor.summary;
 
+import static dev.catchup.monitor.state.TaskGuard.guardTask;
+
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.verdict.Measurement;
@@ -33,7 +35,7 @@ public final class LagRecorder implements AutoCloseable {
     long interval = LagHistory.SAMPLE_INTERVAL_SECONDS;
     var _ =
         recorder.executor.scheduleWithFixedDelay(
-            recorder::recordSamples, interval, interval, TimeUnit.SECONDS);
+            guardTask(recorder::recordSamples), interval, interval, TimeUnit.SECONDS);
     return recorder;
   }
 

@@ -12,6 +12,7 @@ import dev.catchup.monitor.http.format.VerdictJson;
 import dev.catchup.monitor.http.support.ApiException;
 import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.Query;
+import dev.catchup.protocol.EvidenceClock;
 import java.util.Objects;
 import java.util.OptionalLong;
 
@@ -35,7 +36,8 @@ public record VerdictEndpoint(ApiContext api) implements HttpService {
     return api.state()
         .readWithPriority(
             state ->
-                state.getVerdict(viewShard, new ReadTime(System.nanoTime(), noQuorumSinceNanos)))
+                state.getVerdict(
+                    viewShard, new ReadTime(EvidenceClock.SYSTEM.readNanos(), noQuorumSinceNanos)))
         .orElseThrow(
             () ->
                 new ApiException(
