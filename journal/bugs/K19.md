@@ -1,12 +1,12 @@
 # K19: a merge into over 128 findings leaves some without the notes
 
-- IDs: K19
+- IDs: K19, procedures-4
 - Status: fixed
 - Test: FindingRuleTest.passesTheNotesToAllOfSeveralHundredHeirs
 
-Found by a model-run review. It was found by reading.
+Found by a model-run review. A model-run test of 5809c129 then lost the note of a range to 16 nearer findings (procedures-4).
 
-**Cause.** The heirs of one command were capped.
+**Cause.** The heirs of one command were capped at 128 inside the range, and at the 16 nearest outside it.
 
 **Fix.** Every finding that may have one of the keys inherits. Merges are spread over batches instead.
 

@@ -8,6 +8,6 @@ Found by a model-run test of 295ca776. After a new `hash_seed`, each heir had th
 
 **Cause.** The 16 nearest findings inherited, whatever their keys.
 
-**Fix.** A single key's notes go to the finding that names it. Findings below the range do not inherit, nor those above it if the overlapping ones have all of its records. The monitors store only the first key of a range, so where ranges overlap or share a snapshot's position, every possible heir still inherits: an extra note is better than a lost one.
+**Fix.** A single key's notes go to the finding that names it. Findings below the range do not inherit, unless a new snapshot or history may have moved its keys there. The monitors store only the first key of a range, so otherwise every possible heir still inherits: an extra note is better than a lost one.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import dev.catchup.core.report.GapKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -16,31 +17,38 @@ final class HeirRule {
   private HeirRule() {}
 
   static List<Long> selectHeirIds(GapGroup merged, Map<Finding, GapGroup> findings) {
+    GapKey key = merged.firstKey();
     Map<Finding, GapGroup> heirs =
         selectGroups(findings, group -> group.validUntil() < merged.toPosition());
     if (merged.recordCount() == 1) {
-      GapKey key = merged.firstKey();
       heirs = narrowGroups(heirs, group -> isSameKey(group.firstKey(), key));
       heirs =
           narrowGroups(
               heirs,
               group ->
-                  group.recordCount() > 1 || group.firstKey().name() == null || key.name() == null);
+                  group.recordCount() > 1 || !hasWholeName(group.firstKey()) || !hasWholeName(key));
     }
-    // A later write moves a key to a higher position, and only a rewound watermark to a lower one.
-    heirs = narrowGroups(heirs, group -> group.toPosition() >= merged.fromPosition());
-    Map<Finding, GapGroup> overlapping =
-        selectGroups(heirs, group -> group.fromPosition() <= merged.toPosition());
-    boolean hasAllKeys =
-        overlapping.values().stream().mapToLong(GapGroup::recordCount).sum()
-            == merged.recordCount();
-    return (hasAllKeys ? overlapping : heirs).keySet().stream().map(Finding::id).toList();
+    // A write raises a key's position. A new snapshot or history can change it in either direction.
+    boolean hasSamePositions =
+        heirs.values().stream()
+            .anyMatch(
+                group ->
+                    isSameKey(group.firstKey(), key)
+                        && group.fromPosition() == merged.fromPosition());
+    long minPosition = hasSamePositions ? merged.fromPosition() : merged.validUntil() + 1;
+    return narrowGroups(heirs, group -> group.toPosition() >= minPosition).keySet().stream()
+        .map(Finding::id)
+        .toList();
   }
 
   /** A new {@code hash_seed} changes the ID of a key, but not its name. */
   static boolean isSameKey(GapKey first, GapKey second) {
     return first.id().equals(second.id())
-        || (first.name() != null && first.name().equals(second.name()));
+        || (hasWholeName(first) && Objects.equals(first.name(), second.name()));
+  }
+
+  private static boolean hasWholeName(GapKey key) {
+    return key.name() != null && key.name().length() < FindingRule.MAX_KEY_NAME_LENGTH - 1;
   }
 
   /** Keeps all of {@code groups} if none passes {@code filter}, so that no note is lost. */

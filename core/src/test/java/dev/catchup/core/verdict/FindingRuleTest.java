@@ -29,6 +29,7 @@ import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FindingRuleTest {
@@ -321,15 +322,33 @@ class FindingRuleTest {
     monitor.advanceMillis(60_000);
 
     monitor.commitResult(
-        buildResult(2, 1, createRehashedGap(7, "key-41"), createRehashedGap(8, "key-42")));
+        buildResult(2, 1, createRehashedGap(7, "key-41", 90), createRehashedGap(8, "key-42", 90)));
 
     assertThat(listNamesWithNotes()).containsExactly("key-41");
     assertThat(monitor.state.listOpenFindings().getFirst().firstSeenMillis())
         .isEqualTo(firstSeenMillis);
   }
 
-  private static GapGroup createRehashedGap(long groupId, String name) {
-    GapKey key = new GapKey(new KeyId(1, groupId), name, GapKind.ABSENT, 90, Positions.NONE);
+  @Test
+  void passesTheNotesOfARangeToItsKeysAtTheirNewSnapshotPosition() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 12, true, 0)));
+    addNote(1);
+    Stream<GapGroup> unrelated =
+        LongStream.range(10, 30)
+            .mapToObj(position -> createRehashedGap(position, "other-" + position, position));
+
+    monitor.commitResult(
+        buildResult(
+            2,
+            1,
+            Stream.concat(unrelated, Stream.of(createRehashedGap(7, "key-11", 90)))
+                .toArray(GapGroup[]::new)));
+
+    assertThat(listNamesWithNotes()).contains("key-11");
+  }
+
+  private static GapGroup createRehashedGap(long groupId, String name, long position) {
+    GapKey key = new GapKey(new KeyId(1, groupId), name, GapKind.ABSENT, position, Positions.NONE);
     return GapGroup.createForKey(groupId, GapStatus.CONFIRMED, key, Positions.NONE, 0);
   }
 
