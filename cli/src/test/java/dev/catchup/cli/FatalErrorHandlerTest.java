@@ -74,8 +74,7 @@ class FatalErrorHandlerTest {
 
   @Test
   void stopsAProcessWhoseHeapStaysExhausted() throws Exception {
-    assertThat(runUntilFailure(LeakingProgram.class))
-        .contains("out of memory");
+    assertThat(runUntilFailure(LeakingProgram.class)).contains("out of memory");
   }
 
   @Test

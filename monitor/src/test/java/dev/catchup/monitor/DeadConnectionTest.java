@@ -34,6 +34,21 @@ class DeadConnectionTest extends ClusterFixture {
   }
 
   @Test
+  void electsALeaderAfterTheConnectionsOfBothVotersWentSilent() throws Exception {
+    cluster = new TestCluster(directory, 2, SHARD_COUNT);
+    try (TcpForwarder first = cluster.forwardRaftPort(0);
+        TcpForwarder second = cluster.forwardRaftPort(1)) {
+      startAllMonitors(2);
+      for (int shard = 1; shard < 3; shard++) {
+        first.silenceConnections();
+        second.silenceConnections();
+
+        assertThat(openFinding(0, shard)).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void commitsFindingWhileOnlyTheLeaderCannotReachTheAgent() throws Exception {
     startCluster(3);
     int leader = cluster.findLeader(0);

@@ -160,4 +160,19 @@ class MembershipTest extends ClusterFixture {
                         .mapToObj(member -> "monitor-" + member)
                         .toList()));
   }
+
+  @Test
+  void monitorThatMovedUnderItsNameIsNotReady() throws Exception {
+    startClusterWithNote(3);
+    int follower = (cluster.findLeader(0) + 1) % 3;
+    cluster.stopMonitors(follower);
+    cluster.moveRaftPort(follower);
+
+    cluster.startMonitors(follower);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.get(follower, "/readyz").body().toString())
+                .contains("give it a new name"));
+  }
 }

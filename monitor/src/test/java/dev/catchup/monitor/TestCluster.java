@@ -75,6 +75,22 @@ final class TestCluster implements AutoCloseable {
     monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
   }
 
+  /** Gives a stopped monitor another Raft address in every configuration. */
+  void moveRaftPort(int index) throws IOException {
+    MonitorConfig node = nodes.get(index);
+    Address raft = new Address("127.0.0.1", findFreePort());
+    nodes.set(
+        index,
+        new MonitorConfig(
+            node.name(),
+            node.httpAddress(),
+            node.httpListenAddress(),
+            raft,
+            raft,
+            node.dataDirectory()));
+    setMonitors(IntStream.range(0, nodes.size()).toArray());
+  }
+
   /** Makes the peers reach monitor {@code index} through a forwarder. Call before any start. */
   TcpForwarder forwardRaftPort(int index) throws IOException {
     MonitorConfig node = nodes.get(index);

@@ -8,11 +8,13 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.NodeServiceGrpc;
 import dev.catchup.protocol.v1.NodeStatus;
 import dev.catchup.protocol.v1.NodeStatusRequest;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,19 @@ final class NodePoller implements AutoCloseable {
   }
 
   private void runPolls() {
+    Semaphore disconnections = new Semaphore(0);
+    boolean isWatching = false;
     try {
       while (true) {
         guardTask(this::pollNode).run();
-        Thread.sleep(interval.get());
+        // A node that stops must not look up until the next poll: a rolling restart relies on it.
+        if (!isWatching && getHealth(EvidenceClock.SYSTEM.readNanos()).state() == State.UP) {
+          isWatching = true;
+          channel.notifyWhenStateChanged(ConnectivityState.READY, disconnections::release);
+        }
+        if (disconnections.tryAcquire(interval.get().toNanos(), TimeUnit.NANOSECONDS)) {
+          isWatching = false;
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -124,8 +124,8 @@ final class RatisReplica implements AutoCloseable {
     isRecovered = true;
   }
 
-  void joinReadQuorum() {
-    isReadQuorumMember = true;
+  void setReadQuorumMember(boolean isMember) {
+    isReadQuorumMember = isMember;
   }
 
   DivisionInfo getInfo() {

@@ -73,8 +73,26 @@ final class Recovery {
     if (context.recoveryTarget.hasUnrecordedLoss()) {
       return Optional.of(LOSS_UNRECORDED);
     }
-    replica.joinReadQuorum();
-    return Optional.empty();
+    Optional<Problem> addressProblem = findAddressProblem();
+    replica.setReadQuorumMember(addressProblem.isEmpty());
+    return addressProblem;
+  }
+
+  /**
+   * Raft calls a member at its stored address, so a monitor that has moved under its name could
+   * answer reads but would receive no entries. Another spelling of the address does no harm.
+   */
+  private Optional<Problem> findAddressProblem() {
+    String stored = replica.listMemberAddresses().get(context.node.name());
+    return stored == null
+            || stored.equals(context.node.raftAddress().toString())
+            || replica.getInfo().getLeaderId() != null
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                Reason.NO_QUORUM,
+                "no leader calls this monitor, which is a member with the raft_address %s; to use %s, give it a new name"
+                    .formatted(stored, context.node.raftAddress())));
   }
 
   /** Returns what the replica waits for, or empty once its log has reached its floor. */
@@ -108,6 +126,10 @@ final class Recovery {
           "this monitor is not a member; it is added once the configuration files of a majority of "
               + String.join(", ", rule.getMembership().listNames())
               + " list it");
+    }
+    Optional<Problem> addressProblem = findAddressProblem();
+    if (addressProblem.isPresent() && hasElapsed(STALL_TIMEOUT, floorNanos)) {
+      return addressProblem.map(Problem::detail);
     }
     resetMatchIndex();
     return Optional.of(

@@ -1,0 +1,36 @@
+package dev.catchup.monitor.nodes;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.config.Address;
+import dev.catchup.protocol.EvidenceClock;
+import dev.catchup.protocol.Transport;
+import io.grpc.Server;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodePollerTest {
+  @Test
+  void showsAStoppedNodeAsDownBeforeTheNextPoll() throws IOException {
+    Server server = Transport.PLAINTEXT.startServer("127.0.0.1", 0, (_, _) -> true);
+    Node node = new Node("source-0", new Address("127.0.0.1", server.getPort()), List.of());
+    try (NodePoller poller =
+        NodePoller.start(node, Transport.PLAINTEXT, () -> Duration.ofHours(1))) {
+      waitForState(poller, NodeHealth.State.UP);
+
+      server.shutdownNow();
+
+      waitForState(poller, NodeHealth.State.DOWN);
+    } finally {
+      server.shutdownNow();
+    }
+  }
+
+  private static void waitForState(NodePoller poller, NodeHealth.State expected) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> poller.getHealth(EvidenceClock.SYSTEM.readNanos()).state() == expected);
+  }
+}
