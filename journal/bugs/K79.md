@@ -1,13 +1,13 @@
-# K79: an unconfirmed gap takes the position of a later snapshot
+# K79: a gap took the position of a later snapshot
 
 - IDs: K79
-- Status: open, assertions restored
-- Test: SourceSnapshotTest.keepsKindsAndPositionsOfUnconfirmedGaps (expected to fail)
+- Status: fixed
+- Test: SourceSnapshotTest.keepsKindsAndPositionsOfUnconfirmedGaps, keepsKindsAndPositionsOfFindings
 
-Found by a model-run review. The test had lost its assertions on the kinds and positions of unconfirmed gaps. Restored, they fail: after both source agents are replaced, a gap has the snapshot's position, and `stale` becomes `corrupt`. Its age stays.
+Found by a model-run review. The test had lost its assertions on the kinds and positions of unconfirmed gaps. Restored, they failed: after both source agents were replaced, a gap had the snapshot's position, and `stale` became `corrupt`. Since the fix of core-15, the kind of a finding changed too.
 
-**Cause.** An unconfirmed gap takes what the present source agent knows, and a snapshot has no earlier versions.
+**Cause.** A gap took what the present source agent knows, and a snapshot has no earlier versions.
 
-**Fix.** None yet.
+**Fix.** While the copy's record is unchanged, an inexact position does not move a gap, and a record that was seen to be an older version stays `stale`.
 
 **Cost.** None.

@@ -146,7 +146,7 @@ record GapRule(
         stage,
         gap.hasGroup()
             ? repairRule.advanceTarget(gap, state, mayBeHiddenVersion(gap, state))
-            : new Gap.Target(state.kind(), state.position()),
+            : RepairRule.followKey(gap, state),
         // Another source agent may know less about the same record.
         isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
         state.held().fingerprint(),

@@ -51,15 +51,33 @@ record RepairRule(GapPolicy policy, long firstPosition, long head, long elapsedN
         hasMovedForward
             ? policy.gapTimeout().toNanos()
             : Math.max(0, gap.target().fixedNanos() - elapsedNanos);
+    GapKind kind = findKind(gap, state);
     boolean isNewEntryDue =
         fixedNanos == 0
             && !state.hasTrait(LOG_REMOVED)
             && !state.hasTrait(LOG_UNCHECKED)
-            && (!state.hasTrait(INEXACT_POSITION) || state.kind() != gap.kind());
+            && (!state.hasTrait(INEXACT_POSITION) || kind != gap.kind());
     long position =
         isNewEntryDue || (state.validUntil() >= gap.position() && !state.hasTrait(ASSUMED))
             ? Math.max(gap.position(), state.position())
             : gap.position();
-    return new Gap.Target(state.kind(), position, fixedNanos);
+    return new Gap.Target(kind, position, fixedNanos);
+  }
+
+  /** Returns the target of a gap that is in no finding yet. A snapshot does not move it. */
+  static Gap.Target followKey(Gap gap, KeyState state) {
+    GapKind kind = findKind(gap, state);
+    boolean isUnchanged =
+        gap.hasRecordOf(state) && kind == gap.kind() && state.hasTrait(INEXACT_POSITION);
+    return new Gap.Target(
+        kind, isUnchanged ? Math.min(gap.position(), state.position()) : state.position());
+  }
+
+  /** An older version stays one after the history has dropped it. */
+  private static GapKind findKind(Gap gap, KeyState state) {
+    boolean isUnexplained = state.kind() == GapKind.CORRUPT || state.kind() == GapKind.DUPLICATE;
+    return isUnexplained && gap.isOlderVersion() && gap.hasRecordOf(state)
+        ? GapKind.STALE
+        : state.kind();
   }
 }

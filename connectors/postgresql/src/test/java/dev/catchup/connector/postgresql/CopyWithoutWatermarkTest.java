@@ -49,7 +49,7 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
   }
 
   @Test
-  void changeThatTheSourceHasUndoneIsLag() throws Exception {
+  void changeThatTheSourceHasUndoneIsNoLoss() throws Exception {
     String change = "UPDATE t SET a = 'deleted' WHERE id = 1; DELETE FROM t WHERE id = 2";
     String undoingChange =
         "UPDATE t SET a = 'ab' WHERE id = 1; INSERT INTO t VALUES (2, 'ab', 'c')";
@@ -59,7 +59,18 @@ class CopyWithoutWatermarkTest extends PipelineTestBase {
 
     copy.executeSql(change);
 
-    assertLaggingDuring(() -> null);
+    // A copy that stands still for gap_timeout may as well have skipped the entry.
+    for (String view : VIEWS) {
+      JsonNode verdict =
+          cluster.waitForVerdict(
+              view,
+              next ->
+                  next.path("lag_seconds").asDouble(0) > LONG_LAG_SECONDS
+                      && !next.path("overdue_records").isEmpty());
+      assertThat(verdict.path("reason").asString()).as("%s", verdict).isEqualTo("record_overdue");
+      assertThat(verdict.path("unconfirmed_gaps")).isEmpty();
+      cluster.assertNeverMissing(view);
+    }
     copy.executeSql(undoingChange);
     waitUntilBothVerified();
   }

@@ -80,7 +80,8 @@ class SinkVerdictTest extends PipelineTestBase {
       Database.executeStatement(slowWriter, "COMMIT");
     }
     cluster.waitForVerdict(VIEW, verdict -> verdict.path("lag_seconds").asDouble(0) > 3);
-    cluster.waitForStatus(VIEW, "LAGGING");
+    cluster.waitForVerdict(
+        VIEW, verdict -> verdict.at("/overdue_records/0/first_key").asString("").equals("100"));
     cluster.assertNeverMissing(VIEW);
 
     replicateLaterWrites(102);

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Takes new snapshots of the source while a sink, which stores its watermark, is stopped. */
@@ -40,7 +39,6 @@ class SourceSnapshotTest extends PipelineTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "K79", withExceptions = AssertionError.class)
   void keepsKindsAndPositionsOfUnconfirmedGaps() throws Exception {
     startDamagedCluster("gap_timeout: 1h");
     Map<String, String> descriptions = describeGaps();
