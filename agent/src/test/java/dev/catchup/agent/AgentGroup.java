@@ -25,8 +25,11 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.DescribeShardsRequest;
+import dev.catchup.protocol.v1.NodeServiceGrpc;
+import dev.catchup.protocol.v1.NodeStatusRequest;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ShardStatusProto;
+import dev.catchup.protocol.v1.SourceStatus;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
@@ -143,6 +146,19 @@ public class AgentGroup implements AutoCloseable {
           .getStatusesOrThrow(shard);
     } finally {
       peerChannel.shutdownNow();
+    }
+  }
+
+  /** Asks a source agent for its part of {@code catchup nodes}. */
+  SourceStatus getSourceStatus(String name) {
+    ManagedChannel nodeChannel =
+        Transport.PLAINTEXT.openChannel(name, getAddress(name).host(), getAddress(name).port());
+    try {
+      return NodeServiceGrpc.newBlockingStub(nodeChannel)
+          .getNodeStatus(NodeStatusRequest.newBuilder().setNodeName(name).build())
+          .getSource();
+    } finally {
+      nodeChannel.shutdownNow();
     }
   }
 

@@ -73,6 +73,31 @@ class ReloadTest extends LaggingCopyTestBase {
   }
 
   @Test
+  void reportsProblemUntilNewAgentHasHistoryOfItsPeer() throws IOException {
+    startWithLaggingCopy();
+    source.logStart = (int) source.getHead() + 1;
+    agents.stopAgents();
+    agents.deleteCheckpoints(FIRST_AGENT);
+    agents.startAgent(FIRST_AGENT);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                agents.getSourceStatus(FIRST_AGENT).getReadyShardsCount()
+                    == AgentGroup.SHARD_COUNT);
+    assertThat(agents.getSourceStatus(FIRST_AGENT).getProblem()).contains(SECOND_AGENT);
+
+    agents.startAgent(SECOND_AGENT);
+    await().atMost(TIMEOUT).until(() -> !agents.getSourceStatus(FIRST_AGENT).hasProblem());
+    agents.sourceAgents = List.of(FIRST_AGENT);
+    agents.reloadAgent(SECOND_AGENT);
+    agents.reloadAgent(FIRST_AGENT);
+    agents.startAgent(COPY_AGENT);
+
+    assertCopyIsDecidable();
+  }
+
+  @Test
   void keepsHistoryWithinRaisedSizeLimit() throws IOException {
     AuditConfig audit = agents.audit;
     agents.audit =

@@ -1,5 +1,7 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.agent.source.peer.PeerExchange;
+import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.NodeEndpoint;
@@ -23,22 +25,34 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
     }
     SourceStatus.Builder source = status.getSourceBuilder();
     Optional<Problem> replicaProblem = Optional.ofNullable(replica.getProblem());
+    PeerExchange exchange = replica.getExchange();
+    Optional<String> warning = Optional.empty();
     long maxHeadAgeMillis = 0;
     long retainedByteCount = 0;
     for (int number : new TreeSet<>(replica.getDefinition().shards())) {
       FollowedShard shard = Objects.requireNonNull(replica.findShard(number));
       // An operator's pause is no fault of this agent.
-      Optional<Problem> problem =
+      Optional<String> problem =
           replicaProblem
               .or(() -> shard.findHeadProblem(MAX_HEAD_AGE_MILLIS))
-              .filter(found -> found.reason() != Reason.PAUSED);
+              .filter(found -> found.reason() != Reason.PAUSED)
+              .map(Problem::detail)
+              .or(() -> exchange.findDonor(number).map(SourceStatusReporter::describeDonor));
       if (problem.isEmpty()) {
         source.addReadyShards(number);
       } else if (!source.hasProblem()) {
-        source.setProblem("shard " + number + ": " + problem.get().detail());
+        source.setProblem("shard " + number + ": " + problem.get());
+      }
+      if (warning.isEmpty()) {
+        warning =
+            exchange.findUncomparedPeer(number).map(peer -> describeUncomparedPeer(number, peer));
       }
       maxHeadAgeMillis = Math.max(maxHeadAgeMillis, shard.getHeadAgeMillis());
       retainedByteCount += shard.getRetainedByteCount();
+    }
+    // Such a shard counts as ready, since this may be its only running agent.
+    if (!source.hasProblem()) {
+      warning.ifPresent(source::setProblem);
     }
     source.setFollowedShardCount(replica.getDefinition().shards().size());
     NodeEndpoint.addGauge(
@@ -49,7 +63,7 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
     NodeEndpoint.addGauge(
         status,
         "source_ready_shards",
-        "Followed shards whose head is current.",
+        "Followed shards whose head is current, and whose history no peer has to complete.",
         source.getReadyShardsCount());
     NodeEndpoint.addGauge(
         status,
@@ -66,5 +80,14 @@ public record SourceStatusReporter(SourceRole role) implements Consumer<NodeStat
         "source_retained_log_bytes",
         "The log that the source keeps for its slowest agent, which may be a removed one.",
         (double) retainedByteCount);
+  }
+
+  private static String describeDonor(NodeAddress peer) {
+    return "it has yet to fetch history from source agent " + peer.name();
+  }
+
+  private static String describeUncomparedPeer(int shard, NodeAddress peer) {
+    return "shard %d: it lacks early history, and has not learned whether source agent %s has it"
+        .formatted(shard, peer.name());
   }
 }

@@ -38,7 +38,7 @@ public final class HistoryComparison {
       ShardStatus own, List<PeerStatus> polledPeers, long nowNanos) {
     peers = polledPeers;
     recordHole(own);
-    Optional<NodeAddress> donor = findPeer(status -> status.isMoreComplete(own));
+    Optional<NodeAddress> donor = findDonor(own);
     long earliestNanos = nowNanos + roundNanos * EXTENSION_DELAY_ROUND_COUNT;
     long dueNanos = extensionNanos == null ? earliestNanos : extensionNanos;
     if (donor.isPresent() && nowNanos - dueNanos >= 0) {
@@ -68,6 +68,20 @@ public final class HistoryComparison {
                 Reason.SOURCE_AGENT_BEHIND,
                 "it lacks history that the copy needs, which source agent %s has"
                     .formatted(peer.name())));
+  }
+
+  /** Returns a peer whose last status is more complete than {@code own}. */
+  synchronized Optional<NodeAddress> findDonor(ShardStatus own) {
+    return findPeer(status -> status.isMoreComplete(own));
+  }
+
+  /** Returns whether the last poll showed which history {@code peer} has. */
+  synchronized boolean hasStatusOf(NodeAddress peer) {
+    return peers.stream()
+        .anyMatch(
+            polled ->
+                polled.peer().equals(peer)
+                    && polled.status().phase() == ShardStatus.Phase.FOLLOWING);
   }
 
   /** The intervals limit repetitions for one cause, so a new hole restarts them. */

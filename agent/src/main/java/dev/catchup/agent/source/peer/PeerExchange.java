@@ -112,6 +112,23 @@ public final class PeerExchange implements AutoCloseable {
             own -> getComparison(shard).findRedirect(own.getStatus(), view, System.nanoTime()));
   }
 
+  /** Returns an agent that has history of the shard which this agent lacks and a copy needs. */
+  public Optional<NodeAddress> findDonor(int shard) {
+    return findShard(shard).flatMap(own -> getComparison(shard).findDonor(own.getStatus()));
+  }
+
+  /** Returns a peer that may be such an agent, since the last poll did not show its history. */
+  public Optional<NodeAddress> findUncomparedPeer(int shard) {
+    if (findShard(shard).filter(own -> own.getStatus().mayLackHistory()).isEmpty()) {
+      return Optional.empty();
+    }
+    return shardsByPeer.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(shard))
+        .map(Map.Entry::getKey)
+        .filter(peer -> !getComparison(shard).hasStatusOf(peer))
+        .findFirst();
+  }
+
   /**
    * Waits while a peer is starting, or lacks history that this agent has and a copy needs. A
    * rolling restart can then stop this agent as soon as the previous one is listening.

@@ -46,6 +46,15 @@ public record ShardStatus(
     return phase == Phase.REQUESTING || phase == Phase.RESUMING;
   }
 
+  /** Returns whether another agent's state could decide more than this one. */
+  boolean mayLackHistory() {
+    return firstPosition > 0
+        || (startsAfterHole
+            && (reportsByView.isEmpty()
+                || reportsByView.values().stream()
+                    .anyMatch(report -> report.position() < historyFloor)));
+  }
+
   /** Returns whether this state decides more than {@code other} for any copy of the shard. */
   boolean isMoreComplete(ShardStatus other) {
     return isMoreComplete(other, Positions.MAX)
