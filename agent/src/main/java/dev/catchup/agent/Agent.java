@@ -14,6 +14,7 @@ import dev.catchup.agent.source.SourceStatusReporter;
 import dev.catchup.agent.source.peer.PeerExchange;
 import dev.catchup.agent.source.peer.TransferEndpoint;
 import dev.catchup.agent.support.AccessPolicy;
+import dev.catchup.agent.support.ThreadHealth;
 import dev.catchup.agent.support.ThrottleEndpoint;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
@@ -86,7 +87,11 @@ public final class Agent implements AutoCloseable {
     SourceRecordEndpoint sourceRecords = new SourceRecordEndpoint(sourceRole, cluster);
     NodeEndpoint nodeEndpoint =
         new NodeEndpoint(
-            nodeName, config.dataDirectory(), transport, new SourceStatusReporter(sourceRole));
+            nodeName,
+            config.dataDirectory(),
+            transport,
+            new SourceStatusReporter(sourceRole)
+                .andThen(status -> status.addAllProblems(ThreadHealth.listProblems())));
     Address address = config.listenAddress();
     Server server =
         transport.startServer(

@@ -84,7 +84,7 @@ public final class ConfigWatcher implements AutoCloseable {
     long intervalMillis = POLL_INTERVAL.toMillis();
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> pollFile(consumer), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            () -> pollFileSafely(consumer), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Waits for a call of the consumer that is in progress. */
@@ -104,6 +104,16 @@ public final class ConfigWatcher implements AutoCloseable {
       isRemovalDelayed = false;
     } else if (!attributes.equals(loadedAttributes) && --remainingPollCount == 0) {
       reloadFile(consumer);
+    }
+  }
+
+  /** The executor would hide the failure, and run no further poll. */
+  private void pollFileSafely(Consumer<ClusterConfig> consumer) {
+    try {
+      pollFile(consumer);
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }
   }
 
@@ -148,7 +158,7 @@ public final class ConfigWatcher implements AutoCloseable {
     } catch (ConfigException e) {
       LOGGER.error("Keeping the previous configuration: {}", e.getMessage());
       setStatus(new ConfigStatus(status.digest(), status.loadedAtMillis(), e.getMessage()));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
       LOGGER.error("Cannot apply the configuration in {}", file, e);
       setStatus(
           new ConfigStatus(

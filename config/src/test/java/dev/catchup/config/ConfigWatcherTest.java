@@ -46,6 +46,25 @@ class ConfigWatcherTest {
   }
 
   @Test
+  void keepsPollingAfterPluginFailsToLink() throws IOException {
+    List<ConfigStatus> statuses = new CopyOnWriteArrayList<>();
+    watcher.reportStatusTo(statuses::add);
+    watcher.startPolling(
+        config -> {
+          if (config.name().equals("second")) {
+            throw new NoClassDefFoundError("plugin/Driver");
+          }
+          deliveredNames.add(config.name());
+        });
+
+    renameCluster("second");
+    await().until(() -> statuses.getLast().rejection() != null);
+    renameCluster("third");
+
+    await().untilAsserted(() -> assertThat(deliveredNames).containsExactly("third"));
+  }
+
+  @Test
   void deliversEachStableVersionOnce() throws IOException {
     pollFile(3);
     renameCluster("transient");

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LivenessProbe implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static @Nullable HttpClient client;
 
   private final URI url;
   private final PeriodicThread thread = new PeriodicThread("liveness", this::probeUrl);
@@ -44,6 +43,14 @@ final class LivenessProbe implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  /** A client shuts down for good if its selector thread fails, as in a shortage of memory. */
+  static synchronized HttpClient getClient() {
+    if (client == null || client.isTerminated()) {
+      client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    }
+    return client;
   }
 
   private Duration probeUrl() throws InterruptedException {
@@ -72,7 +79,8 @@ final class LivenessProbe implements AutoCloseable {
   }
 
   private void probeHttp() throws InterruptedException {
-    var response = CLIENT.sendAsync(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding());
+    var response =
+        getClient().sendAsync(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding());
     try {
       int statusCode = response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).statusCode();
       if (statusCode / 100 == 2) {

@@ -81,7 +81,8 @@ final class Scrubber implements AutoCloseable {
       return RETRY_DELAY;
     }
     long readEndNanos = System.nanoTime();
-    byteLimiter.acquire(Math.clamp(step.readByteCount(), 1, Integer.MAX_VALUE));
+    thread.runBoundedWait(
+        () -> byteLimiter.acquire(Math.clamp(step.readByteCount(), 1, Integer.MAX_VALUE)));
     schedule.recordEffort(
         step,
         Duration.ofNanos(readEndNanos - stepStartNanos),

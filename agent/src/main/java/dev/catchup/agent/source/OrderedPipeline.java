@@ -94,8 +94,19 @@ final class OrderedPipeline<S> implements AutoCloseable {
       lastBatch =
           CompletableFuture.supplyAsync(() -> runFirstStages(tasks), executor)
               .thenAcceptBothAsync(
-                  lastBatch, (secondStages, _) -> secondStages.forEach(Runnable::run), executor)
+                  lastBatch, (secondStages, _) -> runSecondStages(secondStages), executor)
               .whenComplete((_, _) -> queueCapacity.release());
+    }
+
+    /** The future would hide an error that has left the shard's state half changed. */
+    private static void runSecondStages(List<Runnable> stages) {
+      try {
+        stages.forEach(Runnable::run);
+      } catch (Error e) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+        throw e;
+      }
     }
 
     private List<Runnable> runFirstStages(List<Function<S, Runnable>> tasks) {

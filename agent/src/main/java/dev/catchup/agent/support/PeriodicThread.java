@@ -4,10 +4,14 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread that repeats a step until it is closed, and survives the step's exceptions. */
+/**
+ * A thread that repeats a step until it is closed, and survives the step's exceptions. {@link
+ * ThreadHealth} watches it.
+ */
 public final class PeriodicThread implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicThread.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -21,11 +25,13 @@ public final class PeriodicThread implements AutoCloseable {
   private final Semaphore wakeSignal = new Semaphore(0);
   private volatile boolean isClosed;
   private final Thread thread;
+  private final StepMonitor monitor;
   private Runnable setup = () -> {};
 
   /** Creates the thread; {@code cleanup} runs on it after the last step. */
   public PeriodicThread(String name, Step step, Runnable cleanup) {
     thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> runSteps(step, cleanup));
+    monitor = new StepMonitor(thread);
   }
 
   public PeriodicThread(String name, Step step) {
@@ -68,29 +74,58 @@ public final class PeriodicThread implements AutoCloseable {
     return isClosed;
   }
 
-  private void runSteps(Step step, Runnable cleanup) {
+  /** Runs a part of the present step that may block for long, and that ends by itself. */
+  public <T> T runBoundedWait(Supplier<T> wait) {
+    monitor.setInStep(false);
     try {
-      setup.run();
-      do {
-        long nextStartNanos = System.nanoTime() + runStepSafely(step).toNanos();
-        if (wakeSignal.tryAcquire(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-          wakeSignal.drainPermits();
-        }
-      } while (!isClosed);
-    } catch (InterruptedException e) {
-      LOGGER.debug("Stopped {}", thread.getName());
+      return wait.get();
     } finally {
-      Thread.interrupted(); // The cleanup may need to wait for other threads and sockets.
-      cleanup.run();
+      monitor.setInStep(true);
     }
   }
 
-  private Duration runStepSafely(Step step) throws InterruptedException {
+  private void runSteps(Step step, Runnable cleanup) {
+    ThreadHealth.addMonitor(monitor);
     try {
-      return step.runStep();
-    } catch (RuntimeException e) {
-      LOGGER.error("A step of {} failed", thread.getName(), e);
+      do {
+        waitUntil(System.nanoTime() + runStepSafely(step).toNanos());
+      } while (!isClosed);
+    } finally {
+      Thread.interrupted(); // The cleanup may need to wait for other threads and sockets.
+      monitor.setInStep(true);
+      try {
+        cleanup.run();
+      } finally {
+        ThreadHealth.removeMonitor(monitor);
+      }
+    }
+  }
+
+  /** Only {@link #close} ends the thread, since a connector may set the interrupt flag too. */
+  private void waitUntil(long deadlineNanos) {
+    if (Uninterruptibles.tryAcquireUninterruptibly(
+        wakeSignal, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      wakeSignal.drainPermits();
+    }
+    Thread.interrupted();
+  }
+
+  private Duration runStepSafely(Step step) {
+    monitor.setInStep(true);
+    try {
+      setup.run();
+      setup = () -> {};
+      Duration interval = step.runStep();
+      monitor.recordResult(null);
+      return interval;
+    } catch (Exception e) { // A connector in another JVM language can throw any checked one.
+      if (!isClosed || !(e instanceof InterruptedException)) {
+        LOGGER.error("A step of {} failed", thread.getName(), e);
+      }
+      monitor.recordResult(e);
       return RETRY_DELAY;
+    } finally {
+      monitor.setInStep(false);
     }
   }
 }

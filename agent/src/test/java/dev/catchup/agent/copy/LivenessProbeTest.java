@@ -2,8 +2,10 @@ package dev.catchup.agent.copy;
 
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
@@ -11,6 +13,29 @@ import org.junit.jupiter.api.Test;
 
 class LivenessProbeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @Test
+  void replacesHttpClientThatHasShutDown() throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              exchange.sendResponseHeaders(204, -1);
+              exchange.close();
+            });
+    server.start();
+    LivenessProbe.getClient().close();
+    try (LivenessProbe probe =
+        new LivenessProbe(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))) {
+      probe.start();
+
+      await().atMost(TIMEOUT).until(() -> probe.getFailure() == null);
+    } finally {
+      server.stop(0);
+    }
+  }
 
   @Test
   void failsWhenOnlyKernelAcceptsConnections() throws IOException {

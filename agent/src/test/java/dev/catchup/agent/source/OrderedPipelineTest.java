@@ -63,6 +63,24 @@ final class OrderedPipelineTest {
     assertThat(results).containsExactly(1, 3);
   }
 
+  @Test
+  void treatsAnErrorInASecondStageAsUncaught() {
+    Error error = new OutOfMemoryError("cannot allocate off-heap memory");
+    List<Throwable> uncaughtErrors = new ArrayList<>();
+    pipeline.addTask(
+        7,
+        FULL_BATCH_BYTE_COUNT,
+        _ ->
+            () -> {
+              Thread.currentThread().setUncaughtExceptionHandler((_, e) -> uncaughtErrors.add(e));
+              throw error;
+            });
+
+    assertThatThrownBy(pipeline::awaitTasks).hasCause(error);
+
+    assertThat(uncaughtErrors).containsExactly(error);
+  }
+
   private void addResultTask(int result) {
     pipeline.addTask(7, FULL_BATCH_BYTE_COUNT, _ -> () -> results.add(result));
   }

@@ -58,6 +58,7 @@ public record NodeHealth(
           "It rejected the configuration, and keeps the previous one: "
               + current.getConfig().getRejection());
     }
+    problems.addAll(current.getProblemsList());
     if (current.getSource().hasProblem()) {
       problems.add(
           "It is ready for %d of its %d source shards; %s"

@@ -140,7 +140,12 @@ final class ShardTransfers implements AutoCloseable {
     }
   }
 
+  /** The call has its own deadline, which allows for the queue of the peer's transfers. */
   private Optional<ReceivedState> fetchState(int shard, NodeAddress peer) {
+    return thread.runBoundedWait(() -> downloadState(shard, peer));
+  }
+
+  private Optional<ReceivedState> downloadState(int shard, NodeAddress peer) {
     long startNanos = System.nanoTime();
     try {
       ReceivedState state = client.fetchState(peer, shard, getShard(shard));
