@@ -10,4 +10,6 @@ Found by a model-run test of 73584b5f. Every shard stayed `source_unreachable` a
 
 **Fix.** A request keeps its client, and closes only that one.
 
+The fault cases `rolling-broker-restart` and `rolling-broker-crash` stop three brokers in turn, twice, under writes and with following standbys. Both pass; after a crash, verdicts return within 12 s.
+
 **Cost.** None.

@@ -18,7 +18,7 @@ class LivenessProbeTest {
   void replacesHttpClientThatHasShutDown() throws IOException {
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
             0,
             "/",
             exchange -> {
