@@ -9,11 +9,16 @@ final class AgentCluster extends AgentGroup {
   final InMemoryCopy copy;
 
   AgentCluster(Path directory) {
-    this(directory, new InMemorySource(), new InMemoryCopy());
+    this(directory, Projection.WHOLE_DOCUMENT);
   }
 
-  private AgentCluster(Path directory, InMemorySource source, InMemoryCopy copy) {
-    super(directory, source, copy, Projection.WHOLE_DOCUMENT);
+  AgentCluster(Path directory, Projection projection) {
+    this(directory, new InMemorySource(), new InMemoryCopy(), projection);
+  }
+
+  private AgentCluster(
+      Path directory, InMemorySource source, InMemoryCopy copy, Projection projection) {
+    super(directory, source, copy, projection);
     this.source = source;
     this.copy = copy;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {

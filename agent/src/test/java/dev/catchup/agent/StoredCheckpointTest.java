@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.projection.FieldDeclaration;
+import dev.catchup.projection.Projection;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -83,6 +85,29 @@ class StoredCheckpointTest {
         assertThat(listFiles(archive.getPath(agent))).isNotEmpty();
       }
     }
+  }
+
+  /** The fixture is a copy's index that was hashed before every spelling of a name counted. */
+  @Test
+  void scansCopyAgainIfOnlyItsHashesWereRevised(@TempDir Path directory) throws IOException {
+    cluster.close();
+    cluster =
+        new AgentCluster(
+            directory,
+            new Projection(
+                null,
+                null,
+                List.of(
+                    FieldDeclaration.parseAttributes(
+                        "acl.owner",
+                        Map.of("type", "string", "from", "owner", "optional", "true")))));
+    copyFiles(
+        Path.of("src/test/resources/dotted-field"), cluster.getCheckpointDirectory(COPY_AGENT));
+
+    cluster.startAgents();
+
+    cluster.waitUntilVerified(9);
+    assertThat(cluster.copy.deliveredCount).hasValue(2 * 10 * AgentGroup.SHARD_COUNT);
   }
 
   private GapGroup waitForGroup() {

@@ -189,6 +189,16 @@ public record Projection(
     return stream.getAsLong();
   }
 
+  /**
+   * Returns a suffix for the binding of a copy's stored hashes. It marks the declarations for which
+   * only a copy's hashes have changed, so that their source state is kept.
+   */
+  public String formatCopyHashRevision() {
+    return fields.stream().anyMatch(FieldDeclaration::hasDottedName)
+        ? "/" + REVISED_FORMAT_VERSION
+        : "";
+  }
+
   /** Returns whether each value of {@code field} counts once. */
   boolean ignoresRepeats(FieldDeclaration field) {
     return ignoresRepeatedStrings

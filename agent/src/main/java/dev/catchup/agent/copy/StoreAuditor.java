@@ -134,7 +134,13 @@ final class StoreAuditor implements AutoCloseable {
                     checkpointDirectory, identity.view(), identity.projectionFingerprint()))
             : null;
     checkpoints =
-        new StoreCheckpoints(checkpointDirectory, gapBinding, cluster.hashSeed(), shards, placer);
+        new StoreCheckpoints(
+            checkpointDirectory,
+            gapBinding,
+            cluster.hashSeed(),
+            view.projection().formatCopyHashRevision(),
+            shards,
+            placer);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
     orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     reader =

@@ -34,6 +34,7 @@ final class StoreCheckpoints {
       CheckpointDirectory directory,
       GapBinding gapBinding,
       long hashSeed,
+      String hashRevision,
       Map<Integer, AuditedShard> shards,
       @Nullable RecordPlacer placer) {
     this.directory = directory;
@@ -41,7 +42,8 @@ final class StoreCheckpoints {
     shardNumbers = shards.keySet();
     Set<Integer> sortedNumbers = new TreeSet<>(shards.keySet());
     String binding = List.of(gapBinding.identity(), hashSeed, sortedNumbers).toString();
-    indexes = new IndexCheckpoint(directory.openFileByBinding("copy", binding), shards);
+    indexes =
+        new IndexCheckpoint(directory.openFileByBinding("copy", binding + hashRevision), shards);
     gaps =
         new GapCheckpoint(
             directory.openFileByBinding("gaps", gapBinding.formatBinding() + sortedNumbers),
