@@ -16,9 +16,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResponseBudgetTest {
+  private final AtomicInteger requestCount = new AtomicInteger();
+
   @Test
   void refusesOnlyLargeResponsesUntilStalledClientDisconnects() throws IOException {
     try (Server server = createServer()) {
@@ -26,13 +31,7 @@ class ResponseBudgetTest {
       BlockingWebClient client =
           BlockingWebClient.of("http://127.0.0.1:" + server.activeLocalPort());
       try (Socket stalled = new Socket()) {
-        stalled.setReceiveBufferSize(4096);
-        stalled.connect(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), server.activeLocalPort()));
-        stalled
-            .getOutputStream()
-            .write("GET /20000 HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
-        assertThat(stalled.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+        stallResponse(stalled, server, 20_000);
 
         assertThat(client.get("/20000").status()).isEqualTo(HttpStatus.SERVICE_UNAVAILABLE);
         assertThat(client.get("/1").status()).isEqualTo(HttpStatus.OK);
@@ -43,7 +42,34 @@ class ResponseBudgetTest {
     }
   }
 
-  private static Server createServer() {
+  @ParameterizedTest
+  @CsvSource({"20000, 200, 2", "60000, 503, 1"})
+  void refusesPostOnlyBeforeItRuns(
+      int stalledKilobytes, int expectedStatusCode, int expectedRequestCount) throws IOException {
+    try (Server server = createServer();
+        Socket stalled = new Socket()) {
+      server.start().join();
+      stallResponse(stalled, server, stalledKilobytes);
+      BlockingWebClient client =
+          BlockingWebClient.of("http://127.0.0.1:" + server.activeLocalPort());
+
+      assertThat(client.post("/1000", "").status().code()).isEqualTo(expectedStatusCode);
+      assertThat(requestCount).hasValue(expectedRequestCount);
+    }
+  }
+
+  private static void stallResponse(Socket stalled, Server server, int kilobytes)
+      throws IOException {
+    stalled.setReceiveBufferSize(4096);
+    stalled.connect(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), server.activeLocalPort()));
+    stalled
+        .getOutputStream()
+        .write(("GET /" + kilobytes + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII));
+    assertThat(stalled.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+  }
+
+  private Server createServer() {
     return Server.builder()
         .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
         .requestTimeoutMillis(0)
@@ -52,6 +78,7 @@ class ResponseBudgetTest {
         .service(
             "/{kilobytes}",
             (context, _) -> {
+              requestCount.incrementAndGet();
               int count = Integer.parseInt(context.pathParam("kilobytes"));
               return Json.createResponse(
                   HttpStatus.OK,

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.http.support;
 
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -22,6 +23,11 @@ public final class ResponseBudget implements DecoratingHttpServiceFunction {
   @Override
   public HttpResponse serve(HttpService service, ServiceRequestContext context, HttpRequest request)
       throws Exception {
+    // A POST may commit a change, so it can be refused only before it runs.
+    boolean isAdmitted = request.method() == HttpMethod.POST;
+    if (isAdmitted) {
+      requireCapacity(0);
+    }
     return service
         .serve(context, request)
         .peekHeaders(
@@ -29,20 +35,26 @@ public final class ResponseBudget implements DecoratingHttpServiceFunction {
               // A streamed response has no length, and is produced as its client reads.
               long byteCount = headers.contentLength();
               if (byteCount > 0) {
-                reserveBytes(byteCount);
+                reserveBytes(byteCount, isAdmitted);
                 var _ = context.log().whenComplete().thenRun(() -> releaseBytes(byteCount));
               }
             });
   }
 
-  private synchronized void reserveBytes(long byteCount) {
+  private synchronized void reserveBytes(long byteCount, boolean isAdmitted) {
+    if (!isAdmitted) {
+      requireCapacity(byteCount);
+    }
+    unsentByteCount += byteCount;
+  }
+
+  private synchronized void requireCapacity(long byteCount) {
     if (unsentByteCount >= (byteCount <= SMALL_BYTE_COUNT ? maxByteCount : maxByteCount / 2)) {
       throw new ApiException(
           HttpStatus.SERVICE_UNAVAILABLE,
           "clients have yet to read %d bytes of earlier responses; retry later"
               .formatted(unsentByteCount));
     }
-    unsentByteCount += byteCount;
   }
 
   private synchronized void releaseBytes(long byteCount) {
