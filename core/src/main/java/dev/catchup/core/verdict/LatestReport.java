@@ -28,6 +28,10 @@ final class LatestReport {
   private long requestNanos;
   private boolean hasResult;
   private @Nullable Failure failure;
+
+  /** The last failure other than a rebuild, which outlives a restart of the copy agent. */
+  private @Nullable Failure lastFailure;
+
   private @Nullable Failure scrubFailure;
   private @Nullable Failure resultFailure;
 
@@ -66,7 +70,10 @@ final class LatestReport {
     failure =
         problem == null
             ? null
-            : new Failure(problem, subtractAge(requestNanos, report.failureAgeMillis()));
+            : dateFailure(problem, subtractAge(requestNanos, report.failureAgeMillis()));
+    if (failure != null && failure.problem().reason() != Reason.REBUILDING) {
+      lastFailure = failure;
+    }
     scrubFailure = Failure.extendFailure(scrubFailure, report.scrubProblem(), requestNanos);
     resultFailure =
         Failure.extendFailure(
@@ -143,6 +150,17 @@ final class LatestReport {
             newResult.progress(),
             newResult.gaps().withGroups(result.gaps().groups()),
             newResult.problem());
+  }
+
+  /** A failure continues the last one of its reason, unless an audit has succeeded in between. */
+  private Failure dateFailure(Problem problem, long reportedNanos) {
+    if (lastFailure != null
+        && lastFailure.problem().reason() == problem.reason()
+        && lastFailure.sinceNanos() - reportedNanos < 0
+        && (result == null || earliestNanos - lastFailure.sinceNanos() <= 0)) {
+      return new Failure(problem, lastFailure.sinceNanos());
+    }
+    return new Failure(problem, reportedNanos);
   }
 
   private void dateEvidence(Call call, long resultAgeMillis, long storageCheckedAgeMillis) {

@@ -223,4 +223,35 @@ class VerdictTest {
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.UNKNOWN);
     assertThat(monitor.getVerdict().problem().reason()).isEqualTo(expectedReason);
   }
+
+  @Test
+  void keepsAgeOfFailureAcrossRestartOfCopyAgent() {
+    monitor.recordResult(buildResult(1, 1));
+    recordFailure(Reason.COPY_UNREADABLE);
+    monitor.advanceMillis(540_000);
+
+    recordFailure(Reason.REBUILDING);
+    recordFailure(Reason.COPY_UNREADABLE);
+    assertThat(monitor.getVerdict().problemAgeMillis()).isEqualTo(540_002);
+
+    monitor.recordResult(buildResult(2, 1));
+    recordFailure(Reason.COPY_UNREADABLE);
+    assertThat(monitor.getVerdict().problemAgeMillis()).isZero();
+  }
+
+  private void recordFailure(Reason reason) {
+    monitor.recordReport(
+        OWNER,
+        new ViewShardReport(
+            VIEW_SHARD.view(),
+            VIEW_SHARD.shard(),
+            null,
+            0,
+            "",
+            new Problem(reason, "detail"),
+            0,
+            0,
+            null,
+            null));
+  }
 }
