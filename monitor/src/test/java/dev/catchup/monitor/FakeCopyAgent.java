@@ -51,6 +51,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private final Map<Integer, List<GapGroup>> gapsByShard = new HashMap<>();
   private final int port;
   private Server server;
+  private long tableId = 7;
   private long roundNumber;
   private boolean isReporting = true;
   private Problem failure;
@@ -81,6 +82,15 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   synchronized void setGaps(int shard, long... positions) {
     gapsByShard.getOrDefault(shard, List.of()).forEach(gap -> endedGroupIds.put(shard, gap.id()));
     gapsByShard.put(shard, Arrays.stream(positions).mapToObj(FakeCopyAgent::createGap).toList());
+  }
+
+  /** Replaces the gap table with one whose only gap in the shard has a range of positions. */
+  synchronized void replaceTable(int shard, long fromPosition, long toPosition) {
+    tableId++;
+    gapsByShard.put(shard, List.of(createGap(fromPosition)));
+    for (long position = fromPosition; position < toPosition; position++) {
+      growGap(shard);
+    }
   }
 
   /** Adds a key at the next position to the shard's only gap. */
@@ -139,7 +149,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
       long verifiedPosition = gaps.isEmpty() ? HEAD : gaps.getFirst().validUntil();
       AuditResult result =
           new AuditResult(
-              new Round(7, roundNumber),
+              new Round(tableId, roundNumber),
               new Progress(
                   "history",
                   0,

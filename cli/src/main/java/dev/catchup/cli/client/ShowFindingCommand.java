@@ -42,6 +42,8 @@ final class ShowFindingCommand implements Runnable {
           printFinding(writer, finding);
           if (!finding.hasNonNull("closed_at")) {
             printKeys(writer, finding);
+          } else if (finding.hasNonNull("resolution_detail")) {
+            TerminalText.printLine(writer, finding.path("resolution_detail").asString());
           }
         });
   }

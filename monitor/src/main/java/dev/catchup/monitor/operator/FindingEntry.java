@@ -3,6 +3,7 @@ package dev.catchup.monitor.operator;
 import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.Resolution;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.MonitorState;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** A finding with all that is recorded about it; {@code closure} is null while it is open. */
 public record FindingEntry(
     Finding finding, @Nullable ClosedFinding closure, Annotation annotation) {
+  private static final int MAX_LISTED_SUCCESSOR_COUNT = 20;
+
   public static Stream<FindingEntry> streamOpen(MonitorState state) {
     return state.listOpenFindings().stream()
         .map(finding -> new FindingEntry(finding, null, state.getAnnotation(finding.id())));
@@ -37,6 +40,27 @@ public record FindingEntry(
             closed ->
                 new FindingEntry(
                     closed.finding(), closed, state.getAnnotation(closed.finding().id())));
+  }
+
+  /**
+   * Returns where the records of a merged finding are now, and empty for any other. Its heirs may
+   * have merged too, so this names the view-shard's open findings.
+   */
+  public Optional<String> describeSuccessors(MonitorState state) {
+    if (closure == null || closure.resolution() != Resolution.MERGED) {
+      return Optional.empty();
+    }
+    List<String> ids =
+        state.listOpenFindings(finding.viewShard()).stream().map(open -> "f-" + open.id()).toList();
+    if (ids.isEmpty()) {
+      return Optional.of("Its view-shard has no open finding now.");
+    }
+    int listedCount = Math.min(ids.size(), MAX_LISTED_SUCCESSOR_COUNT);
+    return Optional.of(
+        "Its unrepaired records are in the open findings of its view-shard: %s%s."
+            .formatted(
+                String.join(", ", ids.subList(0, listedCount)),
+                listedCount < ids.size() ? " and " + (ids.size() - listedCount) + " more" : ""));
   }
 
   public static Optional<FindingEntry> findById(MonitorState state, long id) {

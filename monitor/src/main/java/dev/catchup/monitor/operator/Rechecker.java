@@ -152,7 +152,8 @@ public record Rechecker(OperatorContext context) {
         case MERGED ->
             new Result(
                 Outcome.UNKNOWN,
-                "The finding was merged into others of its view-shard; recheck those.");
+                "The finding was merged, and was not rechecked. "
+                    + context.state().read(entry::describeSuccessors).orElseThrow());
         case UNRESOLVED ->
             new Result(Outcome.UNKNOWN, "The finding was archived without a repair.");
       };

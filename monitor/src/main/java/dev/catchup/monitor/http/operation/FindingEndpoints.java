@@ -55,12 +55,14 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
   static FindingEntry getOpenEntry(OperatorContext operator, String id) {
     FindingEntry entry = getEntry(operator, id);
     if (entry.closure() != null) {
+      String successors = operator.state().read(entry::describeSuccessors).orElse(null);
       throw new ApiException(
           HttpStatus.CONFLICT,
-          "finding %s is closed (%s)"
+          "finding %s is closed (%s)%s"
               .formatted(
                   FindingJson.formatId(entry.finding()),
-                  Json.formatEnum(entry.closure().resolution())));
+                  Json.formatEnum(entry.closure().resolution()),
+                  successors == null ? "" : ". " + successors));
     }
     return entry;
   }
@@ -68,8 +70,14 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
   HttpResponse showFinding(ServiceRequestContext context, AggregatedHttpRequest request)
       throws InterruptedException {
     FindingEntry entry = getEntry(operator, getId(context));
+    String successors = operator.state().read(entry::describeSuccessors).orElse(null);
     if (new Query(context, "skip_keys").isEnabled("skip_keys")) {
-      return Json.createResponse(HttpStatus.OK, json -> FindingJson.writeEntry(json, entry));
+      return Json.createResponse(
+          HttpStatus.OK,
+          json -> {
+            FindingJson.writeEntry(json, entry);
+            json.writeStringProperty("resolution_detail", successors);
+          });
     }
     List<KeyExporter.Row> rows = new ArrayList<>();
     KeyExporter exporter = new KeyExporter(operator, SHOW_CALL_TIMEOUT, rows::addAll);
@@ -83,6 +91,7 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
         HttpStatus.OK,
         json -> {
           FindingJson.writeEntry(json, entry);
+          json.writeStringProperty("resolution_detail", successors);
           Json.writeObjects(
               json,
               "keys",

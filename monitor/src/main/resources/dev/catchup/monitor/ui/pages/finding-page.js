@@ -35,7 +35,7 @@ export const findingPage = {
       <section>
         <p>${isOpen
           ? html`<span class="status MISSING">OPEN</span> ${renderFindingButtons(finding, cluster)}`
-          : `Closed as ${finding.resolution} at ${formatTime(finding.closed_at)}. ${RESOLUTIONS[finding.resolution] ?? ''}`}</p>
+          : `Closed as ${finding.resolution} at ${formatTime(finding.closed_at)}. ${finding.resolution_detail ?? RESOLUTIONS[finding.resolution] ?? ''}`}</p>
         ${renderFigures({
           'View-shard': renderViewShardLink(finding),
           'Kind': finding.kind,
