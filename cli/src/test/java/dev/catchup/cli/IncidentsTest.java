@@ -1,9 +1,12 @@
 package dev.catchup.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class IncidentsTest extends ClusterTestBase {
   @Test
@@ -21,5 +24,37 @@ class IncidentsTest extends ClusterTestBase {
                 result.output().matches("(?s).*\nMISSING +- +\\S+ +replica +\\S+ +2 +2 +2\n.*"),
             "incidents");
     assertThat(damaged.exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void listsOnlyFindingsAndViewShardsOfOneIncident() throws Exception {
+    cluster.listing.putRecord(2, "only-in-listing", InProcessCluster.DOCUMENT, 0);
+    cluster.skipWrite(0, "skipped-0");
+    cluster.skipWrite(1, "skipped-1");
+    cluster.startNodes();
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0 && result.output().split("f-").length == 4,
+        "findings",
+        "list");
+    JsonNode incidents = fetchJson("/incidents").path("incidents");
+    List<String> ids =
+        incidents
+            .valueStream()
+            .filter(incident -> incident.hasNonNull("first_finding_id"))
+            .map(incident -> incident.path("first_finding_id").asString())
+            .toList();
+
+    for (String path : List.of("/findings", "/status")) {
+      assertThat(
+              ids.stream()
+                  .map(id -> fetchJson(path + "?incident=" + id).findValuesAsString("view")))
+          .containsExactlyInAnyOrder(List.of("replica", "replica"), List.of("listing"));
+      assertThat(cluster.sendRequest(path + "?incident=f-9", null, null).statusCode())
+          .isEqualTo(404);
+    }
+  }
+
+  private JsonNode fetchJson(String path) {
+    return parseJson(assertDoesNotThrow(() -> cluster.sendRequest(path, null, null)).body());
   }
 }

@@ -22,6 +22,7 @@ paths:
         - $ref: '#/components/parameters/View'
         - $ref: '#/components/parameters/Shard'
         - {name: host, in: query, schema: {type: string}}
+        - {$ref: '#/components/parameters/Incident'}
         - {name: status, in: query, schema: {$ref: '#/components/schemas/Status'}}
         - {name: reason, in: query, schema: {type: string}}
         - {name: has_findings, in: query, schema: {type: boolean, default: false}}
@@ -89,6 +90,7 @@ paths:
         - $ref: '#/components/parameters/Shard'
         - {name: state, in: query, schema: {type: string, enum: [open, closed, all], default: open}}
         - {name: host, in: query, schema: {type: string}}
+        - {$ref: '#/components/parameters/Incident'}
         - {name: order, in: query, schema: {type: string, enum: [shard, size], default: shard}}
         - $ref: '#/components/parameters/Offset'
         - {name: partial, in: query, schema: {type: boolean, default: false}}
@@ -309,6 +311,7 @@ components:
   parameters:
     View: {name: view, in: query, schema: {type: string}}
     Shard: {name: shard, in: query, schema: {type: integer, minimum: 0}}
+    Incident: {name: incident, in: query, schema: {type: string}, example: f-41, description: Only the incident that has this open finding}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     Offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
     PathView: {name: view, in: path, required: true, schema: {type: string}}
@@ -479,6 +482,7 @@ components:
         hosts: {type: array, items: {type: string}}
         view_shard_count: {type: integer}
         finding_count: {type: integer}
+        first_finding_id: {type: [string, 'null']}
         record_count: {type: integer, format: int64}
         first_view_shards: {type: array, items: {$ref: '#/components/schemas/ViewShard'}}
     IncidentList:
@@ -506,6 +510,7 @@ components:
       properties:
         state: {type: string, enum: [open, closed]}
         resolution: {type: [string, 'null'], enum: [repaired, merged, unresolved, null]}
+        resolution_detail: {type: [string, 'null'], description: 'Only for a single finding; names the successors of a merged one'}
         closed_at: {$ref: '#/components/schemas/Time'}
         grew_at: {$ref: '#/components/schemas/Time'}
         growing: {type: boolean, description: Whether record_count rose in the last 60 s}

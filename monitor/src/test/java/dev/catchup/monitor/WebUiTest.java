@@ -87,6 +87,11 @@ class WebUiTest {
     browser.waitForText("main", "213 view-shards", "1 to 100 of 213");
 
     browser.clickText("Incidents");
+    browser.clickText("List the findings");
+    browser.waitForText("main", "213 open findings");
+    assertThat(browser.findElement("input[name=incident]").getDomProperty("value"))
+        .startsWith("f-");
+    browser.clickText("Incidents");
     browser.clickText("List the view-shards");
     browser.clickText("Next");
     browser.waitForText("main", "101 to 200 of 213");

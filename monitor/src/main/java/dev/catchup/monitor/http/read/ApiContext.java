@@ -1,10 +1,13 @@
 package dev.catchup.monitor.http.read;
 
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.http.format.FindingJson;
 import dev.catchup.monitor.http.support.ApiException;
+import dev.catchup.monitor.http.support.Query;
 import dev.catchup.monitor.nodes.NodeRegistry;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.monitor.state.SharedState;
@@ -12,6 +15,7 @@ import dev.catchup.monitor.summary.Incident;
 import dev.catchup.monitor.summary.IncidentGrouper;
 import dev.catchup.monitor.summary.LagRecorder;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
@@ -54,6 +58,28 @@ public record ApiContext(
     long timeMillis = System.currentTimeMillis();
     return IncidentGrouper.groupVerdicts(
         verdicts, timeMillis, verdict -> lagRecorder.recordLagOnset(verdict, timeMillis));
+  }
+
+  /** Returns the incident that has the finding which the parameter {@code incident} names. */
+  Optional<Incident> findIncident(Query query) {
+    return query.findText("incident").map(this::getIncident);
+  }
+
+  private Incident getIncident(String findingId) {
+    return listIncidents(listVerdicts((_, _) -> true, OptionalLong.empty())).stream()
+        .filter(
+            incident ->
+                incident.listFindings().stream()
+                    .map(FindingJson::formatId)
+                    .anyMatch(findingId::equals))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    HttpStatus.NOT_FOUND,
+                    "no incident has the open finding '"
+                        + findingId
+                        + "'; list the incidents again"));
   }
 
   List<Verdict> listVerdicts(

@@ -7,6 +7,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** {@code GET /api/v1/findings}. */
@@ -45,7 +47,17 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     Query query =
-        new Query(context, "view", "shard", "host", "state", "order", "offset", "limit", "partial");
+        new Query(
+            context,
+            "view",
+            "shard",
+            "host",
+            "incident",
+            "state",
+            "order",
+            "offset",
+            "limit",
+            "partial");
     boolean acceptsPartial = query.isEnabled("partial");
     Page page = Page.parse(query);
     Order order = query.findEnum("order", Order.class).orElse(Order.SHARD);
@@ -63,6 +75,11 @@ public record FindingsEndpoint(ApiContext api) implements HttpService {
             throw createIncompletenessError(problem.get());
           }
           List<FindingEntry> rows = new ArrayList<>(listRows(stateFilter, filter));
+          api.findIncident(query)
+              .map(
+                  incident ->
+                      incident.listFindings().stream().map(Finding::id).collect(Collectors.toSet()))
+              .ifPresent(ids -> rows.removeIf(row -> !ids.contains(row.finding().id())));
           if (order == Order.SIZE) {
             rows.sort(LARGEST_FIRST);
           }

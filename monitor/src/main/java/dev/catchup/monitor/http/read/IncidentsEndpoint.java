@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Verdict;
+import dev.catchup.monitor.http.format.FindingJson;
 import dev.catchup.monitor.http.format.VerdictJson;
 import dev.catchup.monitor.http.support.Json;
 import dev.catchup.monitor.http.support.Query;
@@ -46,6 +47,9 @@ public record IncidentsEndpoint(ApiContext api) implements HttpService {
         json, "hosts", incident.listHosts().stream().filter(host -> !host.isEmpty()).toList());
     json.writeNumberProperty("view_shard_count", verdicts.size());
     json.writeNumberProperty("finding_count", incident.listFindings().size());
+    json.writeStringProperty(
+        "first_finding_id",
+        incident.listFindings().stream().findFirst().map(FindingJson::formatId).orElse(null));
     json.writeNumberProperty("record_count", incident.countRecords());
     Json.writeObjects(
         json,

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
 /** {@code GET /api/v1/status}. */
@@ -48,6 +49,7 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
             "status",
             "reason",
             "has_findings",
+            "incident",
             "order",
             "offset",
             "limit");
@@ -58,7 +60,8 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
             viewShardFilter.test(viewShard) && (host == null || host.equals(owner));
     Status status = query.findEnum("status", Status.class).orElse(null);
     Reason reason = query.findEnum("reason", Reason.class).orElse(null);
-    boolean requiresFindings = query.isEnabled("has_findings");
+    boolean requiresFindings =
+        query.isEnabled("has_findings") || query.findText("incident").isPresent();
     UnaryOperator<List<Verdict>> selectPage = createPageSelector(query);
     return api.respondAfterBarrier(
         api.listExecutor(),
@@ -67,7 +70,8 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
           // Precedes the verdicts, which then have the findings of a rebuild that has ended.
           Set<ViewShard> incomplete =
               Set.copyOf(api.state().read(MonitorState::listIncompleteViewShards));
-          List<Verdict> verdicts = api.listVerdicts(filter, noQuorumSinceNanos);
+          List<Verdict> verdicts =
+              api.listVerdicts(filter.and(createIncidentFilter(query)), noQuorumSinceNanos);
           if (verdicts.isEmpty()) {
             throw query.createNoMatchError();
           }
@@ -158,5 +162,17 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
       json.writeNumberProperty(status.name(), counts.count(status));
     }
     json.writeEndObject();
+  }
+
+  private BiPredicate<ViewShard, String> createIncidentFilter(Query query) {
+    Set<ViewShard> viewShards =
+        api.findIncident(query)
+            .map(
+                incident ->
+                    incident.listVerdicts().stream()
+                        .map(Verdict::viewShard)
+                        .collect(Collectors.toSet()))
+            .orElse(null);
+    return (viewShard, _) -> viewShards == null || viewShards.contains(viewShard);
   }
 }

@@ -1,12 +1,13 @@
 import {getJson} from '../api.js';
 import {exportKeys} from '../components/activities.js';
 import {PAGE_SIZE, renderPager} from '../components/elements.js';
-import {HOST_FILTER, SHARD_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
+import {HOST_FILTER, INCIDENT_FILTER, SHARD_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
 import {renderFindingsTable} from '../components/findings-table.js';
 import {formatCount} from '../components/format.js';
 import {html, nothing} from '../lit/lit-html.js';
 
-const FILTERS = [{name: 'state', label: 'State', defaultLabel: 'open', listOptions: () => ['closed', 'all']}, VIEW_FILTER, HOST_FILTER, SHARD_FILTER];
+const FILTERS = [{name: 'state', label: 'State', defaultLabel: 'open', listOptions: () => ['closed', 'all']}, VIEW_FILTER, HOST_FILTER, SHARD_FILTER,
+  INCIDENT_FILTER];
 
 export const findingsPage = {
   getTitle: () => 'Findings',
@@ -14,10 +15,10 @@ export const findingsPage = {
   loadData: (parameters) =>
     getJson('findings', {...selectFilterValues(FILTERS, parameters), order: 'size', offset: parameters.offset, limit: PAGE_SIZE, partial: true}),
   renderData: ({findings, problem, total_count: totalCount}, {parameters, cluster, isOutdated}) => {
-    const {state = 'open', view, shard, host} = parameters;
+    const {state = 'open', view, shard, host, incident} = parameters;
     const noun = [(problem || isOutdated) && 'known', state !== 'all' && state, 'finding'].filter(Boolean).join(' ');
-    // The export has no filter by host.
-    const isExportable = state === 'open' && !host && totalCount > 0;
+    // The export has no filter by host or incident.
+    const isExportable = state === 'open' && !host && !incident && totalCount > 0;
     return html`
       ${problem ? html`<section class="warning">The list is incomplete: ${problem}.</section>` : nothing}
       <section>

@@ -34,7 +34,7 @@ function identifyIncident({status, reason, onset, first_view_shards: [{view, sha
 function renderIncident(incident, isOutdated) {
   const {status, reason, views, hosts} = incident;
   const filter = {
-    ...(status === 'MISSING' ? {has_findings: true} : {status, reason}),
+    ...(status === 'MISSING' ? {incident: incident.first_finding_id} : {status, reason}),
     view: views.length === 1 ? views[0] : null,
     host: hosts.length === 1 ? hosts[0] : null,
   };
@@ -47,7 +47,7 @@ function renderIncident(incident, isOutdated) {
       ${reason === 'record_overdue' ? html`<p><button @click=${() => exportKeys({view: filter.view, overdue: true})}>Export overdue keys</button></p>` : nothing}
       <p class="links">
         <a class="count" href=${formatUrl('view-shards', filter)}>List the view-shards</a>
-        ${incident.finding_count ? html`<a class="count" href=${formatUrl('findings', {view: filter.view})}>List the findings</a>` : nothing}
+        ${incident.finding_count ? html`<a class="count" href=${formatUrl('findings', filter)}>List the findings</a>` : nothing}
         ${repeat(incident.first_view_shards.slice(0, MAX_LINK_COUNT), ({view, shard}) => `${view}/${shard}`, renderViewShardLink)}
       </p>
     </section>`;

@@ -1,13 +1,13 @@
 import {getJson} from '../api.js';
 import {PAGE_SIZE, renderHostLink, renderPager, renderStatus, renderTable, renderViewShardLink} from '../components/elements.js';
-import {HOST_FILTER, REASON_FILTER, SHARD_FILTER, STATUS_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
+import {HOST_FILTER, INCIDENT_FILTER, REASON_FILTER, SHARD_FILTER, STATUS_FILTER, VIEW_FILTER, selectFilterValues} from '../components/filters.js';
 import {formatCount, formatPosition, formatSeconds} from '../components/format.js';
 import {describeReason} from '../components/reasons.js';
 import {html, nothing} from '../lit/lit-html.js';
 import {formatUrl} from '../route.js';
 
 const FILTERS = [STATUS_FILTER, VIEW_FILTER, HOST_FILTER, SHARD_FILTER, REASON_FILTER,
-  {name: 'has_findings', label: 'Has findings', listOptions: () => ['true']}];
+  {name: 'has_findings', label: 'Has findings', listOptions: () => ['true']}, INCIDENT_FILTER];
 
 export const viewShardsPage = {
   getTitle: () => 'View-shards',

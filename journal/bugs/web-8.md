@@ -1,0 +1,13 @@
+# web-8: the links of an incident list the findings of others
+
+- IDs: web-8
+- Status: fixed
+- Test: IncidentsTest.listsOnlyFindingsAndViewShardsOfOneIncident, WebUiTest.filtersAndPagesThroughManyViewShardsAndFindings
+
+Found by a model-run test of 73584b5f. The list had 64 findings instead of 63.
+
+**Cause.** The links filtered only by view and host, and only if the incident had just one.
+
+**Fix.** `/findings` and `/status` take the parameter `incident`, which the links of a `MISSING` incident use. Those of other incidents still filter by status, reason, view and host.
+
+**Cost.** Such a list groups all verdicts for each request.
