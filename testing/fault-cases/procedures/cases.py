@@ -15,7 +15,7 @@ sys.path[:0] = [str(HARNESS_DIRECTORY), str(HARNESS_DIRECTORY / "operator")]
 from monitor_harness import poll_until
 from node_harness import DETECTION_SECONDS, main, register_case
 from procedure_harness import PREVIOUS_LAUNCHER, AuditedCluster, TopicCluster
-from store_harness import VerdictError, allocate_port, build_insert, sleep_seconds, wait_until
+from store_harness import VerdictError, build_insert, sleep_seconds, wait_until
 
 THREE_MONITORS = ("m0", "m1", "m2")
 
