@@ -1,10 +1,10 @@
 # K5: a skip without a watermark counts as lag for good
 
-- IDs: K5, K3
+- IDs: K5
 - Status: fixed
 - Test: UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses
 
-Known from the simulation, as in seed 16518.
+Known from the simulation.
 
 **Cause.** A gap exists only below the inferred watermark, which needs later writes to pass a skip.
 

@@ -84,7 +84,8 @@ public final class AuditCodec {
               .setInstanceId(start.instanceId())
               .setIsWatermarkInferred(start.isWatermarkInferred())
               .setHistoryId(start.historyId())
-              .setIsPositionless(start.isPositionless()));
+              .setIsPositionless(start.isPositionless())
+              .setHasMissedWrites(start.hasMissedWrites()));
     }
     proto.setRequest(KeyStateCodec.encodeRequest(snapshot.request()));
     return proto.build();
@@ -100,7 +101,8 @@ public final class AuditCodec {
                 start.getInstanceId(),
                 start.getIsWatermarkInferred(),
                 start.getHistoryId(),
-                start.getIsPositionless())
+                start.getIsPositionless(),
+                start.getHasMissedWrites())
             : null,
         proto.getWatermark(),
         decodeFrontier(proto),

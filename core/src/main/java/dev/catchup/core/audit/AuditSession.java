@@ -239,6 +239,11 @@ public final class AuditSession {
       current.setHeldRecord(override, true);
     }
     acceptRequest(snapshot.request(), current, isThisHistory);
+    if (inference != null && isThisHistory) {
+      for (KeyId key : inference.listLostKeys(snapshot.overrides())) {
+        sentStates.computeIfAbsent(key, _ -> new SentState()).wasRemoved = true;
+      }
+    }
     Narrowing narrowing = new Narrowing(current, this::yieldLock);
     Round opened = new Round(snapshot, context, watermark, heldPosition, current, narrowing);
     if (opened.isModelProven()) {
@@ -401,15 +406,20 @@ public final class AuditSession {
     keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
     Progress progress = measureProgress(current, watermark);
-    if (inference != null && progress.lag().millis() >= policy.gapTimeout().toMillis()) {
-      reporter.reportOldestPendingKey(progress.verifiedPosition());
-    }
+    examineBacklog(evaluated, reporter, progress);
     // Behind the history, the remaining differences may all be lag.
     boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= evaluator.minThreshold();
     KeyReport keys =
         reporter.createReport(
             current.snapshot().request(),
-            hasOverflow ? current.narrowing().findRemainingMismatches(context.head()) : null,
+            hasOverflow
+                ? current
+                    .narrowing()
+                    .findRemainingMismatches(
+                        source.getScopePosition(),
+                        context.head(),
+                        start != null && start.isPositionless())
+                : null,
             recordCount,
             hasMatched);
     Problem problem =
@@ -421,6 +431,20 @@ public final class AuditSession {
             && !expiry.hasTtl();
     return new Evaluation(
         progress, keys, problem, reporter.getAdoptions(), source.getHistoryFloor());
+  }
+
+  /** Looks for a skip among the pending entries of a copy without a watermark. */
+  private void examineBacklog(CopyModel evaluated, KeyReporter reporter, Progress progress) {
+    if (inference == null || !reporter.isModelExact()) {
+      return;
+    }
+    if (progress.lag().millis() >= policy.gapTimeout().toMillis()) {
+      reporter.reportOldestPendingKey(progress.verifiedPosition());
+    }
+    if (start != null && start.hasMissedWrites()) {
+      inference.observeStoredVersions(
+          progress.watermark(), key -> evaluated.getState(key).getHeldRecord());
+    }
   }
 
   private Progress measureProgress(Round current, long watermark) {

@@ -42,7 +42,7 @@ public final class ExpiryRule {
     return hasTtl() && (heldFingerprint == ABSENT || isExpired(heldFingerprint));
   }
 
-  int countRows(long fingerprint) {
+  private int countRows(long fingerprint) {
     return Fingerprints.countRows(fingerprint, hasTtl());
   }
 

@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
@@ -35,7 +36,10 @@ record KeyEvaluator(
     long minThreshold,
     long cursor) {
   /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
-  private static final int MAX_IRRELEVANT_ENTRY_COUNT = 64;
+  private static final int MAX_IRRELEVANT_ENTRY_COUNT = 1 << 16;
+
+  /** Of those, an overwritten one costs a lookup. */
+  private static final int MAX_OVERWRITTEN_ENTRY_COUNT = 64;
 
   /**
    * Returns the state of a key whose {@code validUntil} is up to date. The first match wins.
@@ -76,6 +80,7 @@ record KeyEvaluator(
         isUnexplainedContent(key) ? findIntendedVersion(key, latest) : due,
         traits
             | Trait.LATER_WRITE.getMaskIf(Math.max(latest.position(), minThreshold) > watermark)
+            | Trait.REMOVED.getMaskIf(wasRemoved)
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
@@ -253,7 +258,8 @@ record KeyEvaluator(
       return GapKind.STALE;
     }
     return !expected.isUndecodable()
-            && expiry.countRows(key.heldFingerprint) > expiry.countRows(expected.fingerprint())
+            && Fingerprints.hasMoreRows(
+                key.heldFingerprint, expected.fingerprint(), expiry.hasTtl())
         ? GapKind.DUPLICATE
         : GapKind.CORRUPT;
   }
@@ -261,23 +267,23 @@ record KeyEvaluator(
   /** An entry that is overwritten, or changes nothing in the view, does not interrupt a run. */
   private long findPreviousPosition(SourceVersion version, long position) {
     ChangeHistory history = source.getHistory();
+    int projection = policy.projection();
     long entry = version.entryIndex() - 1;
     long lastEntry = Math.max(history.getFirstIndex(), entry - MAX_IRRELEVANT_ENTRY_COUNT);
     if (entry < lastEntry) {
       return position - 1;
     }
-    while (entry > lastEntry && isIrrelevant(history, entry)) {
-      entry--;
+    for (int overwrittenCount = 0; entry > lastEntry; entry--) {
+      if (history.getFingerprint(entry, projection)
+          != history.getPreviousFingerprint(entry, projection)) {
+        KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
+        if (++overwrittenCount > MAX_OVERWRITTEN_ENTRY_COUNT
+            || source.getLatestVersion(key, projection).entryIndex() == entry) {
+          break;
+        }
+      }
     }
     return history.getPosition(entry);
-  }
-
-  private boolean isIrrelevant(ChangeHistory history, long entry) {
-    int projection = policy.projection();
-    KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
-    return history.getFingerprint(entry, projection)
-            == history.getPreviousFingerprint(entry, projection)
-        || source.getLatestVersion(key, projection).entryIndex() != entry;
   }
 
   private SourceVersion findVersionAsOf(Deviation key, long position) {

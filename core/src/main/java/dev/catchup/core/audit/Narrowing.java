@@ -51,18 +51,22 @@ final class Narrowing {
     return correctionCount;
   }
 
-  /** Returns the extent of the differences at the root, less the keys that were found since. */
-  @Nullable Overflow findRemainingMismatches(long head) {
+  /**
+   * Returns the extent of the differences at the root, less the keys that were found since. Records
+   * without positions lie in the first bucket, but may lack any entry of the retained log.
+   */
+  @Nullable Overflow findRemainingMismatches(
+      long firstPosition, long head, boolean isPositionless) {
     long recordCount =
         rootMismatches.stream().mapToLong(Mismatch::minDifferenceCount).sum()
             - (correctionCount - rootCorrectionCount);
     if (recordCount <= 0) {
       return null;
     }
-    return new Overflow(
-        Math.min(rootMismatches.getFirst().range().position(), head),
-        Math.min(rootMismatches.getLast().range().getLastPosition(), head),
-        recordCount);
+    long from = Math.max(rootMismatches.getFirst().range().position(), firstPosition);
+    long to =
+        isPositionless ? head : Math.max(rootMismatches.getLast().range().getLastPosition(), from);
+    return new Overflow(Math.min(from, head), Math.min(to, head), recordCount);
   }
 
   /** Returns how many of the copy's records were seen to be as the model has them. */

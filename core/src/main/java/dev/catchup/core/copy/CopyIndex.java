@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one view-shard stores, as (position, fingerprint) per key. Not thread-safe.
@@ -54,6 +55,7 @@ public final class CopyIndex {
   private static final int ROW_TERM = 2;
 
   private static final int MAX_UNDO_SIZE = 1 << 19;
+  private static final int MAX_REMOVED_COUNT = 1 << 16;
   private static final int PREFETCH_COUNT = 128;
 
   private KeyTable records = new KeyTable(2);
@@ -61,6 +63,10 @@ public final class CopyIndex {
   private final boolean hasTtl;
   private BucketDigests digests = new BucketDigests();
   private final UndoLog undoLog = new UndoLog();
+
+  /** The records that were written and then removed since the snapshot, if that is tracked. */
+  private @Nullable UndoLog removedRecords;
+
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
   private boolean hasRowWithoutPosition;
@@ -203,6 +209,25 @@ public final class CopyIndex {
   /** Returns the digests of the snapshot. */
   BucketDigests getDigests() {
     return digests;
+  }
+
+  /**
+   * Returns the last removed version of each key that was written and removed since the last call.
+   *
+   * @param isTracked whether the next call needs them
+   */
+  Map<KeyId, StoredRecord> drainRemovedRecords(boolean isTracked) {
+    Map<KeyId, StoredRecord> removed = new HashMap<>();
+    UndoLog log = removedRecords;
+    if (log != null) {
+      for (int entry = 0; entry < log.getSize(); entry++) {
+        KeyId key = new KeyId(log.getKeyHigh(entry), log.getKeyLow(entry));
+        removed.put(key, new StoredRecord(key, log.getPosition(entry), log.getFingerprint(entry)));
+      }
+      log.clear();
+    }
+    removedRecords = !isTracked ? null : log != null ? log : new UndoLog();
+    return removed;
   }
 
   /** Pins the present state. Reports the changes only if there was a snapshot before. */
@@ -387,6 +412,18 @@ public final class CopyIndex {
   }
 
   private void finishChange(long slot, long position, long fingerprint) {
+    if (removedRecords != null
+        && fingerprint == ABSENT
+        && isChanged(slot)
+        && getFingerprint(slot) != ABSENT
+        && removedRecords.getSize() < MAX_REMOVED_COUNT) {
+      removedRecords.addEntry(
+          records.getKeyHigh(slot),
+          records.getKeyLow(slot),
+          getPosition(slot),
+          getFingerprint(slot),
+          slot);
+    }
     long storedPosition = fingerprint == ABSENT ? Positions.BEFORE_FIRST : position;
     records.setColumn(slot, POSITION, storedPosition << 1 | 1);
     records.setColumn(slot, FINGERPRINT, fingerprint);

@@ -54,6 +54,7 @@ public final class CopySession {
   private @Nullable Round round;
   private @Nullable Summary summary;
   private boolean isEvaluated;
+  private boolean hasMissedWrites;
   private boolean isPositionless;
   private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
@@ -132,16 +133,12 @@ public final class CopySession {
   public Snapshot takeSnapshot(GapTable table, long readStartNanos, long nowNanos) {
     boolean hasStoredWatermark = storedWatermark != Positions.NONE;
     long watermark = Math.max(storedWatermark, tentativeWatermark);
-    long visiblePosition =
-        watermark == storedWatermark
-            ? Positions.MAX
-            : Math.max(
-                storedWatermark, areWritesOrdered ? index.getPositionBound() : Positions.NONE);
     boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
     boolean isNewState =
         !hasSeenEveryWrite
             || isPositionless != index.isPositionless()
             || (round != null && round.read().hasStoredWatermark() != hasStoredWatermark);
+    hasMissedWrites |= !hasSeenEveryWrite;
     boolean isStarting = isNewState || !isEvaluated;
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
@@ -153,7 +150,7 @@ public final class CopySession {
                 nowNanos,
                 hasStoredWatermark,
                 hasUnreadableRows,
-                visiblePosition,
+                findVisiblePosition(watermark),
                 selectionProblem));
     selectionProblem = null;
     isEvaluated = false;
@@ -163,13 +160,16 @@ public final class CopySession {
       changes.overrides.addAll(unevaluatedWrites);
     }
     index.takeSnapshot(changes);
-    int writeCount = hasStoredWatermark ? 0 : changes.overrides.size();
-    unevaluatedWrites =
-        changes.overrides.subList(Math.max(0, writeCount - MAX_REPEATED_WRITE_COUNT), writeCount);
+    unevaluatedWrites = hasStoredWatermark ? List.of() : changes.listLastOverrides();
     SessionStart start = null;
     if (isStarting) {
       start =
-          new SessionStart(instanceId, !hasStoredWatermark, table.getHistoryId(), isPositionless);
+          new SessionStart(
+              instanceId,
+              !hasStoredWatermark,
+              table.getHistoryId(),
+              isPositionless,
+              hasMissedWrites);
       table.beginSession(!hasSeenEveryWrite);
       if (hasStoredWatermark && index.getPositionBound() > watermark) {
         index.scanSnapshot(new FrontierCollector(watermark, changes.frontier));
@@ -246,6 +246,7 @@ public final class CopySession {
     }
     historyFloor = evaluation.historyFloor();
     unevaluatedWrites = List.of();
+    hasMissedWrites = false;
     return Optional.of(result);
   }
 
@@ -259,6 +260,12 @@ public final class CopySession {
   public void readCheckpoint(CheckpointInput input) throws IOException {
     storedWatermark = input.readPosition();
     index.readCheckpoint(input);
+  }
+
+  private long findVisiblePosition(long watermark) {
+    return watermark == storedWatermark
+        ? Positions.MAX
+        : Math.max(storedWatermark, areWritesOrdered ? index.getPositionBound() : Positions.NONE);
   }
 
   /** While the roots differ, the source only guesses what the copy holds. */
@@ -279,11 +286,18 @@ public final class CopySession {
     private final GapTable table;
     private final boolean sendsWrites;
     private final boolean hasStoredWatermark;
+    private final Map<KeyId, StoredRecord> removedRecords;
 
     ChangeCollector(GapTable table, boolean sendsWrites, boolean hasStoredWatermark) {
       this.table = table;
       this.sendsWrites = sendsWrites;
       this.hasStoredWatermark = hasStoredWatermark;
+      removedRecords = index.drainRemovedRecords(!hasStoredWatermark);
+    }
+
+    List<StoredRecord> listLastOverrides() {
+      int count = overrides.size();
+      return overrides.subList(Math.max(0, count - MAX_REPEATED_WRITE_COUNT), count);
     }
 
     boolean isEmpty() {
@@ -315,7 +329,12 @@ public final class CopySession {
           && position > Math.max(oldPosition, historyFloor)) {
         frontier.addPosition(position);
       } else {
-        overrides.add(new StoredRecord(new KeyId(keyHigh, keyLow), position, fingerprint));
+        KeyId key = new KeyId(keyHigh, keyLow);
+        // Only the source can tell whether a record that came and went within a round was lost.
+        if (fingerprint == ABSENT && oldFingerprint == ABSENT && removedRecords.containsKey(key)) {
+          overrides.add(removedRecords.get(key));
+        }
+        overrides.add(new StoredRecord(key, position, fingerprint));
       }
     }
   }

@@ -32,6 +32,13 @@ public final class Fingerprints {
     return hasTtl ? (rowHash & ~ExpiringHashes.RESERVED_MASK) | 1 : computeRowTerm(rowHash);
   }
 
+  /** Returns whether one record has more rows than another, unless a count may have wrapped. */
+  public static boolean hasMoreRows(long fingerprint, long other, boolean hasTtl) {
+    int otherCount = countRows(other, hasTtl);
+    int excessCount = countRows(fingerprint, hasTtl) - otherCount;
+    return otherCount > 0 && excessCount > 0 && excessCount <= countRows(-1, hasTtl) / 2 + 1;
+  }
+
   /** Returns the number of rows, modulo 256, or modulo 4 in a view with a TTL. */
   public static int countRows(long fingerprint, boolean hasTtl) {
     return (int) (fingerprint & (hasTtl ? ExpiringHashes.RESERVED_MASK : ROW_COUNT_MASK));

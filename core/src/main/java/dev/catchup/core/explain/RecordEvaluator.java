@@ -55,9 +55,18 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
         .findFirst();
   }
 
-  private static ViewAnswer evaluateUncommittedGap(GapGroup gap) {
+  private ViewAnswer evaluateUncommittedGap(GapGroup gap) {
+    // A new gap table gives no age to the keys of an open finding.
+    boolean mayBeInFinding =
+        verdict.listConfirmedLosses().stream()
+            .map(Finding::group)
+            .anyMatch(
+                group ->
+                    group.fromPosition() <= gap.fromPosition()
+                        && gap.fromPosition() <= group.toPosition());
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
     if (isMissedWrite
+        && !mayBeInFinding
         && gap.status() == GapStatus.UNCONFIRMED
         && gap.ageMillis() <= GapSummary.GRACE_MILLIS) {
       return ViewAnswer.createBehind(gap.ageMillis());

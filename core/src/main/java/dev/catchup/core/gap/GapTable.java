@@ -244,7 +244,7 @@ public final class GapTable {
             read.visiblePosition(),
             evaluation.historyFloor(),
             isUnmatched,
-            new RepairRule(policy, progress.firstPosition(), progress.head(), elapsedNanos),
+            new RepairRule(policy, progress.firstPosition(), elapsedNanos),
             watermarks.getSettledPosition(),
             read.hasStoredWatermark()
                 ? Positions.NONE
@@ -403,11 +403,15 @@ public final class GapTable {
       row = sampled == null ? null : sampled.withGapStage(Stage.RESTORED);
     }
     if (row != null) {
-      rows.putRow(new TrackedKey(isHeld ? state : row.state(), isHeld, row.gap(), row.facts()));
+      rows.putRow(
+          new TrackedKey(
+              isHeld ? state : row.state(), isHeld, row.gap(), row.facts().addRemoval(state)));
     } else if (state.type() != KeyState.Type.CORRECT
         || state.hasTrait(KeyState.Trait.OLDEST_PENDING)) {
       // A state of another record decides nothing, but the row makes the next round correct it.
-      rows.putRow(new TrackedKey(state, isHeld, null, createFacts(read.hasUnreadableRows())));
+      rows.putRow(
+          new TrackedKey(
+              state, isHeld, null, createFacts(read.hasUnreadableRows()).addRemoval(state)));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.core.round.KeyState;
+
 /**
  * What the copy agent has itself observed of one key.
  *
@@ -17,6 +19,11 @@ record KeyFacts(
     boolean isInitial) {
   KeyFacts withWrite(boolean newWasWritten, boolean newWasRemoved) {
     return new KeyFacts(verifiedPosition, newWasWritten, newWasRemoved, wasUnreadable, isInitial);
+  }
+
+  /** Adds a removal that only the source agent could recognize. */
+  KeyFacts addRemoval(KeyState state) {
+    return state.hasTrait(KeyState.Trait.REMOVED) ? withWrite(wasWritten, true) : this;
   }
 
   KeyFacts withVerifiedPosition(long newVerifiedPosition, boolean newIsInitial) {

@@ -7,6 +7,7 @@ import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
 
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.Positions;
 
 /**
  * Decides, for one round, what a key of a finding must reach and whether it has. Pure.
@@ -14,7 +15,7 @@ import dev.catchup.core.round.KeyState;
  * @param firstPosition the position below which the source's log was trimmed before it was read
  * @param elapsedNanos since the previous round
  */
-record RepairRule(GapPolicy policy, long firstPosition, long head, long elapsedNanos) {
+record RepairRule(GapPolicy policy, long firstPosition, long elapsedNanos) {
   /**
    * Returns whether {@code state} proves a repair. A record that the copy has not changed must be
    * the latest version, since the source may only have passed through its content.
@@ -29,7 +30,7 @@ record RepairRule(GapPolicy policy, long firstPosition, long head, long elapsedN
             || gap.isUnmatched();
     return isKnown
         && state.validUntil() >= gap.position()
-        && (!gap.hasRecordOf(state) || state.validUntil() >= head);
+        && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX);
   }
 
   /** Returns whether a record only reads as correct because the log has lost the gap's entry. */

@@ -1,5 +1,8 @@
 package dev.catchup.core.inference;
 
+import dev.catchup.core.digest.Fingerprints;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -8,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,11 @@ public final class WatermarkInference {
   /** For this many rounds, a slow worker may still write an entry that the applier has passed. */
   private static final int REORDERING_ROUND_COUNT = 4;
 
+  private static final int IDLE_ROUND_COUNT = 3;
+
+  /** Bounds the entries that {@link #observeStoredVersions} examines. */
+  private static final int MAX_STORED_COUNT = 4096;
+
   private record Write(KeyId key, long storedPosition, long fingerprint) {}
 
   private final SourceShard source;
@@ -38,6 +48,8 @@ public final class WatermarkInference {
   private final WriteOrderTracker orderTracker = new WriteOrderTracker();
   private List<Write> roundWrites = new ArrayList<>();
   private final Deque<Long> recentApplierPositions = new ArrayDeque<>();
+  private int idleRoundCount;
+  private long writeCount;
   private long newestWrittenPosition = Positions.NONE;
 
   /**
@@ -65,6 +77,49 @@ public final class WatermarkInference {
   }
 
   /**
+   * Counts the new versions that the copy holds as writes, once, if it is idle and the session has
+   * seen too few writes to locate the applier. Nobody observed what it wrote during an outage or
+   * before a rescan.
+   */
+  public void observeStoredVersions(long watermark, Function<KeyId, StoredRecord> recordFinder) {
+    if (idleRoundCount < IDLE_ROUND_COUNT
+        || writeCount >= RangeSearch.MIN_SCORE
+        || watermark < source.getHistoryFloor()) {
+      return;
+    }
+    writeCount = RangeSearch.MIN_SCORE;
+    ChangeHistory history = source.getHistory();
+    long firstEntry = history.findIndexAbove(watermark);
+    LongStream.range(firstEntry, Math.min(history.getEndIndex(), firstEntry + MAX_STORED_COUNT))
+        .mapToObj(entry -> new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)))
+        .distinct()
+        .map(recordFinder)
+        .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
+        .map(record -> new Write(record.key(), record.position(), record.fingerprint()))
+        .filter(write -> findWrittenVersion(write, watermark) != null)
+        .forEach(roundWrites::add);
+  }
+
+  /**
+   * Lists the keys for which {@code writes} has the latest version directly before a removal. The
+   * copy agent reports a record so if it was written and removed within one round.
+   */
+  public List<KeyId> listLostKeys(List<StoredRecord> writes) {
+    List<KeyId> keys = new ArrayList<>();
+    for (int index = 1; index < writes.size(); index++) {
+      StoredRecord write = writes.get(index - 1);
+      if (writes.get(index).fingerprint() == Fingerprints.ABSENT
+          && write.fingerprint() != Fingerprints.ABSENT
+          && write.key().equals(writes.get(index).key())
+          && source.getLatestVersion(write.key(), projection).fingerprint()
+              == write.fingerprint()) {
+        keys.add(write.key());
+      }
+    }
+    return keys;
+  }
+
+  /**
    * Ends a round, and returns a watermark of at least {@code previousWatermark}. While it is below
    * the history floor, the copy is not known to be past the start of the history.
    *
@@ -84,6 +139,8 @@ public final class WatermarkInference {
     } else if (applierPosition == Positions.NONE) {
       applierPosition = watermark;
     }
+    writeCount += roundWrites.size();
+    idleRoundCount = roundWrites.isEmpty() ? Math.min(idleRoundCount + 1, IDLE_ROUND_COUNT) : 0;
     if (roundWrites.isEmpty()) {
       recentApplierPositions.clear(); // An idle applier has no slow worker left.
     }

@@ -57,7 +57,12 @@ public sealed interface CopyMessage {
    *     a source agent inferred
    * @param historyId of the inferred watermark and of {@link TableRequest#verifiedPosition}
    * @param isPositionless no record claims a position, so the digests are computed without them
+   * @param hasMissedWrites no session has seen some writes of the copy, as after a rescan
    */
   record SessionStart(
-      long instanceId, boolean isWatermarkInferred, String historyId, boolean isPositionless) {}
+      long instanceId,
+      boolean isWatermarkInferred,
+      String historyId,
+      boolean isPositionless,
+      boolean hasMissedWrites) {}
 }

@@ -62,7 +62,9 @@ public record KeyState(
     /** The source deleted the held record at or below the watermark, and inserted the key again. */
     SUPERSEDED_DELETE(1024),
     /** A correct key that ends the verified prefix; {@code position} is the entry that it lacks. */
-    OLDEST_PENDING(2048);
+    OLDEST_PENDING(2048),
+    /** A copy without a watermark held a version of the key, and then removed it. */
+    REMOVED(4096);
 
     private final int mask;
 

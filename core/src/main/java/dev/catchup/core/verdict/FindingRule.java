@@ -13,12 +13,14 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +49,17 @@ final class FindingRule {
     this.viewShard = viewShard;
     this.result = result;
     progress = result.progress();
-    findings.forEach(finding -> findingsByGroupId.put(finding.group().id(), finding));
     for (GapGroup group : result.gaps().groups()) {
       if (group.id() != GapGroup.NO_ID) {
         listedGroups.put(group.id(), group);
       }
+    }
+    // Of several findings with one group ID, the largest that the owner has takes the group.
+    Comparator<Finding> order =
+        Comparator.comparing((Finding finding) -> findListedGroup(finding) != null)
+            .thenComparingLong(finding -> finding.group().addedCount());
+    for (Finding finding : findings) {
+      findingsByGroupId.merge(finding.group().id(), finding, BinaryOperator.maxBy(order));
     }
   }
 
@@ -73,9 +81,11 @@ final class FindingRule {
     Map<Long, Command> successions = new HashMap<>();
     List<Command> commands = new ArrayList<>();
     for (GapGroup group : rule.listedGroups.values()) {
-      if (group.isConfirmed() && !rule.findingsByGroupId.containsKey(group.id())) {
+      if (group.isConfirmed() && rule.needsFinding(group)) {
         Finding orphan = orphansByKey.remove(group.firstKey().id());
-        if (orphan != null && rule.isContinuedBy(orphan, group)) {
+        if (orphan != null
+            && orphan.group().id() != group.id()
+            && rule.isContinuedBy(orphan, group)) {
           successions.put(orphan.id(), rule.updateFinding(orphan, group));
         } else {
           long firstSeenMillis = rule.findFirstSeenMillis(group, orphans).orElse(timeMillis);
@@ -113,6 +123,7 @@ final class FindingRule {
    * Returns the change to one open finding. The first match wins.
    *
    * <pre>
+   * Another finding has the same group           closes as merged into it
    * The owner has its group, with keys           it follows the group
    * The owner has its group, empty               closes as repaired
    * It is of another history                     its range becomes the present head
@@ -125,6 +136,10 @@ final class FindingRule {
   private Optional<Command> advanceFinding(Finding finding, Heirs heirs) {
     GapGroup recorded = finding.group();
     GapGroup listed = findListedGroup(finding);
+    Finding holder = findingsByGroupId.get(recorded.id());
+    if (listed != null && holder != null && holder.id() != finding.id()) {
+      return Optional.of(closeFinding(finding, Resolution.MERGED, List.of(holder.id())));
+    }
     if (listed != null) {
       return isCurrent(finding, listed)
           ? Optional.empty()
@@ -159,6 +174,18 @@ final class FindingRule {
     return heirIds.isEmpty()
         ? Optional.empty()
         : Optional.of(closeFinding(finding, Resolution.MERGED, heirIds));
+  }
+
+  /**
+   * A table from an old disk lists a group without the keys that joined it last. Once those are in
+   * other groups, it gets a finding of its own, so that the old finding can merge.
+   */
+  private boolean needsFinding(GapGroup group) {
+    Finding finding = findingsByGroupId.get(group.id());
+    return finding == null
+        || (findListedGroup(finding) == null
+            && finding.historyId().equals(progress.historyId())
+            && result.gaps().accountedPosition() >= finding.group().toPosition());
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {

@@ -21,11 +21,13 @@ import dev.catchup.core.report.ViewShardReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -45,6 +47,7 @@ public final class MonitorState {
   /** Bounds the size of a call; the other orphans follow once these are adopted. */
   private static final int MAX_ORPHAN_COUNT = 16_384;
 
+  private final Set<String> agentsWithMissingBackup = new HashSet<>();
   private final EvidenceTable evidenceTable = new EvidenceTable();
   private final InventoryReconciler inventoryReconciler = new InventoryReconciler();
   private final RecoveryState recovery = new RecoveryState();
@@ -78,6 +81,12 @@ public final class MonitorState {
       if (assignment == null || !assignment.owner().equals(agent)) {
         continue;
       }
+      // Reports that came before the assignment were dropped, and with them the backup.
+      if (evidenceTable.getOwnerEvidence(viewShard, assignment) == null
+          && report.result() != null
+          && report.backup() == null) {
+        agentsWithMissingBackup.add(agent);
+      }
       evidenceTable.recordReport(viewShard, assignment.epoch(), report, call);
       AuditResult result = report.result();
       if (result != null) {
@@ -89,13 +98,13 @@ public final class MonitorState {
   /**
    * Records the renewals of a successful call.
    *
-   * @return false if a result of {@code agent} is unknown, so the next call must ask for all
-   *     reports
+   * @return false if a result or a backup of {@code agent} is unknown, so the next call must ask
+   *     for all reports
    */
   public boolean recordRenewals(
       String agent, List<ReportRenewal> renewals, long requestNanos, long responseNanos) {
     LatestReport.Call call = new LatestReport.Call(agent, requestNanos, responseNanos);
-    boolean hasAllResults = true;
+    boolean hasAllResults = !agentsWithMissingBackup.remove(agent);
     for (ReportRenewal renewal : renewals) {
       for (ReportRenewal.Result result : renewal.results()) {
         ViewShard viewShard = new ViewShard(renewal.view(), result.shard());

@@ -3,9 +3,12 @@ package dev.catchup.core.audit;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
@@ -166,6 +169,54 @@ class GapFloodTest {
     fixture.restartCopyAgent(fixture.keeper.getBackup());
 
     assertCoveredByRange(fixture, fixture.runRounds(12), 0);
+  }
+
+  @Test
+  void groupsASkippedRunOfASelectiveView() {
+    AuditFixture fixture = GapConfirmationTest.createVerifiedCopy(true);
+    for (int key = 1000; key < 6000; key++) {
+      fixture.commitFingerprint(
+          fixture.head + 1, key, key % 100 == 0 ? Fingerprints.computeRowTerm(key) : 0L);
+    }
+    fixture.copy.setWatermark(fixture.head);
+
+    assertThat(listConfirmed(fixture.runRounds(3)))
+        .extracting(GapGroup::recordCount)
+        .containsExactly(50L);
+  }
+
+  @Test
+  void placesAnOverflowWithoutPositionsInTheRetainedLog() {
+    AuditFixture fixture =
+        new AuditFixture(new ViewPolicy(0, AuditFixture.GAP_TIMEOUT, null, true), true, 1, 1000);
+    for (int key = 1000; key < 9000; key++) {
+      fixture.commitEntry(key, key, key);
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+    fixture.copy.setWatermark(fixture.head);
+    fixture.runRound();
+    fixture.copy.reset();
+    fixture.copy.setWatermark(fixture.head);
+    fixture.putRecord(1000, Positions.NONE, 1000);
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .filteredOn(group -> group.addedCount() == 0)
+        .extracting(GapGroup::fromPosition, GapGroup::toPosition)
+        .containsExactly(tuple(1000L, 8999L));
+  }
+
+  @Test
+  void callsNoLostRowADuplicateWhenTheRowCountWraps() {
+    AuditFixture fixture = GapConfirmationTest.createVerifiedCopy(true);
+    fixture.commitFingerprint(100, 500, 256 * Fingerprints.computeRowTerm(1));
+    for (int row = 0; row < 255; row++) {
+      fixture.copy.getIndex().addRow(AuditFixture.hashKey(500), 100, 1);
+    }
+    fixture.copy.setWatermark(100);
+
+    assertThat(listConfirmed(fixture.runRounds(3)))
+        .extracting(GapGroup::kind)
+        .containsExactly(GapKind.CORRUPT);
   }
 
   private static void assertCoveredByRange(

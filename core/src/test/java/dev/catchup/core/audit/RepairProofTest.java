@@ -136,6 +136,18 @@ class RepairProofTest {
         .doesNotContainEntry(groupId, 1L);
   }
 
+  @Test
+  void keepsAnAbsentKeyThatTheSourceRewritesDuringARound() {
+    fixture.skipWrite(500, 1);
+    long groupId = confirmGap();
+
+    fixture.commitEntry(101, 500, null);
+    fixture.commitEntry(102, 500, 2);
+    fixture.head = 100;
+
+    assertGroup(fixture.runRound(), groupId, GapKind.ABSENT, 100);
+  }
+
   private long confirmGap() {
     return listConfirmed(fixture.runRounds(50)).getFirst().id();
   }

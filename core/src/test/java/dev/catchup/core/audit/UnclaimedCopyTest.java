@@ -343,6 +343,37 @@ class UnclaimedCopyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound(int value) {
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 500, 1);
+    fixture.putRecord(500, Positions.NONE, value);
+    fixture.deleteRecord(500);
+    fixture.runRounds(10);
+    fixture.replaceSession();
+
+    assertThat(fixture.runRounds(40).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(value == 1 ? GapStatus.CONFIRMED : GapStatus.OVERDUE, 1_001L));
+  }
+
+  @Test
+  void passesASkipAmongWritesThatOnlyARescanShows() {
+    fixture.claimInference();
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 500, 1);
+    fixture.copy.reset();
+    for (int key = 0; key < 100; key++) {
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+    replicateWrites(600, 640);
+
+    assertThat(fixture.runRounds(52).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 1_001L));
+  }
+
   private void replicateWrites(int firstKey, int endKey) {
     for (int key = firstKey; key < endKey; key++) {
       fixture.commitEntry(fixture.head + 1, key, -key);

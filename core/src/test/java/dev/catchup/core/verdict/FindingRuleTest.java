@@ -8,6 +8,7 @@ import static dev.catchup.core.verdict.MonitorFixture.createGroup;
 import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
@@ -243,7 +244,8 @@ class FindingRuleTest {
   @Test
   void trustsNoGroupFromADiskThatLacksSomeOfItsKeys() {
     monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
-    monitor.commitResult(buildResult(2, 1, createGroup(1, 10, 14, true, 0)));
+    monitor.commitResult(
+        buildResult(2, 1, createGroup(1, 10, 14, true, 0), createGroup(0, 15, 19, false, 0)));
     monitor.commitResult(buildResult(2, 2).withComplete(false).withEmptyGroups(Map.of(1L, 5L)));
     assertThat(monitor.state.listOpenFindings())
         .extracting(finding -> finding.group().recordCount())
@@ -391,6 +393,37 @@ class FindingRuleTest {
     assertThat(monitor.state.listBackups(OWNER)).containsExactly(Map.entry(VIEW_SHARD, backup));
     monitor.commitResult(buildResult(2, 3, range));
     assertThat(monitor.state.listBackups(OWNER)).isEmpty();
+  }
+
+  @Test
+  void mergesAFindingWhoseGroupReturnsFromAnOldDisk() {
+    monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
+    GapGroup older = createGroup(7, 50, 59, true, 0);
+    GapGroup rest = createGroup(8, 60, 69, true, 0);
+
+    monitor.commitResult(buildResult(2, 5, older, rest));
+    monitor.commitResult(buildResult(2, 6, older, rest));
+
+    assertResolutions(Resolution.MERGED);
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(finding -> finding.group().recordCount())
+        .containsExactly(10L, 10L);
+  }
+
+  @Test
+  void keepsTheFirstSeenTimeOfAKeyThatAnotherSeedRenumbers() {
+    monitor.commitResult(buildResult(1, 1, createGap(7, 50)));
+    long firstSeenMillis = monitor.state.listOpenFindings().getFirst().firstSeenMillis();
+    monitor.advanceMillis(60_000);
+    GapKey key = new GapKey(new KeyId(1, 1), "key-50", GapKind.ABSENT, 900, Positions.NONE);
+
+    monitor.commitResult(
+        buildResult(
+            2, 1, new GapGroup(8, 1, GapStatus.CONFIRMED, 900, 900, 1, Positions.NONE, 0, key)));
+
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(Finding::id, Finding::firstSeenMillis)
+        .containsExactly(tuple(2L, firstSeenMillis));
   }
 
   private void recordBackup(AuditResult result, TableBackup backup) {

@@ -1,10 +1,13 @@
 package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
@@ -17,6 +20,15 @@ class SimulationTest {
 
     assertThat(failures).isEmpty();
     assertThat(findingCount).as("findings that the faults led to").isGreaterThan(SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350
+      })
+  void keepsEveryInvariantForEarlierFailures(long seed) {
+    assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
   }
 
   @Test

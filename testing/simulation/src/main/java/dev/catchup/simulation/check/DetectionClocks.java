@@ -165,6 +165,9 @@ final class DetectionClocks {
       clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
       clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
     }
+    if (mayHoldHiddenVersion(key, previous, read)) {
+      clock.lateMillis = 0;
+    }
     long missingMillis = getMissingMillis(key);
     clock.unseenMillis =
         missingMillis == 0 ? Long.MAX_VALUE : Math.min(clock.unseenMillis, missingMillis);
@@ -174,6 +177,20 @@ final class DetectionClocks {
         clock.heldSinceMillis = row.isAbsent() ? -1 : read.millis();
       }
     }
+  }
+
+  /**
+   * New content may be a version that the history dropped between two reads, if the key was written
+   * there, or is absent and so may have been inserted and deleted.
+   */
+  private boolean mayHoldHiddenVersion(int key, JudgedRead previous, JudgedRead read) {
+    long floor = decidability.findFloor(read.outcome().bounds());
+    long from = previous.getJudgedThrough();
+    return !read.hasRecordOf(previous, key)
+        && floor > from
+        && (read.log().isWrittenBetween(key, from, floor)
+            || read.log().findEntryAsOf(key, floor).stream()
+                .allMatch(entry -> entry.row().isAbsent()));
   }
 
   /** Returns whether the gap of {@code key} is one even if the copy claims nothing. */

@@ -48,13 +48,19 @@ record JudgedRead(
 
   /**
    * Returns whether a record that was incorrect at {@code origin}, in another history, is now the
-   * latest version, or has changed to one that an entry of this history wrote.
+   * latest version, or has changed to one that an entry of this history wrote, or was unexpected
+   * and is gone.
    */
   boolean isRepairedInNewHistory(JudgedRead origin, int key) {
+    boolean isRemovedAsDue =
+        getRead().rows().get(key).isAbsent()
+            && isCorrectThrough(key, Math.max(0, getJudgedThrough()));
     return findValidUntil(key) >= outcome.head()
+        || isCorrectThrough(key, outcome.head())
         || (!hasRecordOf(origin, key)
-            && log.listEntries(key).stream()
-                .anyMatch(entry -> isCorrectThrough(key, entry.position())));
+            && (isRemovedAsDue
+                || log.listEntries(key).stream()
+                    .anyMatch(entry -> isCorrectThrough(key, entry.position()))));
   }
 
   long getJudgedThrough() {

@@ -108,7 +108,7 @@ public final class PromiseChecker implements ClusterObserver {
     decidability.advanceTime();
     long millis = isAuditing() ? nowMillis - lastAdvanceMillis : 0;
     clocks.advanceClocks(millis);
-    stallClock.advanceClock(millis);
+    stallClock.advanceClock(millis, hasUndecidableKey());
     closingClocks.advanceClocks(millis, clocks.getWatermark());
     lastAdvanceMillis = nowMillis;
     lastUnknownCauseMillis = hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
@@ -209,6 +209,11 @@ public final class PromiseChecker implements ClusterObserver {
             verdict, measurement, findingChecker.getRead(measurement.sourceAgent()));
       }
     }
+  }
+
+  private boolean hasUndecidableKey() {
+    return IntStream.range(0, cluster.parameters.keyCount)
+        .anyMatch(key -> !decidability.isDecidable(key, clocks.getWatermark()));
   }
 
   /** Without a watermark, an entry that stays the oldest pending one may be late or lost. */

@@ -17,8 +17,11 @@ final class StallClock {
     this.cluster = cluster;
   }
 
-  /** Advances the clock by {@code millis}, which is 0 while a link is unreachable. */
-  void advanceClock(long millis) {
+  /**
+   * Advances the clock by {@code millis}, which is 0 while a link is unreachable. An undecidable
+   * key hides where the copy stands.
+   */
+  void advanceClock(long millis, boolean hasUndecidableKey) {
     if (cluster.parameters.watermarkKind.isStored()) {
       return;
     }
@@ -30,7 +33,9 @@ final class StallClock {
     List<LogEntry> entries = cluster.source.getLog().listEntriesAbove(correctThrough);
     LogEntry entry = entries.isEmpty() ? null : entries.getFirst();
     stalledMillis =
-        entry != null && Objects.equals(entry, pendingEntry) ? stalledMillis + millis : 0;
+        entry != null && !hasUndecidableKey && Objects.equals(entry, pendingEntry)
+            ? stalledMillis + millis
+            : 0;
     pendingEntry = entry;
   }
 

@@ -1,0 +1,37 @@
+package dev.catchup.core.verdict;
+
+import static dev.catchup.core.verdict.MonitorFixture.buildResult;
+import static dev.catchup.core.verdict.MonitorFixture.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.explain.KeyInspection;
+import dev.catchup.core.explain.RecordEvaluator;
+import dev.catchup.core.explain.RecordKey;
+import dev.catchup.core.explain.RecordState;
+import dev.catchup.core.explain.SourceRecord;
+import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.report.GapGroup;
+import org.junit.jupiter.api.Test;
+
+class ExplainedGapTest {
+  private final MonitorFixture monitor = new MonitorFixture();
+
+  @Test
+  void callsNoYoungGapLateThatAnOpenFindingMayCover() {
+    monitor.commitResult(buildResult(1, 1, createGroup(7, 50, 52, true, 0)));
+    monitor.commitResult(buildResult(2, 1, createGroup(0, 50, 52, false, 0)));
+
+    assertThat(explainGapAt(51)).isEqualTo(Status.UNKNOWN);
+    assertThat(explainGapAt(53)).isEqualTo(Status.LAGGING);
+  }
+
+  private Status explainGapAt(long position) {
+    GapGroup gap = createGroup(0, position, position, false, 0);
+    RecordKey key = new RecordKey(gap.firstKey().id(), null);
+    SourceRecord record =
+        new SourceRecord(0, "history-1", key, position, position, SourceState.LIVE);
+    return new RecordEvaluator(record, monitor.getVerdict())
+        .evaluateRecord(new KeyInspection(RecordState.BEHIND, 0, gap, null))
+        .status();
+  }
+}
