@@ -146,6 +146,7 @@ public final class ServerSession implements AutoCloseable {
 
   /** Reads the head, and refuses a slot that cannot or must not be used any longer. */
   public ServerStatus checkSlot() throws SQLException, IOException {
+    tables.getFirst().database().checkHost(connection);
     ServerStatus status = readStatus();
     status.checkSynchronousReplication();
     if (status.slotPosition() == 0) {

@@ -9,9 +9,12 @@ import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
@@ -25,6 +28,12 @@ public final class Database {
   public interface Queries<T> {
     T run(Connection connection) throws SQLException, IOException;
   }
+
+  /** The server type that accepts only the present primary. */
+  public static final String PRIMARY = "primary";
+
+  /** Like {@link #PRIMARY}, but accepts a standby if every host of the URL is one. */
+  public static final String PREFER_PRIMARY = "preferPrimary";
 
   static final String APPLICATION_NAME = "catchup";
 
@@ -55,6 +64,10 @@ public final class Database {
   private final Driver driver = new Driver();
   private final String url;
   private final Properties properties = new Properties();
+  private final boolean requiresPrimary;
+
+  /** Null if the URL has one host, or if the driver selects among them. */
+  private final @Nullable HostSelector selector;
 
   /** Reads the options; {@code serverType} selects among the hosts of the URL. */
   public Database(Options options, String serverType) {
@@ -63,8 +76,20 @@ public final class Database {
 
   /** Takes the URL from the option {@code urlOptionName}. */
   public Database(Options options, String urlOptionName, String serverType) {
-    url = UrlPolicy.convertToJdbcUrl(options.getString(urlOptionName));
-    UrlPolicy.checkUrl(urlOptionName, url);
+    String jdbcUrl = UrlPolicy.convertToJdbcUrl(options.getString(urlOptionName));
+    UrlPolicy.checkUrl(urlOptionName, jdbcUrl);
+    requiresPrimary = serverType.equals(PRIMARY);
+    // The driver would accept a former primary, and refuse one that is read-only by default.
+    boolean selectsHost = requiresPrimary || serverType.equals(PREFER_PRIMARY);
+    // A parameter of the URL would override the property of the same name.
+    url =
+        UrlPolicy.removeParameters(
+            jdbcUrl,
+            "binaryTransfer|binaryTransferEnable" + (selectsHost ? "|targetServerType" : ""));
+    selector =
+        selectsHost && listHostUrls().size() > 1
+            ? new HostSelector(listHostUrls(), this::openProbeConnection)
+            : null;
     options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
     options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
     if (TlsPolicy.needsDefaultVerification(url)) {
@@ -72,7 +97,7 @@ public final class Database {
     }
     PGProperty.APPLICATION_NAME.set(properties, APPLICATION_NAME);
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "16");
-    PGProperty.TARGET_SERVER_TYPE.set(properties, serverType);
+    PGProperty.TARGET_SERVER_TYPE.set(properties, selectsHost ? "any" : serverType);
     PGProperty.HOST_RECHECK_SECONDS.set(properties, 1);
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 45);
@@ -81,7 +106,9 @@ public final class Database {
     PGProperty.BINARY_TRANSFER.set(properties, false);
   }
 
-  private Database(String url, Properties properties) {
+  private Database(String url, Properties properties, boolean requiresPrimary) {
+    this.requiresPrimary = requiresPrimary;
+    selector = null;
     this.url = url;
     this.properties.putAll(properties);
   }
@@ -93,8 +120,21 @@ public final class Database {
   public Database pinHost(Connection connection) throws SQLException {
     String host =
         connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec().toString();
-    return new Database(
-        HOST_LIST.matcher(url).replaceFirst(Matcher.quoteReplacement(host)), properties);
+    return new Database(formatHostUrl(host), properties, requiresPrimary);
+  }
+
+  /** Throws if another host of the URL has replaced that of {@code connection}. Does not block. */
+  public void checkHost(Connection connection) throws SQLException {
+    if (selector != null && selector.isSuperseded(connection.getMetaData().getURL())) {
+      throw new SQLException("another host of the URL has become the primary");
+    }
+  }
+
+  /** Keeps a lower timeline from being selected while a host of the URL does not answer. */
+  public void recordTimeline(String systemId, long timeline) {
+    if (selector != null) {
+      selector.recordTimeline(systemId, timeline);
+    }
   }
 
   public Connection openConnection() throws SQLException {
@@ -178,8 +218,14 @@ public final class Database {
   }
 
   private Connection connect(Properties connectionProperties, String settings) throws SQLException {
-    Connection connection = openDriverConnection(connectionProperties);
+    Connection connection =
+        openDriverConnection(selector == null ? url : selector.selectUrl(), connectionProperties);
     try {
+      if (requiresPrimary
+          && "on"
+              .equals(connection.unwrap(PGConnection.class).getParameterStatus("in_hot_standby"))) {
+        throw new SQLException("option 'url' names no primary: each host is a standby");
+      }
       boolean hasTransactionTimeout = connection.getMetaData().getDatabaseMajorVersion() >= 17;
       executeStatement(
           connection, settings + (hasTransactionTimeout ? "; SET transaction_timeout = 0" : ""));
@@ -190,9 +236,28 @@ public final class Database {
     }
   }
 
-  private Connection openDriverConnection(Properties connectionProperties) throws SQLException {
+  private List<String> listHostUrls() {
+    Matcher hosts = HOST_LIST.matcher(url);
+    return hosts.find()
+        ? Arrays.stream(hosts.group().split(",")).map(this::formatHostUrl).toList()
+        : List.of(url);
+  }
+
+  private String formatHostUrl(String host) {
+    return HOST_LIST.matcher(url).replaceFirst(Matcher.quoteReplacement(host));
+  }
+
+  private Connection openProbeConnection(String hostUrl) throws SQLException {
+    Properties probeProperties = new Properties();
+    probeProperties.putAll(properties);
+    PGProperty.SOCKET_TIMEOUT.set(probeProperties, SHORT_SOCKET_TIMEOUT_MILLIS / 1000);
+    return openDriverConnection(hostUrl, probeProperties);
+  }
+
+  private Connection openDriverConnection(String hostUrl, Properties connectionProperties)
+      throws SQLException {
     try {
-      return requireNonNull(driver.connect(url, connectionProperties));
+      return requireNonNull(driver.connect(hostUrl, connectionProperties));
     } catch (SQLException e) {
       if (PGProperty.SSL_MODE.isPresent(properties) && String.valueOf(e).contains("SSL")) {
         String hint = " (sslmode defaults to verify-full; set sslrootcert or sslmode in the url)";

@@ -73,4 +73,9 @@ final class UrlPolicy {
               + " jdbc:postgresql://HOST:PORT/DATABASE?NAME=VALUE&NAME=VALUE, with URL-encoded values");
     }
   }
+
+  /** Removes the parameters whose name matches the regular expression {@code namePattern}. */
+  static String removeParameters(String url, String namePattern) {
+    return url.replaceAll("(?<=[?&])(" + namePattern + ")=[^&]*&?", "");
+  }
 }

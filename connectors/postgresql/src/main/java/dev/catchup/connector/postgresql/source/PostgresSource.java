@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of one database, each of which is a shard. */
@@ -37,6 +39,9 @@ public final class PostgresSource implements Source {
   public static final String STANDBY_URL = "standby_url";
 
   private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
+
+  /** The system ID, the timeline and the table's OID. */
+  private static final Pattern HISTORY_ID = Pattern.compile("(\\d+)-(\\d+)-\\d+");
 
   private final SortedMap<Integer, TableLocation> tables;
   private final Database database;
@@ -65,7 +70,7 @@ public final class PostgresSource implements Source {
   public static PostgresSource parseOptions(
       Options options, Set<Integer> shards, boolean isSharded) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
-    Database primary = new Database(options, "primary");
+    Database primary = new Database(options, Database.PRIMARY);
     Optional<Database> standby =
         options
             .findString(STANDBY_URL)
@@ -191,6 +196,13 @@ public final class PostgresSource implements Source {
 
   private SourceReader createReader(
       String durableName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    for (ResumePoint point : resumePoints.values()) {
+      Matcher historyId = HISTORY_ID.matcher(point.historyId());
+      if (historyId.matches()) {
+        requireNonNullElse(remotePrimary, database)
+            .recordTimeline(historyId.group(1), Long.parseLong(historyId.group(2)));
+      }
+    }
     List<SourceTable> sourceTables =
         shards.stream()
             .sorted()

@@ -40,10 +40,12 @@ final class PrimaryHead implements AutoCloseable {
       """
           .formatted(ServerSettings.DATABASE_ID);
 
+  private final Database database;
   private final LazyConnection primary;
   private String replayedSnapshot = "";
 
   PrimaryHead(Database database) {
+    this.database = database;
     primary =
         new LazyConnection(
             () -> {
@@ -105,6 +107,7 @@ final class PrimaryHead implements AutoCloseable {
 
   private Head readHead() throws SQLException {
     try (PreparedStatement statement = primary.getConnection().prepareStatement(QUERY)) {
+      database.checkHost(primary.getConnection());
       ResultSet result = statement.executeQuery();
       result.next();
       return new Head(

@@ -28,8 +28,8 @@ public final class PostgresWatermarkConnector implements WatermarkConnector {
         sql.isPresent()
             ? new CustomQuery(sql.get(), WatermarkValue.parseOption(options))
             : new SlotQuery(slotName.orElseThrow());
-    // With several hosts in the URL, a slot is followed to the new primary.
-    Database database = new Database(options, sql.isPresent() ? "any" : "preferPrimary");
+    // A standby among several hosts may hold an old watermark.
+    Database database = new Database(options, Database.PREFER_PRIMARY);
     return new PostgresWatermarks(database, query);
   }
 

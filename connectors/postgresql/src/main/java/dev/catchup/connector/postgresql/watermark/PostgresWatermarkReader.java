@@ -40,6 +40,7 @@ final class PostgresWatermarkReader implements WatermarkSource.Reader {
         Database.executeStatement(
             connection, "SET statement_timeout = " + STATEMENT_TIMEOUT_MILLIS);
       }
+      database.checkHost(connection);
       return query.queryWatermarks(connection, shards);
     } catch (SQLException e) {
       close();

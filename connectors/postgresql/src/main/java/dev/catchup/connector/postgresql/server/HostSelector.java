@@ -1,0 +1,159 @@
+package dev.catchup.connector.postgresql.server;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the present primary among the hosts of a URL. A former primary may still run, so every host
+ * is asked, each on a thread of its own. Thread-safe.
+ */
+final class HostSelector {
+  /** Connects to one host, without changing the session's settings. */
+  interface Opener {
+    Connection openConnection(String hostUrl) throws SQLException;
+  }
+
+  /** {@code timeline} is 0 on a standby. */
+  private record HostState(String url, String systemId, long timeline, boolean isReadOnly) {
+    boolean isPrimary() {
+      return timeline > 0;
+    }
+
+    /** Between two systems, as after a logical migration, only the fencing tells the direction. */
+    boolean supersedes(HostState other) {
+      return (systemId.equals(other.systemId) || !other.isPrimary())
+          ? timeline > other.timeline
+          : !isReadOnly && other.isReadOnly;
+    }
+  }
+
+  private static final String QUERY =
+      """
+      SELECT system_identifier, CASE WHEN pg_is_in_recovery() THEN 0
+          ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
+        current_setting('transaction_read_only')::bool
+      FROM pg_control_system()
+      """;
+
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How long a host may delay the selection of another one that is a primary. */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final List<Host> hosts;
+  private final Opener opener;
+  private final Map<String, Long> timelinesBySystemId = new ConcurrentHashMap<>();
+
+  HostSelector(List<String> hostUrls, Opener opener) {
+    hosts = hostUrls.stream().map(Host::new).toList();
+    this.opener = opener;
+  }
+
+  /** Records that a primary has been on {@code timeline}. */
+  void recordTimeline(String systemId, long timeline) {
+    timelinesBySystemId.merge(systemId, timeline, Math::max);
+  }
+
+  /** Returns the URL of the primary, or of a standby if every host is one. */
+  synchronized String selectUrl() throws SQLException {
+    hosts.forEach(host -> host.startProbe(0));
+    while (hosts.stream().anyMatch(this::needsWait)) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new SQLException("interrupted while selecting a host");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
+    List<HostState> states = listNewStates();
+    HostState best =
+        states.stream().reduce((first, next) -> next.supersedes(first) ? next : first).orElse(null);
+    boolean isComplete = states.size() == hosts.size();
+    if (best == null || (!isComplete && !best.isPrimary())) {
+      throw hosts.stream()
+          .map(host -> host.failure)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElseGet(() -> new SQLException("no host of the URL answers as a primary"));
+    }
+    long knownTimeline = timelinesBySystemId.getOrDefault(best.systemId(), 0L);
+    if (!isComplete && best.timeline() < knownTimeline) {
+      throw new SQLException(
+          "the only primary that answers is on timeline %d, which timeline %d has replaced; if the host that does not answer is gone, remove it from the URL"
+              .formatted(best.timeline(), knownTimeline));
+    }
+    if (best.isPrimary()) {
+      timelinesBySystemId.put(best.systemId(), best.timeline());
+    }
+    return best.url();
+  }
+
+  /** Does not block: the answer is that of the last probes. */
+  boolean isSuperseded(String hostUrl) {
+    hosts.forEach(host -> host.startProbe(CHECK_INTERVAL_NANOS));
+    List<HostState> states =
+        hosts.stream().map(host -> host.state).filter(Objects::nonNull).toList();
+    return states.stream()
+        .filter(own -> own.url().equals(hostUrl))
+        .anyMatch(own -> states.stream().anyMatch(other -> other.supersedes(own)));
+  }
+
+  private boolean needsWait(Host host) {
+    return host.isProbing
+        && (System.nanoTime() - host.startNanos < GRACE_NANOS
+            || listNewStates().stream().noneMatch(HostState::isPrimary));
+  }
+
+  private List<HostState> listNewStates() {
+    return hosts.stream()
+        .filter(host -> !host.isProbing && host.failure == null)
+        .map(host -> host.state)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private final class Host {
+    private final String url;
+    private volatile long startNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
+    private volatile boolean isProbing;
+
+    /** The result of the last probe that has ended. */
+    private volatile @Nullable HostState state;
+
+    private volatile @Nullable SQLException failure;
+
+    Host(String url) {
+      this.url = url;
+    }
+
+    synchronized void startProbe(long minIntervalNanos) {
+      if (!isProbing && System.nanoTime() - startNanos >= minIntervalNanos) {
+        startNanos = System.nanoTime();
+        isProbing = true;
+        Thread.ofPlatform().daemon().name("postgresql-host-probe").start(this::runProbe);
+      }
+    }
+
+    private void runProbe() {
+      try (Connection connection = opener.openConnection(url);
+          Statement statement = connection.createStatement()) {
+        ResultSet result = statement.executeQuery(QUERY);
+        result.next();
+        state = new HostState(url, result.getString(1), result.getLong(2), result.getBoolean(3));
+        failure = null;
+      } catch (SQLException e) {
+        state = null;
+        failure = e;
+      } finally {
+        isProbing = false;
+      }
+    }
+  }
+}

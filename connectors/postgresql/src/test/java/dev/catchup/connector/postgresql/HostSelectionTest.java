@@ -1,0 +1,90 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink;
+import dev.catchup.connector.postgresql.watermark.PostgresWatermarkConnector;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.WatermarkSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads from a URL that lists a primary and its standby. */
+class HostSelectionTest {
+  private final RecordingSourceSink sink = new RecordingSourceSink();
+  private TestServer primary;
+  private TestServer standby;
+  private String url;
+
+  @BeforeEach
+  void startServers() throws Exception {
+    primary = TestServer.startPrimary();
+    primary.createTable("id int PRIMARY KEY");
+    standby = primary.startStandby();
+    url = standby.getUrl().replace("//", "//" + primary.getAddress() + ",");
+  }
+
+  @AfterEach
+  void stopServers() throws Exception {
+    standby.close();
+    primary.close();
+  }
+
+  @Test
+  void choosesPrimaryByRecoveryState() throws Exception {
+    primary.executeSql(
+        "CREATE ROLE reader LOGIN SUPERUSER; ALTER ROLE reader SET default_transaction_read_only = on");
+    assertThat(configureSource(primary.getUrl().replace("=postgres", "=reader")).checkStore())
+        .hasSize(1);
+    assertThatThrownBy(
+            configureSource(standby.getUrl() + "&targetServerType=preferPrimary")::checkStore)
+        .hasMessageContaining("no primary");
+  }
+
+  @Test
+  void leavesFormerPrimaryAndNeverReturns() throws Exception {
+    ResumePoint point;
+    try (SourceReader reader = configureSource(url).openReader("reader", Set.of(0), Map.of())) {
+      sink.readToHead(reader, 0);
+      standby.executeSql("SELECT pg_promote()", "INSERT INTO t VALUES (1)");
+      TestCluster.awaitMinute()
+          .pollInSameThread()
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(() -> sink.readToHead(reader, 0).entries.size() == 1);
+      point = sink.readToHead(reader, 0).getResumePoint();
+    }
+    standby.stopServer("immediate");
+
+    try (SourceReader reader =
+        configureSource(url).openReader("reader", Set.of(0), Map.of(0, point))) {
+      assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
+          .hasMessageContaining("timeline 1, which timeline 2 has replaced");
+    }
+  }
+
+  @Test
+  void readsWatermarkOnlyFromPrimary() throws Exception {
+    MapOptions options =
+        new MapOptions(Map.of("url", url, "query", "SELECT pg_is_in_recovery()::int"));
+    primary.stopServer("fast");
+    try (WatermarkSource.Reader reader =
+        new PostgresWatermarkConnector().configure(options).openReader(Set.of(0))) {
+      assertThatThrownBy(reader::readWatermarks).isInstanceOf(IOException.class);
+      primary.startServer();
+      assertThat(reader.readWatermarks()).isEqualTo(Map.of(0, 0L));
+    }
+  }
+
+  private static Source configureSource(String url) {
+    return new PostgresConnector().configure(new MapOptions(Map.of("url", url, "table", "t")));
+  }
+}
