@@ -11,12 +11,14 @@ import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Reads from a URL that lists a primary and its standby. */
 class HostSelectionTest {
@@ -68,6 +70,36 @@ class HostSelectionTest {
         configureSource(url).openReader("reader", Set.of(0), Map.of(0, point))) {
       assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
           .hasMessageContaining("timeline 1, which timeline 2 has replaced");
+    }
+  }
+
+  @Test
+  void discardsSubscriptionWatermarkOfLostWal(@TempDir Path directory) throws Exception {
+    try (TestServer copy = TestServer.startPrimary()) {
+      copy.createTable("id int PRIMARY KEY");
+      copy.executeSql(
+          "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p"
+              .formatted(primary.formatConnectionInfo()));
+      standby.setParameter("primary_conninfo", "");
+      try (TestCluster cluster =
+          new TestCluster(
+              directory,
+              url,
+              new TestCluster.View("copy", copy, "subscription", "watermark: contiguous"))) {
+        primary.executeSql("CREATE TABLE lost AS SELECT generate_series(1, 20000)");
+        long lostPosition = primary.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+        cluster.waitForVerdict(
+            "copy", verdict -> verdict.path("watermark").asLong() >= lostPosition);
+
+        primary.stopServer("immediate");
+        standby.executeSql("SELECT pg_promote()");
+
+        cluster.waitForVerdict(
+            "copy",
+            verdict ->
+                verdict.at("/source/history_id").asString("").contains("-2-")
+                    && verdict.path("watermark").asLong(0) < lostPosition);
+      }
     }
   }
 

@@ -72,6 +72,20 @@ class SubscriberVerdictTest extends PipelineTestBase {
   }
 
   @Test
+  void followsOriginOfDisabledSubscription() throws Exception {
+    startVerifiedCluster();
+    copy.executeSql("ALTER SUBSCRIPTION s DISABLE");
+    await().until(() -> copy.queryText("SELECT pid FROM pg_stat_subscription") == null);
+    primary.executeSql("INSERT INTO t VALUES (11)");
+
+    copy.executeSql(
+        "SELECT pg_replication_origin_advance('pg_' || oid, '%s') FROM pg_subscription"
+            .formatted(primary.queryText("SELECT pg_current_wal_lsn()")));
+
+    cluster.waitForFindings(VIEW, "absent:11");
+  }
+
+  @Test
   void reportsDroppedSubscriptionAsUnknown() throws Exception {
     startVerifiedCluster();
 

@@ -103,6 +103,10 @@ final class CopyTable {
     Map<Integer, SourceSchema> ownSchemas =
         new TreeMap<>(Maps.filterKeys(schemasByShard, shards::contains));
     if (!ownSchemas.isEmpty() && !ownSchemas.equals(sourceSchemas)) {
+      if (!sourceSchemas.isEmpty()
+          && !listStoreIds(ownSchemas).containsAll(listStoreIds(sourceSchemas))) {
+        subscription.discardWorkerProgress();
+      }
       sourceSchemas = ownSchemas;
       hasNewSourceSchemas = true;
       selector.setSourceSchemas(ownSchemas);
@@ -333,6 +337,10 @@ final class CopyTable {
       // The table that comes back may be another one, with another subscription.
       subscription = new SubscriptionProgress();
     }
+  }
+
+  private static List<String> listStoreIds(Map<Integer, SourceSchema> schemas) {
+    return schemas.values().stream().map(SourceSchema::storeId).toList();
   }
 
   private void checkIdentity(TableSchema schema) throws ConfigurationMismatchException {

@@ -46,6 +46,8 @@ final class SubscriptionProgress {
   private boolean hasReadyRelation;
   private String unreadyRelationName = "";
   private boolean isProgressHidden;
+  private long workerPosition = Positions.NONE;
+  private long obsoletePosition = Positions.NONE;
   private long reportedPosition = Positions.NONE;
   private long pendingPosition = Positions.NONE;
   private long pendingUntilPosition;
@@ -79,10 +81,21 @@ final class SubscriptionProgress {
                 .formatted(originNames.size(), schema.name()));
       }
       isProgressHidden = false;
-      if (isReady && reportedPosition == Positions.NONE && watermark == Positions.BEFORE_FIRST) {
+      workerPosition = reportedPosition;
+      if (isReady && (workerPosition == Positions.NONE || workerPosition == obsoletePosition)) {
         readStoredProgress(connection, synchronizedPosition);
       }
     }
+  }
+
+  /**
+   * Falls back to the origin's progress until the worker reports again. After a failover, its last
+   * position may lie in WAL that the new primary lacks.
+   */
+  void discardWorkerProgress() {
+    obsoletePosition = workerPosition;
+    pendingPosition = Positions.NONE;
+    watermark = Positions.BEFORE_FIRST;
   }
 
   /** Returns whether the subscription has no worker, and the role may not read its progress. */
@@ -112,18 +125,21 @@ final class SubscriptionProgress {
     return Math.max(watermark, feed.findOriginPosition(originName).orElse(watermark));
   }
 
-  /** A subscription that was stopped before this reader started has no worker to state progress. */
+  /** The origin also advances without a worker, or with one that ends between two reads. */
   private void readStoredProgress(Connection connection, long synchronizedPosition)
       throws SQLException {
     try (PreparedStatement privilegeQuery = connection.prepareStatement(PRIVILEGE_QUERY);
         PreparedStatement progressQuery = connection.prepareStatement(STORED_PROGRESS_QUERY)) {
       ResultSet privilege = privilegeQuery.executeQuery();
-      isProgressHidden = !privilege.next() || !privilege.getBoolean(1);
-      if (!isProgressHidden) {
+      boolean isPermitted = privilege.next() && privilege.getBoolean(1);
+      isProgressHidden = !isPermitted && workerPosition == Positions.NONE;
+      reportedPosition = Positions.NONE;
+      if (isPermitted) {
         progressQuery.setString(1, originName);
         ResultSet progress = progressQuery.executeQuery();
         long position = Math.max(synchronizedPosition, progress.next() ? progress.getLong(1) : 0);
-        reportedPosition = position > 0 ? position : Positions.NONE;
+        // The origin omits the transactions that wrote nothing.
+        reportedPosition = position > Math.max(0, watermark) ? position : Positions.NONE;
       }
     }
   }
