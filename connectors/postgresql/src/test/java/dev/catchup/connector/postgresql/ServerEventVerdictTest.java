@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
@@ -124,6 +125,30 @@ class ServerEventVerdictTest extends PipelineTestBase {
       assertThat(listener.rows).hasSize(20);
       assertThat(listener.schemaReadCount).isOne();
     }
+  }
+
+  @Test
+  void reportsRowOfShardThatTheSourceLacks() throws Exception {
+    copy.executeSql(
+        INSERT_ROWS,
+        "ALTER TABLE t ADD shard int DEFAULT 0",
+        "INSERT INTO t VALUES (10, '', '', 1)");
+    createSubscription(false);
+    cluster =
+        new TestCluster(
+            directory,
+"""
+source: {connector: postgresql, options: {url: '%s', table: t}}
+views: {copy: {watermark: contiguous}}
+agents:
+- name: agent
+  address: 127.0.0.1:%d
+  source: true
+  copies:
+  - {view: copy, connector: postgresql, options: {url: '%s', table: t, shard_column: shard}, watermark_source: subscription}
+"""
+                .formatted(primary.getUrl(), findFreePort(), copy.getUrl()));
+    cluster.waitForRecordCount(VIEW, 1);
   }
 
   private void assertDeliversEachRowAgain(String command) throws Exception {

@@ -49,6 +49,8 @@ final class RowMapper {
   /** Receives the rows that state no shard. */
   private final int defaultShard;
 
+  private final int sourceShardCount;
+
   /** The feed has only the table's own key for a delete. Empty unless rows state shards. */
   private final Object2IntOpenHashMap<KeyId> shardsByRowId = new Object2IntOpenHashMap<>();
 
@@ -73,6 +75,7 @@ final class RowMapper {
         layout.hasShards() || hashersByForm.size() == 1
             ? List.of()
             : List.copyOf(hashersByForm.values());
+    sourceShardCount = copy.view().sourceShardCount();
     defaultShard = layout.hasShards() ? 0 : Collections.min(shards);
     shardsByRowId.defaultReturnValue(layout.hasShards() ? RecordLayout.NO_SHARD : defaultShard);
   }
@@ -189,6 +192,10 @@ final class RowMapper {
       return null;
     }
     int shard = identity.shard() == RecordLayout.NO_SHARD ? defaultShard : identity.shard();
+    if (shard >= sourceShardCount) {
+      // No reader owns that shard, so none would report the row.
+      shard = Collections.min(shards);
+    }
     return shards.contains(shard) ? new Identity(identity.key(), shard) : null;
   }
 }
