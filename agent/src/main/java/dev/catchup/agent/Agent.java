@@ -6,6 +6,7 @@ import dev.catchup.agent.copy.CopyRole;
 import dev.catchup.agent.copy.ReportEndpoint;
 import dev.catchup.agent.copy.StoreEndpoint;
 import dev.catchup.agent.source.AuditEndpoint;
+import dev.catchup.agent.source.DurableReaderKeeper;
 import dev.catchup.agent.source.FeedEndpoint;
 import dev.catchup.agent.source.InspectionEndpoint;
 import dev.catchup.agent.source.SourceRecordEndpoint;
@@ -37,6 +38,7 @@ public final class Agent implements AutoCloseable {
   private final String name;
   private final CheckpointDirectory checkpoints;
   private final SourceRole sourceRole;
+  private final DurableReaderKeeper readerKeeper;
   private final CopyRole copyRole;
   private final AccessPolicy accessPolicy;
   private final SourceRecordEndpoint sourceRecords;
@@ -47,6 +49,7 @@ public final class Agent implements AutoCloseable {
       String name,
       CheckpointDirectory checkpoints,
       SourceRole sourceRole,
+      DurableReaderKeeper readerKeeper,
       CopyRole copyRole,
       AccessPolicy accessPolicy,
       SourceRecordEndpoint sourceRecords,
@@ -55,6 +58,7 @@ public final class Agent implements AutoCloseable {
     this.name = name;
     this.checkpoints = checkpoints;
     this.sourceRole = sourceRole;
+    this.readerKeeper = readerKeeper;
     this.copyRole = copyRole;
     this.accessPolicy = accessPolicy;
     this.sourceRecords = sourceRecords;
@@ -114,12 +118,14 @@ public final class Agent implements AutoCloseable {
             nodeName,
             checkpoints,
             sourceRole,
+            new DurableReaderKeeper(cluster, config),
             copyRole,
             accessPolicy,
             sourceRecords,
             nodeEndpoint,
             server);
     agent.applyConfig(cluster);
+    agent.readerKeeper.start();
     LOGGER.info("Agent {} is listening on {}", nodeName, address);
     return agent;
   }
@@ -133,10 +139,12 @@ public final class Agent implements AutoCloseable {
       LOGGER.warn("Agent {} is no longer in the configuration, and stops auditing", name);
       copyRole.stopAuditing();
       sourceRole.stopFollowing();
+      readerKeeper.applyConfig(cluster);
       return;
     }
     checkpoints.setRoundInterval(cluster.audit().roundInterval());
     sourceRole.applyConfig(cluster, config);
+    readerKeeper.applyConfig(cluster);
     copyRole.applyConfig(cluster, config);
     checkpoints.deleteUnusedFiles();
   }
@@ -153,5 +161,6 @@ public final class Agent implements AutoCloseable {
     server.shutdownNow();
     copyRole.stopAuditing();
     sourceRole.stopFollowing();
+    readerKeeper.close();
   }
 }

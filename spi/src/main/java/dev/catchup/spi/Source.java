@@ -141,4 +141,25 @@ public interface Source extends Checkable {
   default Optional<String> dropDurableReader(String readerName) throws IOException {
     return Optional.empty();
   }
+
+  /**
+   * Bounds what the store keeps for a durable reader. An agent calls this every few seconds,
+   * whether the reader is open or not.
+   *
+   * @return one line that identifies what the store keeps for the reader under the present options;
+   *     empty if the store keeps nothing for readers
+   */
+  default Optional<String> maintainDurableReader(String readerName) throws IOException {
+    return Optional.empty();
+  }
+
+  /**
+   * Frees what {@link #maintainDurableReader} identified, maybe under other options. Fails while it
+   * is in use.
+   *
+   * @return false if it belongs to another store
+   */
+  default boolean dropDurableResource(String resourceId) throws IOException {
+    return false;
+  }
 }

@@ -1,11 +1,15 @@
 package dev.catchup.cli.server;
 
+import dev.catchup.agent.source.DurableResourceLog;
 import dev.catchup.cli.terminal.CommandException;
 import dev.catchup.cli.terminal.ExitCodes;
+import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
+import dev.catchup.spi.Source;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,9 +44,24 @@ public final class ReleaseAgentCommand implements Callable<Integer> {
                   .dropDurableReader(config.formatReaderName(agentName))
                   .map(name -> "Dropped " + name + ".")
                   .orElse("The source keeps nothing for agent '" + agentName + "'."));
+      Optional<AgentConfig> agent = config.findAgent(agentName);
+      if (agent.isPresent()) {
+        dropRecordedResources(
+            config.source().source(), new DurableResourceLog(config, agent.get()));
+      }
       return ExitCodes.SUCCESS;
     } catch (IOException e) {
       throw new CommandException("cannot release agent '" + agentName + "': " + e.getMessage(), e);
+    }
+  }
+
+  /** The agent may have run under options that gave its resources other names. */
+  private static void dropRecordedResources(Source source, DurableResourceLog log)
+      throws IOException {
+    for (DurableResourceLog.Resource resource : log.listResources()) {
+      if (source.dropDurableResource(resource.id())) {
+        log.removeResource(resource);
+      }
     }
   }
 }

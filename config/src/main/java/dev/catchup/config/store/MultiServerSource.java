@@ -93,6 +93,14 @@ public record MultiServerSource(List<SourceServer> servers) implements Source {
   }
 
   @Override
+  public boolean dropDurableResource(String resourceId) throws IOException {
+    return !callServers(
+            server ->
+                server.source().dropDurableResource(resourceId) ? List.of(resourceId) : List.of())
+        .isEmpty();
+  }
+
+  @Override
   public List<String> listNotes() {
     return servers.stream()
         .flatMap(server -> server.source().listNotes().stream())

@@ -128,7 +128,7 @@ final class TestCluster implements AutoCloseable {
             .replace("views:\n", "views:\n  %s: {%s}\n".formatted(newView, settings))
             .replaceAll("  - \\{view: %s(,.*\n)".formatted(view), "$0  - {view: " + newView + "$1");
     config = ConfigLoader.load(Files.writeString(configFile, text));
-    agentsByName.values().forEach(agent -> agent.applyConfig(config));
+    reloadAgents();
     monitor.applyConfig(config);
   }
 
@@ -136,6 +136,10 @@ final class TestCluster implements AutoCloseable {
   void replaceInConfig(String oldText, String newText) throws IOException {
     String text = Files.readString(configFile).replace(oldText, newText);
     config = ConfigLoader.load(Files.writeString(configFile, text));
+  }
+
+  void reloadAgents() {
+    agentsByName.values().forEach(agent -> agent.applyConfig(config));
   }
 
   void startAgent(String name) throws IOException {

@@ -137,6 +137,17 @@ public final class Database {
     }
   }
 
+  /** Returns this database on each host of the URL, whether that is a primary or a standby. */
+  public List<Database> listHosts() {
+    Properties hostProperties = new Properties();
+    hostProperties.putAll(properties);
+    PGProperty.TARGET_SERVER_TYPE.set(hostProperties, "any");
+    return listHostUrls().stream()
+        .map(hostUrl -> UrlPolicy.removeParameters(hostUrl, "targetServerType"))
+        .map(hostUrl -> new Database(hostUrl, hostProperties, false))
+        .toList();
+  }
+
   public Connection openConnection() throws SQLException {
     return connect(properties, SESSION_SETTINGS);
   }

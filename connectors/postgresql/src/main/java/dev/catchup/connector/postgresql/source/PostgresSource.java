@@ -53,6 +53,7 @@ public final class PostgresSource implements Source {
   private final String qualifier;
 
   private final ScrubPolicy scrubPolicy;
+  private final SlotCleaner slotCleaner;
 
   private PostgresSource(
       SortedMap<Integer, TableLocation> tables,
@@ -64,6 +65,16 @@ public final class PostgresSource implements Source {
     this.qualifier = qualifier;
     this.scrubPolicy = scrubPolicy;
     database = tables.firstEntry().getValue().database();
+    List<Database> hosts = new ArrayList<>(database.listHosts());
+    if (remotePrimary != null) {
+      hosts.addAll(remotePrimary.listHosts());
+    }
+    slotCleaner =
+        new SlotCleaner(
+            hosts,
+            qualifier,
+            tables.firstEntry().getValue().maxRetainedWalMib(),
+            remotePrimary != null);
   }
 
   /** The slot of a source that {@code isSharded} keeps its name when tables come and go. */
@@ -110,13 +121,21 @@ public final class PostgresSource implements Source {
 
   @Override
   public Optional<String> dropDurableReader(String readerName) throws IOException {
-    return database.runQueries(
-        connection -> {
-          String name = SlotCatalog.deriveDurableName(connection, readerName, qualifier);
-          return SlotCatalog.dropSlot(connection, name)
-              ? Optional.of("replication slot " + name)
-              : Optional.empty();
-        });
+    return slotCleaner.dropSlots(readerName).stream()
+        .findFirst()
+        .map(name -> "replication slot " + name);
+  }
+
+  @Override
+  public Optional<String> maintainDurableReader(String readerName) throws IOException {
+    slotCleaner.boundSlots(readerName);
+    return Optional.of(
+        database.runQueries(connection -> slotCleaner.formatSlotId(connection, readerName)));
+  }
+
+  @Override
+  public boolean dropDurableResource(String resourceId) throws IOException {
+    return slotCleaner.dropSlotById(resourceId);
   }
 
   @Override

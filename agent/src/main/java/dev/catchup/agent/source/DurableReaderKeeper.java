@@ -1,0 +1,162 @@
+package dev.catchup.agent.source;
+
+import dev.catchup.agent.source.DurableResourceLog.Resource;
+import dev.catchup.agent.support.PeriodicThread;
+import dev.catchup.agent.support.SourceAssignment;
+import dev.catchup.config.AgentConfig;
+import dev.catchup.config.ClusterConfig;
+import dev.catchup.config.SourceServer;
+import dev.catchup.spi.Source;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds what the source keeps for this agent's readers, also while they are paused or failing, and
+ * frees what a new configuration leaves unused.
+ */
+public final class DurableReaderKeeper implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DurableReaderKeeper.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(10);
+
+  private final String agentName;
+  private final DurableResourceLog log;
+  private final PeriodicThread thread = new PeriodicThread("durable-readers", this::runPass);
+
+  /** A reload may remove the server of a resource. */
+  private final Map<Resource, Source> sourcesByResource = new HashMap<>();
+
+  /** The readers of the agents that a reload has removed, by name. */
+  private final Map<String, Source> removedReaders = new HashMap<>();
+
+  private volatile ClusterConfig cluster;
+  private ClusterConfig previousCluster;
+
+  public DurableReaderKeeper(ClusterConfig cluster, AgentConfig agent) {
+    this.cluster = cluster;
+    previousCluster = cluster;
+    agentName = agent.name();
+    log = new DurableResourceLog(cluster, agent);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Follows the closing of the readers that {@code newCluster} has replaced. */
+  public void applyConfig(ClusterConfig newCluster) {
+    cluster = newCluster;
+    thread.wakeUp();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Duration runPass() {
+    ClusterConfig present = cluster;
+    Map<String, Source> readers = listReaders(present, agentName);
+    Map<String, String> idsByReader = new HashMap<>();
+    readers.forEach(
+        (name, source) -> maintainReader(name, source).ifPresent(id -> idsByReader.put(name, id)));
+    try {
+      for (Resource resource : log.listResources()) {
+        String name = resource.readerName();
+        if (!readers.containsKey(name)
+            || !idsByReader.getOrDefault(name, resource.id()).equals(resource.id())) {
+          dropResource(resource, present.source().source());
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot list what the source keeps for this agent: {}", e.toString());
+    }
+    dropRemovedReaders(present);
+    return INTERVAL;
+  }
+
+  private Optional<String> maintainReader(String name, Source source) {
+    try {
+      Optional<String> id = source.maintainDurableReader(name);
+      if (id.isPresent()) {
+        Resource resource = new Resource(name, id.get());
+        sourcesByResource.put(resource, source);
+        log.addResource(resource);
+      }
+      return id;
+    } catch (IOException e) {
+      LOGGER.debug("Cannot maintain the durable reader {}", name, e);
+      return Optional.empty();
+    }
+  }
+
+  private void dropResource(Resource resource, Source presentSource) {
+    Source formerSource = sourcesByResource.get(resource);
+    try {
+      if (presentSource.dropDurableResource(resource.id())
+          || (formerSource != null && formerSource.dropDurableResource(resource.id()))) {
+        LOGGER.info("Released {} on the source, which this agent no longer uses", resource.id());
+      } else {
+        LOGGER.warn(
+            "No server of the source has {} any more; drop it on the former server", resource.id());
+      }
+      sourcesByResource.remove(resource);
+      log.removeResource(resource);
+    } catch (IOException e) {
+      LOGGER.debug("Cannot release {} yet", resource.id(), e);
+    }
+  }
+
+  /** An agent that was stopped before its removal cannot do this itself. */
+  private void dropRemovedReaders(ClusterConfig present) {
+    if (present.findAgent(agentName).filter(AgentConfig::isSource).isPresent()) {
+      previousCluster.listSourceAgents().stream()
+          .filter(agent -> present.findAgent(agent.name()).isEmpty())
+          .forEach(agent -> removedReaders.putAll(listReaders(previousCluster, agent.name())));
+    }
+    previousCluster = present;
+    if (!removedReaders.isEmpty()) {
+      present
+          .listSourceAgents()
+          .forEach(
+              agent ->
+                  removedReaders.keySet().removeAll(listReaders(present, agent.name()).keySet()));
+      removedReaders
+          .entrySet()
+          .removeIf(reader -> tryDropReader(reader.getKey(), reader.getValue()));
+    }
+  }
+
+  private static boolean tryDropReader(String name, Source source) {
+    try {
+      source
+          .dropDurableReader(name)
+          .ifPresent(dropped -> LOGGER.info("Dropped {} of a removed agent", dropped));
+      return true;
+    } catch (IOException e) {
+      LOGGER.debug("Cannot drop the durable reader {} yet", name, e);
+      return false;
+    }
+  }
+
+  private static Map<String, Source> listReaders(ClusterConfig cluster, String agentName) {
+    Set<Integer> shards =
+        cluster
+            .findAgent(agentName)
+            .filter(agent -> agent.isSource() && !cluster.views().isEmpty())
+            .map(agent -> new SourceAssignment(cluster).listShards(agent))
+            .orElse(Set.of());
+    Map<String, Source> readers = new HashMap<>();
+    for (SourceServer server : cluster.source().listParts()) {
+      if (server.shards().stream().anyMatch(shards::contains)) {
+        readers.put(server.qualifyReaderName(cluster.formatReaderName(agentName)), server.source());
+      }
+    }
+    return readers;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.RecordingSourceSink;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks which durable slots remain after changes of the configuration and of the servers. */
+class SlotCleanupTest extends PipelineTestBase {
+  private static final String SLOTS = " FROM pg_replication_slots WHERE NOT temporary";
+
+  @BeforeEach
+  void boundSlots() throws SQLException {
+    primary.setParameter("max_slot_wal_keep_size", "1GB");
+  }
+
+  @AfterEach
+  void dropSlots() throws SQLException {
+    if (cluster != null) {
+      cluster.close();
+      cluster = null;
+    }
+    waitForSlots(primary, "count(*) FILTER (WHERE active)", 0);
+    primary.executeSql("SELECT pg_drop_replication_slot(slot_name)" + SLOTS);
+  }
+
+  @Test
+  void dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster() throws Exception {
+    // A cluster of the same name, whose agent is stopped, audits several tables.
+    createIdleSlot(
+        new PostgresConnector()
+            .configureServer(createOptions(primary.getUrl()), Set.of(0))
+            .orElseThrow());
+    String otherSlot = primary.queryText("SELECT slot_name" + SLOTS);
+    startCluster("inferred", "");
+    waitForSlots(primary, "count(*) FILTER (WHERE active)", 1);
+    String formerSlot = primary.queryText("SELECT slot_name" + SLOTS + " AND active");
+    TestCluster.awaitMinute()
+        .until(() -> Files.isDirectory(directory.resolve("data/agent/source-resources")));
+    cluster.stopAgent("agent");
+
+    cluster.replaceInConfig("table: t, scrub", "table: public.t, scrub");
+    cluster.startAgent("agent");
+
+    waitForSlots(primary, "count(*) FILTER (WHERE slot_name = '%s')".formatted(formerSlot), 0);
+    waitForSlots(primary, "count(*)", 2);
+    assertThat(primary.queryText("SELECT array_agg(slot_name)" + SLOTS)).contains(otherSlot);
+  }
+
+  @Test
+  void dropsSlotsOfReassignedAndRemovedAgents() throws Exception {
+    cluster =
+        new TestCluster(
+            directory,
+            primary.getUrl(),
+            List.of("first", "second"),
+            new TestCluster.View(VIEW, copy, "inferred", ""));
+    waitForStreamingAgents(2);
+    cluster.stopAgent("first");
+
+    cluster.replaceInConfig("name: first", "name: third");
+    cluster.reloadAgents();
+    waitForSlots(primary, "count(*)", 1);
+
+    cluster.replaceInConfig("name: second", "name: fourth");
+    cluster.reloadAgents();
+    waitForSlots(primary, "count(*)", 0);
+  }
+
+  @Test
+  void dropsIdleSlotOnlyOnceItsServerIsNoLongerThePrimary() throws Exception {
+    try (TestServer former = TestServer.startPrimary()) {
+      former.setParameter("max_slot_wal_keep_size", "1GB");
+      former.createTable("id int PRIMARY KEY");
+      Source source =
+          new PostgresConnector()
+              .configure(
+                  createOptions(primary.getUrl().replace("//", "//" + former.getAddress() + ",")));
+      createIdleSlot(source);
+      waitForSlots(former, "count(*) FILTER (WHERE NOT active)", 1);
+      assertThat(source.maintainDurableReader("test.agent")).isPresent();
+      assertThat(former.queryLong("SELECT count(*)" + SLOTS)).isOne();
+
+      former.stopServer("fast");
+      Files.createFile(former.getDataDirectory().resolve("standby.signal"));
+      former.startServer();
+      assertThat(source.maintainDurableReader("test.agent")).isPresent();
+
+      assertThat(former.queryLong("SELECT count(*)" + SLOTS)).isZero();
+    }
+  }
+
+  private static void createIdleSlot(Source source) throws Exception {
+    try (SourceReader reader = source.openDurableReader("test.agent", Set.of(0), Map.of())) {
+      new RecordingSourceSink().readToHead(reader, 0);
+    }
+    waitForSlots(primary, "count(*) FILTER (WHERE active)", 0);
+  }
+
+  private static MapOptions createOptions(String url) {
+    return new MapOptions(Map.of("url", url, "table", "t"));
+  }
+
+  private static void waitForSlots(TestServer server, String aggregate, long expectedCount) {
+    TestCluster.awaitMinute()
+        .until(() -> server.queryLong("SELECT " + aggregate + SLOTS) == expectedCount);
+  }
+}
