@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -94,6 +95,28 @@ class FleetVerdictTest {
     subscriber.executeSql("DELETE FROM s3.t");
     waitForStatuses("copy", "UNKNOWN UNKNOWN CAUGHT_UP MISSING");
     assertThat(cluster.fetchJson("findings?state=all").path("findings")).hasSize(3);
+  }
+
+  @Test
+  void auditsOtherTablesOfCopyWhileOneIsLocked() throws Exception {
+    TestServer primary = startServer(0, 1);
+    TestServer copy = startServer(0, 1);
+    startCluster(
+"""
+source: {connector: postgresql, shards: 2, options: {url: "%s", table: "s{shard}.t"}}
+views: {copy: {scrub_period: 8s}}
+"""
+            .formatted(primary.getUrl()),
+        "{view: copy, connector: postgresql, options: {url: '%s', table: 's{shard}.t'}}"
+            .formatted(copy.getUrl()));
+    waitForStatuses("copy", "CAUGHT_UP CAUGHT_UP");
+
+    try (Connection locker = copy.openConnection()) {
+      locker.createStatement().execute("BEGIN; LOCK TABLE s0.t");
+      cluster.waitForUnknown("copy", "waits for open write transactions");
+      waitForStatuses("copy", "UNKNOWN CAUGHT_UP");
+    }
+    waitForStatuses("copy", "CAUGHT_UP CAUGHT_UP");
   }
 
   @Test

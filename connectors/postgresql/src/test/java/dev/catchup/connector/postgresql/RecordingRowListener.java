@@ -9,6 +9,7 @@ import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
@@ -45,17 +46,17 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
         TableLocation.parseOptions(options, new Database(options, "any"), Set.of(0)).get(0);
     session = ServerSession.openSession(List.of(table));
     session.createSlot(null);
-    follower =
-        TableFollower.takeSnapshot(
+    try (PendingSnapshot snapshot =
+        new PendingSnapshot(
             new TableSession(
                 session,
                 table,
                 schema -> {
                   schemaReadCount++;
                   return schema.selectPublishedColumns();
-                }),
-            ScanPacer.UNLIMITED,
-            this);
+                }))) {
+      follower = snapshot.scanAllRows(ScanPacer.UNLIMITED, this);
+    }
     return follower;
   }
 

@@ -10,6 +10,7 @@ import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.feed.TableSnapshot;
+import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
@@ -61,6 +62,7 @@ final class CopyTable {
       AtomicReference<@Nullable IOException> scrubFailure) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyTable.class);
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofMillis(50);
 
   private final PostgresCopy copy;
   private final TableLocation location;
@@ -72,6 +74,7 @@ final class CopyTable {
   private Map<Integer, SourceSchema> sourceSchemas = Map.of();
   private boolean hasNewSourceSchemas;
   private @Nullable TableSession session;
+  private @Nullable PendingSnapshot pendingSnapshot;
   private @Nullable IOException failure;
   private volatile @Nullable Feed feed;
 
@@ -149,17 +152,33 @@ final class CopyTable {
     checkIdentity(getSession().readSchema(""));
   }
 
-  /** The rows are inconsistent until {@link #finishSnapshot}. */
-  void scanTable(CopySink sink) throws SQLException, IOException {
-    checkTable();
-    RowMapper mapper = new RowMapper(copy, shards, selector, hasher);
-    RowListener listener = new CopyListener(mapper, sink);
-    feed =
-        new Feed(
-            TableFollower.takeSnapshot(getSession(), ScanPacer.UNLIMITED, listener),
-            mapper,
-            listener,
-            new AtomicReference<>());
+  /**
+   * The rows are inconsistent until {@link #finishSnapshot}.
+   *
+   * @param mayDefer whether to fail this read, rather than wait for open write transactions
+   */
+  void scanTable(CopySink sink, boolean mayDefer) throws SQLException, IOException {
+    if (pendingSnapshot == null) {
+      checkTable();
+      pendingSnapshot = new PendingSnapshot(getSession());
+    }
+    if (mayDefer && !pendingSnapshot.awaitTransactions(TRANSACTION_TIMEOUT)) {
+      failure =
+          new IOException(
+              "the scan of table %s waits for open write transactions".formatted(location.name()));
+      return;
+    }
+    try (PendingSnapshot snapshot = pendingSnapshot) {
+      pendingSnapshot = null;
+      RowMapper mapper = new RowMapper(copy, shards, selector, hasher);
+      RowListener listener = new CopyListener(mapper, sink);
+      feed =
+          new Feed(
+              snapshot.scanAllRows(ScanPacer.UNLIMITED, listener),
+              mapper,
+              listener,
+              new AtomicReference<>());
+    }
   }
 
   void finishSnapshot(Duration timeout, CopySink sink) throws SQLException, IOException {
@@ -319,6 +338,10 @@ final class CopyTable {
   }
 
   void stopFollowing() {
+    if (pendingSnapshot != null) {
+      pendingSnapshot.close();
+      pendingSnapshot = null;
+    }
     Feed current = feed;
     feed = null;
     if (current != null) {

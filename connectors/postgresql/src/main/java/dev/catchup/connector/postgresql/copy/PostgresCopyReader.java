@@ -158,9 +158,10 @@ final class PostgresCopyReader implements CopyReader {
   }
 
   private void readServer(ServerSession server, CopySink sink) throws SQLException, IOException {
+    boolean hasAuditedTable = tables.stream().anyMatch(CopyTable::isFollowing);
     for (CopyTable table : tables) {
       if (!table.isFollowing() && table.getFailure() == null) {
-        table.runStep(() -> table.scanTable(sink));
+        table.runStep(() -> table.scanTable(sink, hasAuditedTable));
         server.sendHeartbeat();
       }
     }

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingSnapshot implements AutoCloseable {
   private record Scan(TableFollower follower, SnapshotScanner scanner) {}
 
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
+
   private final TableSession session;
   private final TableChannel channel;
   private final VisibilityBarrier barrier;
@@ -41,6 +43,21 @@ public final class PendingSnapshot implements AutoCloseable {
   /** Returns the position since which the changes are kept for the merge. */
   public long getStartPosition() {
     return channel.getStartPosition();
+  }
+
+  /** Returns false if the scan must still wait for open write transactions. */
+  public boolean awaitTransactions(Duration timeout) throws SQLException, IOException {
+    return barrier.awaitTransactions(System.nanoTime() + timeout.toNanos());
+  }
+
+  /** Scans every row, which are inconsistent until {@link TableFollower#finishSnapshot}. */
+  public TableFollower scanAllRows(ScanPacer pacer, RowListener listener)
+      throws SQLException, IOException {
+    TableFollower follower;
+    while ((follower = continueSnapshot(HEARTBEAT_INTERVAL, pacer, listener)) == null) {
+      session.getServer().sendHeartbeat();
+    }
+    return follower;
   }
 
   /** Returns the follower once every row is scanned, and null if that needs another call. */

@@ -10,7 +10,6 @@ import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.scan.RowCursor;
-import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.scan.SnapshotScanner;
 import dev.catchup.connector.postgresql.scan.TableScrubber;
 import dev.catchup.connector.postgresql.server.ServerStatus;
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class TableFollower implements ChangeFeed.SchemaTracker, AutoCloseable {
   private static final long VERIFICATION_STEP_BYTE_COUNT = 8 << 20;
 
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
   private static final String SIZE_QUERY =
       "SELECT bool_or(pg_relation_size(oid) > 0) FROM unnest(?::oid[]) oid";
 
@@ -76,19 +74,6 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     omittedValues = new OmittedValues(server.getConnection(), server.getEarlierValues());
     applier = new ChangeApplier(index, omittedValues, progress, isResumed);
     scrubber = new TableScrubber(server.getDatabase(), schema, index);
-  }
-
-  /** Scans a table of an open feed. The rows are inconsistent until {@link #finishSnapshot}. */
-  public static TableFollower takeSnapshot(
-      TableSession session, ScanPacer pacer, RowListener listener)
-      throws SQLException, IOException {
-    try (PendingSnapshot snapshot = new PendingSnapshot(session)) {
-      TableFollower follower;
-      while ((follower = snapshot.continueSnapshot(HEARTBEAT_INTERVAL, pacer, listener)) == null) {
-        session.getServer().sendHeartbeat();
-      }
-      return follower;
-    }
   }
 
   /** Continues after {@code position}, above which {@code channel} has every commit. */
