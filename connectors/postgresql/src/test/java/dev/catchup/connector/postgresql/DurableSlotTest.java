@@ -11,6 +11,7 @@ import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
@@ -212,6 +213,32 @@ class DurableSlotTest {
                 sink.readToHead(reader, 0);
                 return server.queryLong("SELECT count(*)" + DURABLE_SLOTS) == 0;
               });
+    }
+  }
+
+  @Test
+  void resumesWithoutSpillingOpenTransaction() throws Exception {
+    server.setParameter("logical_decoding_work_mem", "1MB");
+    try (Connection writer = server.openConnection()) {
+      ResumePoint point;
+      try (SourceReader reader = openReader(Map.of())) {
+        sink.readToHead(reader, 0);
+        writer.createStatement().execute("BEGIN; INSERT INTO t SELECT generate_series(3, 40000)");
+        server.executeSql("UPDATE t SET v = 1 WHERE k = 1");
+        point = sink.readToHead(reader, 0).getResumePoint();
+        reader.acknowledge(0, point);
+        sink.readToHead(reader, 0);
+      }
+      waitUntilSlotIsIdle();
+      try (SourceReader reader = openReader(Map.of(0, point))) {
+        writer.createStatement().execute("COMMIT");
+        assertThat(sink.readToHead(reader, 0).entries).hasSize(40001);
+      }
+      waitUntilSlotIsIdle();
+      assertThat(server.queryLong("SELECT sum(spill_bytes) FROM pg_stat_replication_slots"))
+          .isZero();
+    } finally {
+      server.setParameter("logical_decoding_work_mem", "64MB");
     }
   }
 

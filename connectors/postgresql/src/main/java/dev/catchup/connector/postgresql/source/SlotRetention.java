@@ -30,7 +30,7 @@ final class SlotRetention {
             .filter(
                 table -> table.getFailure() == null || getHeldPosition(table) >= minFailedPosition)
             .mapToLong(SourceTable::getReleasablePosition)
-            .reduce(feedPosition, Math::min);
+            .reduce(session.getRouter().getConfirmablePosition(), Math::min);
     if (position > releasedPosition) {
       session.getSlot().releaseWal(position);
       releasedPosition = position;

@@ -51,12 +51,8 @@ final class SlotStarter {
     long position = Positions.MAX;
     if (confirmedPosition.isPresent() && durableName != null && !needsNewSlot) {
       session.getSlot().adoptSlot(durableName);
-      position =
-          tables.stream()
-              .flatMapToLong(table -> table.getStarter().findResumePosition().stream())
-              .filter(resumePosition -> resumePosition >= confirmedPosition.getAsLong())
-              .min()
-              .orElse(Positions.MAX);
+      // Each table skips what it has, so the server can stream what it would otherwise spill.
+      position = confirmedPosition.getAsLong();
     }
     session.openFeed(position);
     for (SourceTable table : tables) {

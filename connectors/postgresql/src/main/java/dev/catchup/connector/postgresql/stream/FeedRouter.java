@@ -106,6 +106,14 @@ public final class FeedRouter implements AutoCloseable {
     return position;
   }
 
+  /**
+   * Returns the highest position that the slot should confirm. Below a confirmed position the
+   * server does not stream, so after a restart it would spill a large open transaction to its disk.
+   */
+  public long getConfirmablePosition() {
+    return messages.findStreamingPosition(position);
+  }
+
   /** Returns the publisher's position of the last transaction that a subscription applied. */
   public OptionalLong findOriginPosition(String originName) {
     Long originPosition = positionsByOrigin.get(originName);
@@ -254,7 +262,7 @@ public final class FeedRouter implements AutoCloseable {
 
   /** Returns the size of the message. */
   private int readMessage() throws SQLException, IOException {
-    ByteBuffer message = messages.pollMessage();
+    ByteBuffer message = messages.pollMessage(position);
     if (message == null) {
       waitForServer(POLL_INTERVAL_NANOS);
       return 0;

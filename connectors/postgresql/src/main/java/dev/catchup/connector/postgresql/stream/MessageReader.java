@@ -27,6 +27,10 @@ final class MessageReader implements AutoCloseable {
   private final LongPredicate isAuditedOid;
   private final long maxSpooledMib;
   private final Map<Integer, MessageSpool> spoolsById = new HashMap<>();
+
+  /** For each open streamed transaction, the feed's position before its first block. */
+  private final Map<Integer, Long> startPositionsById = new HashMap<>();
+
   private @Nullable Integer streamingId;
   private @Nullable MessageSpool committedSpool;
 
@@ -37,7 +41,7 @@ final class MessageReader implements AutoCloseable {
   }
 
   /** Returns a keepalive, a pgoutput message or an empty buffer; null if nothing has arrived. */
-  @Nullable ByteBuffer pollMessage() throws SQLException, IOException {
+  @Nullable ByteBuffer pollMessage(long feedPosition) throws SQLException, IOException {
     try {
       ByteBuffer replayed = replayMessage();
       if (replayed != null) {
@@ -46,13 +50,18 @@ final class MessageReader implements AutoCloseable {
       ByteBuffer message = slot.pollMessage();
       return message == null || message.get(0) == 'k'
           ? message
-          : routeMessage(message.position(DATA_HEADER_BYTE_COUNT).slice());
+          : routeMessage(message.position(DATA_HEADER_BYTE_COUNT).slice(), feedPosition);
     } catch (ClosedByInterruptException e) {
       throw e;
     } catch (IOException e) {
       // Reading the transaction again would fail in the same way.
       throw new SnapshotRequiredException("a transaction cannot be spooled: " + e.getMessage());
     }
+  }
+
+  /** Returns a position from which the server would stream each open transaction again. */
+  long findStreamingPosition(long feedPosition) {
+    return startPositionsById.values().stream().reduce(feedPosition, Math::min);
   }
 
   @Override
@@ -75,11 +84,12 @@ final class MessageReader implements AutoCloseable {
     return message;
   }
 
-  private ByteBuffer routeMessage(ByteBuffer message) throws IOException {
+  private ByteBuffer routeMessage(ByteBuffer message, long feedPosition) throws IOException {
     byte type = message.get();
     switch (type) {
       case 'S' -> {
         streamingId = message.getInt();
+        startPositionsById.putIfAbsent(streamingId, feedPosition);
         checkSpooledSize();
       }
       case 'E' -> streamingId = null;
@@ -121,6 +131,9 @@ final class MessageReader implements AutoCloseable {
   }
 
   private void abortTransaction(int transactionId, int subtransactionId) {
+    if (transactionId == subtransactionId) {
+      startPositionsById.remove(transactionId);
+    }
     MessageSpool spool = spoolsById.get(transactionId);
     if (spool != null && transactionId == subtransactionId) {
       spoolsById.remove(transactionId);
@@ -132,6 +145,7 @@ final class MessageReader implements AutoCloseable {
 
   /** {@code body} has the flags, start, end and time of the commit, as an ordinary commit does. */
   private ByteBuffer commitTransaction(int transactionId, ByteBuffer body) throws IOException {
+    startPositionsById.remove(transactionId);
     committedSpool = spoolsById.remove(transactionId);
     if (committedSpool == null) {
       return ByteBuffer.wrap(EMPTY_MESSAGE);
