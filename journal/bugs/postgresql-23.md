@@ -8,6 +8,6 @@ Found by a model-run test of 73584b5f. Updates that changed no compared column m
 
 **Cause.** The net effect of such a transaction was empty, although it had moved the tuple past the scan.
 
-**Fix.** A row that the transaction deleted and inserted again is delivered.
+**Fix.** A row that the transaction deleted and inserted again is delivered. One that it inserted and then deleted may have replaced an equal row, as in `SET id = id + 1`; a snapshot reads that key from the table.
 
 **Cost.** None.

@@ -72,6 +72,22 @@ class SnapshotScannerTest {
   }
 
   @Test
+  void findsEqualRowsThatExchangedDeferrableKeys() throws Exception {
+    server.executeSql(
+        "ALTER TABLE t REPLICA IDENTITY FULL, DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k) DEFERRABLE");
+    listener.scanHook =
+        key -> {
+          if (key == 1) {
+            server.executeSql("UPDATE t SET k = k + 1 WHERE k > 2000");
+          }
+        };
+
+    listener.readSnapshot(server);
+
+    assertThat(listener.rows).hasSize(ROW_COUNT).doesNotContainKey(2001);
+  }
+
+  @Test
   void completesToastValueOfRowThatScanMissed() throws Exception {
     String body = "b".repeat(5000);
     server.executeSql("UPDATE t SET body = '%s' WHERE k = 2000".formatted(body));

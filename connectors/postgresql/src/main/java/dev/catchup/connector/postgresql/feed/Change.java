@@ -42,5 +42,11 @@ public sealed interface Change {
   /** Only the replica identity's columns of {@code row} are set. */
   record Delete(Commit commit, Row row) implements Change {}
 
+  /**
+   * The transaction inserted and then deleted {@code row} under a deferrable key. If an equal row
+   * existed before, it remains, but in another tuple.
+   */
+  record Move(Commit commit, Row row) implements Change {}
+
   record Truncate(Commit commit) implements Change {}
 }

@@ -115,6 +115,7 @@ public final class ChangeApplier {
     switch (change) {
       case Change.Put put -> applyPut(put, put.row().convertTo(schema), listener);
       case Change.Delete delete -> applyDelete(delete, listener);
+      case Change.Move move -> applyMove(move.commit(), move.row().convertTo(schema), listener);
       case Change.Truncate(var commit) -> {
         rowCount = 0;
         index.removeAllRows();
@@ -138,6 +139,15 @@ public final class ChangeApplier {
       omittedValues.completeRow(row.hashKey(), row, put.commit().transactionId);
     }
     putRow(put.commit(), row, listener);
+  }
+
+  /** A scan or a scrub pass may have missed the row. */
+  private void applyMove(Change.Commit commit, Row row, RowListener listener) throws SQLException {
+    if (index.containsRow(row.hashKey())) {
+      index.markMoved(row.hashKey(), row.computeHash());
+    } else {
+      omittedValues.readLaterRows(row).forEach(later -> putRow(commit, later.row(), listener));
+    }
   }
 
   private void putRow(Change.Commit commit, Row row, RowListener listener) {

@@ -29,6 +29,7 @@ final class DeferredKeys {
       switch (change) {
         case Change.Put put -> addBalance(balances, put.row(), 1);
         case Change.Delete delete -> addBalance(balances, delete.row(), -1);
+        case Change.Move _ -> throw new IllegalStateException("the changes are reduced already");
         case Change.Truncate _ -> {
           balances.clear();
           isTruncated = true;
@@ -53,6 +54,10 @@ final class DeferredKeys {
         .map(RowBalance::row)
         .forEach(
             row -> changesByKey.putIfAbsent(row.hashKey(), new Change.Put(commit, row, false)));
+    balances.values().stream()
+        .filter(balance -> balance.count() == 0)
+        .map(RowBalance::row)
+        .forEach(row -> changesByKey.putIfAbsent(row.hashKey(), new Change.Move(commit, row)));
     changes.clear();
     if (isTruncated) {
       changes.add(new Change.Truncate(commit));

@@ -88,6 +88,12 @@ public final class RowIndex {
     entries.put(keyHash, (rowHash & ~STATE_MASK) | WRITTEN);
   }
 
+  synchronized void markMoved(long keyHash, long rowHash) {
+    if (((entries.get(keyHash) ^ rowHash) & ~STATE_MASK) == 0) {
+      putRow(keyHash, rowHash);
+    }
+  }
+
   synchronized void adoptRow(long keyHash, long rowHash) {
     entries.put(keyHash, rowHash & ~STATE_MASK);
   }

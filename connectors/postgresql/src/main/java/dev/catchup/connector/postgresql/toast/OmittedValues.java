@@ -72,6 +72,15 @@ public final class OmittedValues {
     }
   }
 
+  /** Reads what the table holds for the key of {@code row}, but only if later values count. */
+  public List<StoredRow> readLaterRows(Row row) throws SQLException {
+    if (!acceptsLaterValues) {
+      return List.of();
+    }
+    hasAcceptedLaterValue = true;
+    return RowLookup.readRows(connection, row.getSchema(), List.of(row.listKeyValues()));
+  }
+
   /** Returns what {@link #readTableRows} found, or null if the row has been deleted. */
   public @Nullable Row findTableRow(long keyHash) {
     StoredRow stored = tableRows.get(keyHash);
