@@ -113,4 +113,11 @@ public interface CopyReader extends Closeable {
    * Writes what {@link Copy#resumeReader} needs to continue after the last {@link #readChanges}.
    */
   default void writeCheckpoint(DataOutput output) throws IOException {}
+
+  /**
+   * Is called instead of a read while the audit is throttled. The reader delivers nothing. It keeps
+   * its place in the log, and releases what would harm the store, such as a connection that delays
+   * its shutdown.
+   */
+  default void checkIdleResources() {}
 }

@@ -57,4 +57,11 @@ public interface SourceReader extends Closeable {
    * between two reads. It ignores a point of another history, or below one that it has released.
    */
   default void acknowledge(int shard, ResumePoint point) throws IOException {}
+
+  /**
+   * Is called instead of a read while the audit is throttled. The reader delivers nothing. It keeps
+   * its place in the log, and releases what would harm the store, such as a connection that delays
+   * its shutdown.
+   */
+  default void checkIdleResources() {}
 }

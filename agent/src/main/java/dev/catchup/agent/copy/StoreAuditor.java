@@ -266,6 +266,7 @@ final class StoreAuditor implements AutoCloseable {
     }
     control.runLookup(reader);
     if (!control.tryStartRead()) {
+      reader.checkIdleResources();
       return roundSchedule.getInterval();
     }
     boolean isSecondRead = roundSchedule.beginStep();

@@ -114,6 +114,12 @@ final class StoreReader {
     return recordReads;
   }
 
+  void checkIdleResources() {
+    if (reader != null) {
+      reader.checkIdleResources();
+    }
+  }
+
   void runRecordReads() {
     if (reader != null) {
       recordReads.runReads(reader);

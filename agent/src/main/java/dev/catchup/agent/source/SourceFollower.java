@@ -98,6 +98,9 @@ final class SourceFollower implements AutoCloseable {
   private void readShards() {
     adoptLayout();
     if (isPaused.getAsBoolean()) {
+      if (reader != null) {
+        reader.checkIdleResources();
+      }
       Problem problem =
           new Problem(Reason.PAUSED, "every view is paused, so it does not read the source");
       shards.values().forEach(shard -> shard.markUnavailable(problem));

@@ -147,6 +147,11 @@ record ExternalWatermarkCopy(
     }
 
     @Override
+    public void checkIdleResources() {
+      storeReader.checkIdleResources();
+    }
+
+    @Override
     public ScrubStep scrubStorage(long maxByteCount) throws IOException {
       return storeReader.scrubStorage(maxByteCount);
     }

@@ -151,6 +151,34 @@ agents:
     cluster.waitForRecordCount(VIEW, 1);
   }
 
+  @Test
+  void releasesFeedOfIdleReaderAtShutdown() throws Exception {
+    try (SourceReader reader = openReader(primary.getUrl())) {
+      sink.readToHead(reader, 0);
+      primary.executeSql(
+          "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'catchup' AND backend_type = 'client backend'");
+      reader.checkIdleResources();
+      TestCluster.awaitMinute()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> primary.countConnectorResources() == 0);
+    }
+  }
+
+  @Test
+  void keepsSlotOfIdleReader() throws Exception {
+    try (SourceReader reader = openReader(primary.getUrl())) {
+      var shard = sink.readToHead(reader, 0);
+      primary.executeSql("INSERT INTO t VALUES (10)");
+      String query =
+          "SELECT count(*) FROM pg_stat_replication WHERE reply_time > '%s'"
+              .formatted(primary.queryText("SELECT now()"));
+      reader.checkIdleResources();
+      TestCluster.awaitMinute().until(() -> primary.queryLong(query) == 1);
+      assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+      assertThat(shard.entries).hasSize(10);
+    }
+  }
+
   private void assertDeliversEachRowAgain(String command) throws Exception {
     try (SourceReader reader = openReader(primary.getUrl())) {
       sink.readToHead(reader, 0);

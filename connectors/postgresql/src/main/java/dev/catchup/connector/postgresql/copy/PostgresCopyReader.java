@@ -90,6 +90,18 @@ final class PostgresCopyReader implements CopyReader {
   }
 
   @Override
+  public void checkIdleResources() {
+    try {
+      if (session != null) {
+        session.keepSlot();
+      }
+    } catch (SQLException | IOException e) {
+      LOGGER.info("Closing the idle session of the copy: {}", e.getMessage());
+      close();
+    }
+  }
+
+  @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     return scrub.scrubStorage(maxByteCount);
   }

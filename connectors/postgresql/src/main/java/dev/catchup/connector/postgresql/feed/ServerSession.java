@@ -32,6 +32,9 @@ public final class ServerSession implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerSession.class);
   private static final long SETTINGS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long IDLE_RECEIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final List<TableLocation> tables;
   private final long maxRetainedWalMib;
   private final Connection connection;
@@ -44,6 +47,8 @@ public final class ServerSession implements AutoCloseable {
   private @Nullable FeedRouter router;
   private ServerSettings settings;
   private long settingsNanos = System.nanoTime();
+  private long idleCheckNanos = System.nanoTime() - IDLE_CHECK_INTERVAL_NANOS;
+  private long idleReceiveNanos = System.nanoTime();
   private String primaryDatabaseId = "";
 
   private ServerSession(List<TableLocation> tables, Connection connection)
@@ -174,6 +179,28 @@ public final class ServerSession implements AutoCloseable {
       slot.identifySystem();
     }
     Database.executeStatement(connection, "SELECT");
+  }
+
+  /**
+   * Keeps the slot while the audit is paused, within its limits. A server that shuts down ends the
+   * query connection, which fails this call, and then waits until the feed's is closed.
+   */
+  public void keepSlot() throws SQLException, IOException {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - idleCheckNanos < IDLE_CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    idleCheckNanos = nowNanos;
+    earlierValues.close();
+    ServerStatus status = checkSlot();
+    sendHeartbeat();
+    // tcp_user_timeout ends a connection whose receive window stays closed.
+    if (slot.isStreaming() && nowNanos - idleReceiveNanos >= IDLE_RECEIVE_INTERVAL_NANOS) {
+      idleReceiveNanos = nowNanos;
+      FeedRouter feed = getRouter();
+      feed.receiveMessages(
+          () -> feed.isAtHead(status), status, System.nanoTime() + IDLE_CHECK_INTERVAL_NANOS);
+    }
   }
 
   @Override

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the tables of one database from one slot, each as a shard. A position is the end LSN of
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class PostgresSourceReader implements SourceReader {
   /** An open session, with what belongs to it. */
   private record Session(ServerSession server, SnapshotLock lock, SlotRetention retention) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSourceReader.class);
 
   private final List<SourceTable> tables;
   private final SlotStarter slotStarter;
@@ -92,6 +96,19 @@ final class PostgresSourceReader implements SourceReader {
       session.retention().releaseWal();
     } catch (SQLException e) {
       throw handleFailure(e);
+    }
+  }
+
+  @Override
+  public void checkIdleResources() {
+    try {
+      if (session != null && hasSlot) {
+        session.server().keepSlot();
+      } else {
+        close();
+      }
+    } catch (SQLException | IOException e) {
+      LOGGER.info("Closing the idle session of the source: {}", handleFailure(e).getMessage());
     }
   }
 
