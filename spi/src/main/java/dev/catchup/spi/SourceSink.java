@@ -176,4 +176,11 @@ public interface SourceSink {
 
   /** States that the store may drop an overwritten entry once it is {@code minAge} old. */
   void setCompactionAge(Duration minAge);
+
+  /**
+   * States whether the re-read of a shard is late or failing, so that no copy of it is verified.
+   *
+   * @param detail the cause and the remedy; null once a pass has ended in time
+   */
+  default void setScrubProblem(int shard, @Nullable String detail) {}
 }

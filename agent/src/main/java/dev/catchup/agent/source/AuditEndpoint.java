@@ -169,7 +169,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       }
       // The session would not repeat the states that the copy agent has not received.
       replacement.ifPresent(_ -> shard.discardSession(key));
-      return replacement.orElse(reply);
+      return shard.getSchema().getFeedLimits().addScrubProblem(replacement.orElse(reply));
     } catch (RuntimeException e) {
       // A failed invariant costs one view-shard one round, and leaves no doubtful state behind.
       LOGGER.error("The round of view {}, shard {} failed", key.view(), message.getShard(), e);

@@ -237,6 +237,20 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void setScrubProblem(int shard, @Nullable String detail) {
+    addCall(
+        shard,
+        target -> {
+          synchronized (target) {
+            if (target.getSchema().getFeedLimits().setScrubProblem(detail)) {
+              // A renewal would keep the previous result.
+              target.getSessions().discardSessions(_ -> true);
+            }
+          }
+        });
+  }
+
+  @Override
   public void markRebuilding(int shard, String detail) {
     addCall(shard, target -> target.markUnavailable(new Problem(Reason.REBUILDING, detail)));
   }

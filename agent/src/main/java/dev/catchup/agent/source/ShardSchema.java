@@ -15,6 +15,11 @@ final class ShardSchema {
   private volatile @Nullable Set<String> memberNames;
 
   private volatile @Nullable Statement statement;
+  private final FeedLimits feedLimits = new FeedLimits();
+
+  FeedLimits getFeedLimits() {
+    return feedLimits;
+  }
 
   void setMemberNames(Set<String> names) {
     memberNames = names;

@@ -3,9 +3,12 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.table.SnapshotBackoff;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.ReadBudget;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +26,21 @@ final class SourceScrubSchedule {
 
   private static final long RESERVATION_RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** At the default period of 40 s, this leaves 5 s to report a change within a minute. */
+  private static final long MIN_PASS_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
   private final TableFollower follower;
   private final ScrubPolicy policy;
   private final SnapshotBackoff backoff = new SnapshotBackoff();
   private long dueNanos;
   private boolean isInPass;
+  private long passStartNanos;
+
+  /** The start of the last complete pass, or of this schedule. */
+  private long checkedNanos = System.nanoTime();
+
+  private boolean wasPassLate;
+  private @Nullable String failure;
 
   /** The first pass of a resumed follower is due at once, because it builds the row index. */
   SourceScrubSchedule(TableFollower follower, ScrubPolicy policy) {
@@ -53,8 +66,24 @@ final class SourceScrubSchedule {
           follower.runVerificationStep(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener).readByteCount();
       policy.budget().chargeBytes(byteCount * policy.agentCount());
       hasRead = byteCount > 0;
+      if (!follower.needsVerification()) {
+        checkedNanos = System.nanoTime();
+        passStartNanos = checkedNanos;
+      }
     }
     return !follower.needsVerification();
+  }
+
+  /** Returns why a change that bypassed the feed may be unseen for too long, or null. */
+  @Nullable String findProblem() {
+    if (!wasPassLate && !isLate(System.nanoTime())) {
+      return null;
+    }
+    String subject = "the scrub of the source's table " + follower.getSchema().name();
+    return failure != null
+        ? subject + " fails: " + failure
+        : "%s has not ended in time for the source's option scrub_period=%ds; if this lasts, raise that or %s"
+            .formatted(subject, policy.period().toSeconds(), ReadBudget.OPTION_NAME);
   }
 
   boolean isInPass() {
@@ -67,7 +96,7 @@ final class SourceScrubSchedule {
   }
 
   /** Returns the bytes read. A step that reads none waits for the feed or for another agent. */
-  long runStep(RowListener listener) {
+  long runStep(RowListener listener) throws ConfigurationMismatchException {
     long startNanos = System.nanoTime();
     try {
       if (!isInPass) {
@@ -77,20 +106,35 @@ final class SourceScrubSchedule {
         }
         dueNanos = startNanos + policy.period().toNanos();
         isInPass = true;
+        passStartNanos = startNanos;
       }
       ScrubStep step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      failure = null;
       if (step.isPassComplete()) {
         isInPass = false;
         long nowNanos = System.nanoTime();
+        wasPassLate = nowNanos - passStartNanos > computePassTimeoutNanos() && isLate(nowNanos);
+        checkedNanos = passStartNanos;
         long handoverNanos = Math.min(HANDOVER_NANOS, policy.period().toNanos());
         dueNanos = nowNanos + Math.max(dueNanos - nowNanos, handoverNanos);
       }
       return step.readByteCount();
+    } catch (ConfigurationMismatchException e) {
+      throw e;
     } catch (IOException e) {
+      failure = String.valueOf(e.getMessage());
       LOGGER.warn(
           "A step of the scrub of {} failed: {}", follower.getSchema().name(), e.getMessage());
       var _ = backoff.recordFailure(startNanos, e);
       return 0;
     }
+  }
+
+  private long computePassTimeoutNanos() {
+    return Math.max(MIN_PASS_TIMEOUT_NANOS, policy.period().toNanos() / 8 * 3);
+  }
+
+  private boolean isLate(long nowNanos) {
+    return nowNanos - checkedNanos > policy.period().toNanos() + computePassTimeoutNanos();
   }
 }
