@@ -1,11 +1,15 @@
 package dev.catchup.spi;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceSink {
+  /** Stands for whole records in {@link #setUnloggedChanges}. */
+  String ALL_MEMBERS = "";
+
   /**
    * Asks for another agent's state of a shard that has no resume point, or whose point no longer
    * fits the store. A reader calls this before it begins a history, and repeats the call while the
@@ -183,4 +187,12 @@ public interface SourceSink {
    * @param detail the cause and the remedy; null once a pass has ended in time
    */
   default void setScrubProblem(int shard, @Nullable String detail) {}
+
+  /**
+   * States the changes of existing records for which the log has no entries, as by DDL. A copy that
+   * is behind one and differs is not judged.
+   *
+   * @param positionsByMember for each changed member, a position at or after its last such change
+   */
+  default void setUnloggedChanges(int shard, Map<String, Long> positionsByMember) {}
 }

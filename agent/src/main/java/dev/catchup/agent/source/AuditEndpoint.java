@@ -165,7 +165,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
                   .map(Refusal::new)
               : Optional.empty();
       if (replacement.isEmpty() && reply instanceof SourceMessage.Evaluation evaluation) {
-        replacement = view.alternatives().reviseEvaluation(message.getShard(), shard, evaluation);
+        replacement = reviseEvaluation(view, message.getShard(), shard, evaluation);
       }
       // The session would not repeat the states that the copy agent has not received.
       replacement.ifPresent(_ -> shard.discardSession(key));
@@ -176,6 +176,19 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       shard.discardSession(key);
       return createRefusal(Reason.INTERNAL_ERROR, "the round failed: " + e);
     }
+  }
+
+  /**
+   * Returns a replacement if the differences of {@code evaluation} need not be the copy's fault.
+   */
+  private static Optional<SourceMessage> reviseEvaluation(
+      AuditedView view, int shardNumber, FollowedShard shard, SourceMessage.Evaluation evaluation) {
+    return shard
+        .getSchema()
+        .getFeedLimits()
+        .findChangeProblem(evaluation, view.sourcePaths())
+        .<SourceMessage>map(Refusal::new)
+        .or(() -> view.alternatives().reviseEvaluation(shardNumber, shard, evaluation));
   }
 
   private static Refusal createRefusal(Reason reason, String detail) {

@@ -251,6 +251,12 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void setUnloggedChanges(int shard, Map<String, Long> positionsByMember) {
+    addCall(
+        shard, target -> target.getSchema().getFeedLimits().setChangePositions(positionsByMember));
+  }
+
+  @Override
   public void markRebuilding(int shard, String detail) {
     addCall(shard, target -> target.markUnavailable(new Problem(Reason.REBUILDING, detail)));
   }

@@ -2,13 +2,50 @@ package dev.catchup.agent.source;
 
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage;
+import dev.catchup.projection.SourcePaths;
+import dev.catchup.spi.SourceSink;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the reader of one shard has stated about changes that bypass its log. Thread-safe. */
 final class FeedLimits {
   private volatile @Nullable String scrubProblem;
+  private volatile Map<String, Long> changePositions = Map.of();
+
+  void setChangePositions(Map<String, Long> positionsByMember) {
+    changePositions = positionsByMember;
+  }
+
+  /** Returns why the gaps of {@code evaluation} may be lag behind a change that has no entries. */
+  Optional<Problem> findChangeProblem(SourceMessage.Evaluation evaluation, SourcePaths paths) {
+    OptionalLong position =
+        changePositions.entrySet().stream()
+            .filter(change -> change.getValue() > evaluation.progress().watermark())
+            .filter(
+                change ->
+                    change.getKey().equals(SourceSink.ALL_MEMBERS)
+                        || paths.readsMember(change.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .max();
+    KeyReport keys = evaluation.keys();
+    if (position.isEmpty()
+        || (keys.overflow() == null
+            && keys.states().stream()
+                .noneMatch(state -> state.type() == KeyState.Type.INCORRECT))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            Reason.HISTORY_UNAVAILABLE,
+            "the copy differs, but cannot be checked until it reaches position %d, by which DDL had changed the source's rows"
+                .formatted(position.getAsLong())));
+  }
 
   /** Returns whether {@code detail} differs from the previous statement. */
   boolean setScrubProblem(@Nullable String detail) {

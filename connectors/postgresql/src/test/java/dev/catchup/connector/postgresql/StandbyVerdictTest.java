@@ -63,6 +63,15 @@ class StandbyVerdictTest {
   }
 
   @Test
+  void judgesNoDifferenceOfStandbyThatIsBehindDdl() throws Exception {
+    disconnectStandby(first);
+    primary.executeSql("ALTER TABLE t DROP a, ADD b text; ALTER TABLE t RENAME b TO a");
+
+    cluster.waitForUnknown("first", "DDL had changed the source's rows");
+    cluster.assertNeverMissing("first");
+  }
+
+  @Test
   void reportsFlippedBitOfOneStandbyOnly() throws Exception {
     Path file =
         first.getDataDirectory().resolve(first.queryText("SELECT pg_relation_filepath('t')"));

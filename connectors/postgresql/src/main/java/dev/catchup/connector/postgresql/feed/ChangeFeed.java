@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public final class ChangeFeed implements AutoCloseable {
 
     /** Reads the catalog again, and tells {@code listener} of a change. */
     void refreshSchema(RowListener listener) throws SQLException, IOException;
+
+    /** Some of the table's relations were emptied, and the feed does not tell of which rows. */
+    void recordPartialTruncation() throws SQLException;
   }
 
   /** A transaction that has begun; {@code commitStart} is where its commit record starts. */
@@ -181,6 +185,13 @@ public final class ChangeFeed implements AutoCloseable {
     } else if (open != null) {
       if (!pendingRelations.isEmpty()) {
         decodeRelations(PgOutputMessages.peekOids(type, message), open, listener);
+      }
+      if (type == 'T'
+          && !schemas
+              .getSchema()
+              .relations()
+              .isEmptiedBy(Set.copyOf(PgOutputMessages.peekOids(type, message)))) {
+        schemas.recordPartialTruncation();
       }
       decodeChange(type, message, open);
     }

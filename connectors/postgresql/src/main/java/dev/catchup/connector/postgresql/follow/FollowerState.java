@@ -8,6 +8,8 @@ import dev.catchup.connector.postgresql.table.TableSchema;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,15 +19,24 @@ import java.util.TreeSet;
  * @param rowCount the number of rows at the position at which it stopped
  * @param fileSignature identifies the files whose rows the feed is known to describe
  * @param publicationVersions see {@link TableSchema#publicationVersions}; empty if unknown
+ * @param changePositions see {@link UnloggedChanges}
  */
 public record FollowerState(
-    SchemaSignature schema, long rowCount, long fileSignature, Set<String> publicationVersions) {
+    SchemaSignature schema,
+    long rowCount,
+    long fileSignature,
+    Set<String> publicationVersions,
+    Map<String, Long> changePositions) {
   /** Stands for files that have not been verified. */
   static final long NO_FILES = 0;
 
   public static FollowerState readState(DataInput input) throws IOException {
     return new FollowerState(
-        SchemaSignature.readSignature(input), input.readLong(), input.readLong(), Set.of());
+        SchemaSignature.readSignature(input),
+        input.readLong(),
+        input.readLong(),
+        Set.of(),
+        Map.of());
   }
 
   public void writeState(DataOutput output) throws IOException {
@@ -40,7 +51,12 @@ public record FollowerState(
     for (int count = input.readInt(); count > 0; count--) {
       versions.add(input.readUTF());
     }
-    return new FollowerState(schema.readTypeFingerprints(input), rowCount, fileSignature, versions);
+    SchemaSignature signature = schema.readTypeFingerprints(input);
+    Map<String, Long> positions = new HashMap<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      positions.put(input.readUTF(), input.readLong());
+    }
+    return new FollowerState(signature, rowCount, fileSignature, versions, positions);
   }
 
   public void writeCatalogVersions(DataOutput output) throws IOException {
@@ -49,6 +65,11 @@ public record FollowerState(
       output.writeUTF(version);
     }
     schema.writeTypeFingerprints(output);
+    output.writeInt(changePositions.size());
+    for (Map.Entry<String, Long> entry : changePositions.entrySet()) {
+      output.writeUTF(entry.getKey());
+      output.writeLong(entry.getValue());
+    }
   }
 
   /** Returns whether the feed has carried the table under the same key since this state. */

@@ -28,6 +28,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   private final OmittedValues omittedValues;
   private final ChangeApplier applier;
   private final TableScrubber scrubber;
+  private final UnloggedChanges unloggedChanges;
   private final long startNanos = System.nanoTime();
   private TableSchema schema;
   private @Nullable String catalogVersion;
@@ -74,6 +76,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     omittedValues = new OmittedValues(server.getConnection(), server.getEarlierValues());
     applier = new ChangeApplier(index, omittedValues, progress, isResumed);
     scrubber = new TableScrubber(server.getDatabase(), schema, index);
+    unloggedChanges = new UnloggedChanges(session, schema);
   }
 
   /** Continues after {@code position}, above which {@code channel} has every commit. */
@@ -82,11 +85,15 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       TableChannel channel,
       TableSchema schema,
       long position,
-      FollowerState state) {
+      FollowerState state)
+      throws SQLException {
     TableFollower follower =
         new TableFollower(
             session, schema, new ChangeApplier.Progress(position, state.rowCount()), true);
     follower.index.forgetRows();
+    follower.unloggedChanges.restorePositions(state.changePositions());
+    follower.unloggedChanges.recordColumns(
+        state.schema().compareColumns(schema).changedNames(), schema);
     follower.scrubber.restartPass(
         schema,
         state.fileSignature() != FollowerState.computeFileSignature(schema)
@@ -121,7 +128,17 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         scrubber.needsVerification()
             ? FollowerState.NO_FILES
             : FollowerState.computeFileSignature(schema),
-        schema.publicationVersions());
+        schema.publicationVersions(),
+        getChangePositions());
+  }
+
+  public Map<String, Long> getChangePositions() {
+    return unloggedChanges.getPositions();
+  }
+
+  @Override
+  public void recordPartialTruncation() throws SQLException {
+    unloggedChanges.recordRows();
   }
 
   /** Reads the head, and checks the slot and the result of the scrub. */
@@ -161,6 +178,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       refreshSchema(listener);
       catalogVersion = version;
     }
+    unloggedChanges.checkAttachments(schema, listener);
     deliveredPosition = getFeed().getPosition();
   }
 
@@ -229,6 +247,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       throw new SnapshotRequiredException("its definition changed");
     }
     boolean needsVerification = mayHaveOtherRows(newSchema.relations());
+    unloggedChanges.recordColumns(difference.changedNames(), newSchema);
     if (!difference.isEmpty() || !newSchema.initialValues().equals(schema.initialValues())) {
       listener.changeColumns(newSchema, difference);
     }

@@ -21,8 +21,10 @@ record ResumeToken(String horizon, String publication, @Nullable FollowerState s
   /** The first format has only the horizon. */
   private static final String VERSION_SEPARATOR = ":2:";
 
-  /** Precedes the fields of version 3. They come last, where a reader of version 2 ignores them. */
-  private static final int EXTENSION_VERSION = 3;
+  /**
+   * Precedes the fields of this version. They come last, where a reader of version 2 ignores them.
+   */
+  private static final int EXTENSION_VERSION = 4;
 
   static ResumeToken parseToken(String token) {
     int separatorIndex = token.indexOf(VERSION_SEPARATOR);

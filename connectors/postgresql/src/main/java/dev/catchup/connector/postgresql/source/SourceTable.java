@@ -213,6 +213,7 @@ final class SourceTable {
             long head = current.follower().getFeed().getPosition();
             String horizon = listener.horizon().advanceHorizon(head, status);
             String token = ResumeToken.formatToken(horizon, current.follower());
+            listener.sink().setUnloggedChanges(shard, current.follower().getChangePositions());
             listener.sink().setScrubProblem(shard, current.scrubSchedule().findProblem());
             listener.sink().markSynchronized(shard, head, requestedNanos, token);
             hasSynchronized = true;

@@ -1,0 +1,62 @@
+package dev.catchup.connector.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.spi.SourceSink;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks which DDL on a partitioned table gets a position. */
+class UnloggedChangesTest {
+  private static TestServer server;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = TestServer.startPrimary();
+    server.executeSql("CREATE PUBLICATION p FOR ALL TABLES");
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | CREATE TABLE t3 (LIKE t INCLUDING ALL); INSERT INTO t3 VALUES (3); ALTER TABLE t ATTACH PARTITION t3 DEFAULT
+          true  | TRUNCATE t1; INSERT INTO t VALUES (1)
+          false | CREATE TABLE t3 (LIKE t INCLUDING ALL); ALTER TABLE t ATTACH PARTITION t3 DEFAULT
+          false | CREATE TABLE t3 PARTITION OF t DEFAULT; INSERT INTO t VALUES (3)
+          false | TRUNCATE t
+          false | VACUUM FULL t
+          """)
+  void recordsPositionOfRowsThatTheFeedMisdates(boolean hasPosition, String commands)
+      throws Exception {
+    server.executeSql(
+        """
+        DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1), (2)
+        """);
+    try (RecordingRowListener listener = new RecordingRowListener()) {
+      TableFollower follower = listener.scanTable(server);
+      assertThat(follower.finishSnapshot(RecordingRowListener.TIMEOUT, listener)).isTrue();
+      server.executeSql(commands.split(";"));
+      long head = server.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+
+      follower.getFeed().readToHead(follower.readStatus(), RecordingRowListener.TIMEOUT, listener);
+      follower.finishRead(null, listener);
+
+      assertThat(
+              follower.createState().changePositions().getOrDefault(SourceSink.ALL_MEMBERS, 0L)
+                  >= head)
+          .isEqualTo(hasPosition);
+    }
+  }
+}
