@@ -99,8 +99,8 @@ final class RoundBatch {
 
   /** Returns the source's schema if {@code shard} is misconfigured under another one. */
   static Map<Integer, SourceSchema> fetchSchema(
-      SourceAgentClient client, AuditRequest header, AuditedShard shard) {
-    for (AgentConfig agent : shard.listAgentsIfMisconfigured()) {
+      SourceAgentClient client, AuditRequest header, AuditedShard shard, List<AgentConfig> agents) {
+    for (AgentConfig agent : agents) {
       AuditRequest.Builder request = header.toBuilder();
       request.addMessagesBuilder().setShard(shard.getNumber());
       try {

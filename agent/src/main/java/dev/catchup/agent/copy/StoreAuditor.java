@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -288,6 +289,7 @@ final class StoreAuditor implements AutoCloseable {
       reader.writeCheckpoint(false);
     } catch (ConfigurationMismatchException e) {
       failStore(Reason.CONFIGURATION_MISMATCH, String.valueOf(e.getMessage()), null);
+      refreshSchemaIfMisconfigured(AuditedShard::listSourceAgents);
     } catch (IOException e) {
       failStore(Reason.COPY_UNREADABLE, String.valueOf(e.getMessage()), null);
     } catch (RuntimeException e) {
@@ -301,7 +303,7 @@ final class StoreAuditor implements AutoCloseable {
     if (readTime.storageCheckedNanos().isEmpty()) {
       shards.values().forEach(AuditedShard::skipRoundIfRestored);
     }
-    refreshSchemaIfMisconfigured();
+    refreshSchemaIfMisconfigured(AuditedShard::listAgentsIfMisconfigured);
     Duration interval = roundSchedule.getInterval();
     Duration throttledInterval = control.findRoundInterval(interval);
     for (AuditedShard shard : shards.values()) {
@@ -338,14 +340,17 @@ final class StoreAuditor implements AutoCloseable {
   }
 
   /** Such a copy opens no round, although a later schema of the source may end the mismatch. */
-  private void refreshSchemaIfMisconfigured() {
+  private void refreshSchemaIfMisconfigured(Function<AuditedShard, List<AgentConfig>> agentLister) {
     Map<Integer, Long> fingerprints = reader.getSchemaFingerprints();
     if (!fingerprints.isEmpty()) {
       AuditRequest header =
           requestHeader.toBuilder().putAllSchemaFingerprints(fingerprints).build();
       shards
           .values()
-          .forEach(shard -> reader.receiveSchemas(RoundBatch.fetchSchema(client, header, shard)));
+          .forEach(
+              shard ->
+                  reader.receiveSchemas(
+                      RoundBatch.fetchSchema(client, header, shard, agentLister.apply(shard))));
     }
   }
 

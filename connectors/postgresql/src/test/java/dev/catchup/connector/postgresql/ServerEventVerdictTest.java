@@ -211,6 +211,19 @@ agents:
     cluster.waitUntilVerified(VIEW, primary);
   }
 
+  @Test
+  void followsKeyThatChangesOnTheCopyFirst() throws Exception {
+    copy.executeSql(INSERT_ROWS);
+    createSubscription(false);
+    startCluster("subscription", "");
+    cluster.waitUntilVerified(VIEW, primary);
+    String command = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id)";
+    copy.executeSql(command);
+    cluster.waitForUnknown(VIEW, "the source's key");
+    primary.executeSql(command);
+    cluster.waitUntilVerified(VIEW, primary);
+  }
+
   private void assertDeliversEachRowAgain(String command) throws Exception {
     try (SourceReader reader = openReader(primary.getUrl())) {
       sink.readToHead(reader, 0);
