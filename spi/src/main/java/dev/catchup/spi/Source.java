@@ -162,4 +162,14 @@ public interface Source extends Checkable {
   default boolean dropDurableResource(String resourceId) throws IOException {
     return false;
   }
+
+  /**
+   * Takes the credentials of {@code reloaded} for later connections, also those of open readers,
+   * which then need not be replaced.
+   *
+   * @return false, and changes nothing, if {@code reloaded} differs in more than that
+   */
+  default boolean adoptCredentials(Source reloaded) {
+    return false;
+  }
 }

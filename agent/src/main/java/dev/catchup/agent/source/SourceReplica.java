@@ -88,7 +88,8 @@ final class SourceReplica implements AutoCloseable {
   /** Rounds and lookups wait 3 s for a new head, whatever {@code round_interval} is. */
   private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(1);
 
-  private final Definition definition;
+  private volatile Definition definition;
+  private final Map<String, Source> sourcesByName;
   private final Path dataDirectory;
   private final CheckpointDirectory checkpointDirectory;
   private final SourceCheckpoints checkpoints;
@@ -138,7 +139,7 @@ final class SourceReplica implements AutoCloseable {
     SourceConfig source = cluster.source();
     int agentCount =
         source.servers().isEmpty() ? cluster.listSourceAgents().size() : source.agentsPerShard();
-    Map<String, Source> sourcesByName =
+    sourcesByName =
         source.listParts().stream()
             .collect(
                 toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
@@ -208,6 +209,28 @@ final class SourceReplica implements AutoCloseable {
     checkpoints.start();
     builder.start();
     trimmer.start();
+  }
+
+  /**
+   * Returns whether this replica can continue under {@code newDefinition}. New credentials alone
+   * keep the readers, whose temporary slots may be all that continues the history.
+   */
+  boolean adoptDefinition(Definition newDefinition, SourceConfig source) {
+    if (!definition.equals(newDefinition)) {
+      if (!definition.binding().equals(newDefinition.binding())
+          || !definition.shards().equals(newDefinition.shards())) {
+        return false;
+      }
+      for (SourceServer server : source.listParts()) {
+        Source present = sourcesByName.get(server.name());
+        if (server.shards().stream().anyMatch(shards::containsKey)
+            && (present == null || !present.adoptCredentials(server.source()))) {
+          return false;
+        }
+      }
+      definition = newDefinition;
+    }
+    return true;
   }
 
   Definition getDefinition() {

@@ -72,7 +72,7 @@ public final class SourceRole {
 
   private void followShards(ClusterConfig cluster, AgentConfig agent, Set<Integer> shards) {
     SourceReplica.Definition definition = defineReplica(cluster, shards);
-    if (replica != null && replica.getDefinition().equals(definition)) {
+    if (replica != null && replica.adoptDefinition(definition, cluster.source())) {
       replica.applyConfig(cluster, agent);
     } else {
       stopFollowing();

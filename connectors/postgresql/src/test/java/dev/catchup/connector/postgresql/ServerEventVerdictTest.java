@@ -10,6 +10,7 @@ import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,28 @@ agents:
     cluster.waitForUnknown(VIEW, "the source's key");
     primary.executeSql(command);
     cluster.waitUntilVerified(VIEW, primary);
+  }
+
+  @Test
+  void keepsTemporarySlotWhenThePasswordChanges() throws Exception {
+    copy.executeSql(INSERT_ROWS);
+    cluster =
+        new TestCluster(
+            directory,
+            primary.getUrl(),
+            "password: first",
+            List.of(),
+            new TestCluster.View(VIEW, copy, "inferred", ""));
+    cluster.waitUntilVerified(VIEW, primary);
+    String query = "SELECT array_agg(slot_name) FROM pg_replication_slots WHERE active";
+    String slotNames = primary.queryText(query);
+
+    cluster.replaceInConfig("password: first", "password: second");
+    cluster.reloadAgents();
+    replicateCommand("INSERT INTO t VALUES (10)");
+
+    cluster.waitUntilVerified(VIEW, primary);
+    assertThat(primary.queryText(query)).isEqualTo(slotNames);
   }
 
   private void assertDeliversEachRowAgain(String command) throws Exception {

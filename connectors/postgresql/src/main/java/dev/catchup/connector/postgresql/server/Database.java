@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,7 +64,10 @@ public final class Database {
 
   private final Driver driver = new Driver();
   private final String url;
-  private final Properties properties = new Properties();
+
+  /** Shared with {@link #pinHost}, so that a new password reaches open sessions. */
+  private final Properties properties;
+
   private final boolean requiresPrimary;
 
   /** Null if the URL has one host, or if the driver selects among them. */
@@ -76,6 +80,7 @@ public final class Database {
 
   /** Takes the URL from the option {@code urlOptionName}. */
   public Database(Options options, String urlOptionName, String serverType) {
+    properties = new Properties();
     String jdbcUrl = UrlPolicy.convertToJdbcUrl(options.getString(urlOptionName));
     UrlPolicy.checkUrl(urlOptionName, jdbcUrl);
     requiresPrimary = serverType.equals(PRIMARY);
@@ -110,7 +115,7 @@ public final class Database {
     this.requiresPrimary = requiresPrimary;
     selector = null;
     this.url = url;
-    this.properties.putAll(properties);
+    this.properties = properties;
   }
 
   /**
@@ -135,6 +140,18 @@ public final class Database {
     if (selector != null) {
       selector.recordTimeline(systemId, timeline);
     }
+  }
+
+  /** Returns whether {@code other} differs at most in the option {@code password}. */
+  public boolean hasSameTarget(Database other) {
+    return url.equals(other.url)
+        && Objects.equals(
+            PGProperty.USER.getOrDefault(properties),
+            PGProperty.USER.getOrDefault(other.properties));
+  }
+
+  public void adoptPassword(Database other) {
+    PGProperty.PASSWORD.set(properties, PGProperty.PASSWORD.getOrDefault(other.properties));
   }
 
   /** Returns this database on each host of the URL, whether that is a primary or a standby. */

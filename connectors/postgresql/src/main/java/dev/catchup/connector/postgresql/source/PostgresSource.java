@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
@@ -105,6 +106,19 @@ public final class PostgresSource implements Source {
         remotePrimary,
         qualifier,
         new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
+  }
+
+  @Override
+  public boolean adoptCredentials(Source reloaded) {
+    if (!(reloaded instanceof PostgresSource other)
+        || !listSettings().equals(other.listSettings())
+        || !database.hasSameTarget(other.database)
+        || !getPrimary().hasSameTarget(other.getPrimary())) {
+      return false;
+    }
+    database.adoptPassword(other.database);
+    getPrimary().adoptPassword(other.getPrimary());
+    return true;
   }
 
   @Override
@@ -218,8 +232,7 @@ public final class PostgresSource implements Source {
     for (ResumePoint point : resumePoints.values()) {
       Matcher historyId = HISTORY_ID.matcher(point.historyId());
       if (historyId.matches()) {
-        requireNonNullElse(remotePrimary, database)
-            .recordTimeline(historyId.group(1), Long.parseLong(historyId.group(2)));
+        getPrimary().recordTimeline(historyId.group(1), Long.parseLong(historyId.group(2)));
       }
     }
     List<SourceTable> sourceTables =
@@ -234,6 +247,21 @@ public final class PostgresSource implements Source {
         new SlotStarter(durableName, qualifier),
         scrubPolicy,
         remotePrimary == null ? null : new PrimaryHead(remotePrimary));
+  }
+
+  private Database getPrimary() {
+    return requireNonNullElse(remotePrimary, database);
+  }
+
+  /** Lists the values of all options other than those of {@link Database}. */
+  private List<Object> listSettings() {
+    return List.of(
+        Map.copyOf(Maps.transformValues(tables, TableLocation::name)),
+        tables.firstEntry().getValue().maxRetainedWalMib(),
+        remotePrimary != null,
+        qualifier,
+        scrubPolicy.period(),
+        scrubPolicy.budget().getBytesPerSecond());
   }
 
   private TableSchema readSchema(Connection connection, int shard)
