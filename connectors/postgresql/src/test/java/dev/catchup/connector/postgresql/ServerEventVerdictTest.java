@@ -9,6 +9,8 @@ import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -245,6 +247,27 @@ agents:
 
     cluster.waitUntilVerified(VIEW, primary);
     assertThat(primary.queryText(query)).isEqualTo(slotNames);
+  }
+
+  @Test
+  void readsBytesThatAreNoUtf8() throws Exception {
+    primary.executeSql("CREATE DATABASE bytes ENCODING SQL_ASCII TEMPLATE template0");
+    String url = primary.getUrl().replace("/postgres?", "/bytes?");
+    try (Connection writer = DriverManager.getConnection(url);
+        Statement statement = writer.createStatement();
+        SourceReader reader = openReader(url)) {
+      statement.execute(
+"""
+CREATE TABLE t (id int PRIMARY KEY, "é" text); CREATE PUBLICATION p FOR TABLE t;
+INSERT INTO t VALUES (1, 'é' || chr(233))
+""");
+      sink.readToHead(reader, 0);
+      statement.execute("INSERT INTO t VALUES (2, 'é' || chr(232))");
+
+      assertThat(sink.readToHead(reader, 0).entries)
+          .asString()
+          .contains("\"é\":\"é" + (char) 0xF7E9, "\"é\":\"é" + (char) 0xF7E8);
+    }
   }
 
   private void assertDeliversEachRowAgain(String command) throws Exception {

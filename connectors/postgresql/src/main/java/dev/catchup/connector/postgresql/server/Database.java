@@ -62,6 +62,13 @@ public final class Database {
       SET tcp_user_timeout = '60s'
       """;
 
+  /**
+   * A database in SQL_ASCII converts nothing, but fails a query whose result is invalid in the
+   * client's encoding. Every byte is valid in this one, for which the driver has no charset, so
+   * that it stays with the JVM's UTF-8.
+   */
+  private static final String ACCEPT_ALL_BYTES = "SET client_encoding = 'LATIN6'";
+
   private final Driver driver = new Driver();
   private final String url;
 
@@ -103,6 +110,7 @@ public final class Database {
     PGProperty.APPLICATION_NAME.set(properties, APPLICATION_NAME);
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "16");
     PGProperty.TARGET_SERVER_TYPE.set(properties, selectsHost ? "any" : serverType);
+    PGProperty.ALLOW_ENCODING_CHANGES.set(properties, true);
     PGProperty.HOST_RECHECK_SECONDS.set(properties, 1);
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 45);
@@ -257,6 +265,10 @@ public final class Database {
       boolean hasTransactionTimeout = connection.getMetaData().getDatabaseMajorVersion() >= 17;
       executeStatement(
           connection, settings + (hasTransactionTimeout ? "; SET transaction_timeout = 0" : ""));
+      if ("SQL_ASCII"
+          .equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
+        executeStatement(connection, ACCEPT_ALL_BYTES);
+      }
       return connection;
     } catch (SQLException e) {
       abortConnection(connection);
