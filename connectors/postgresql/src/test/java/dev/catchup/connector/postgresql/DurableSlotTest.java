@@ -13,6 +13,7 @@ import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -239,6 +240,25 @@ class DurableSlotTest {
           .isZero();
     } finally {
       server.setParameter("logical_decoding_work_mem", "64MB");
+    }
+  }
+
+  @Test
+  void statesNoHeadFromLostCommitsAfterRestore() throws Exception {
+    ResumePoint point = readAndClose(Map.of()).getResumePoint();
+    server.createBackup();
+    server.executeSql("UPDATE t SET v = 1 WHERE k = 1");
+    point = readAndClose(Map.of(0, point)).getResumePoint();
+    server.restoreBackup();
+    server.executeSql("UPDATE t SET v = 2 WHERE k = 2", "SELECT pg_switch_wal()");
+
+    try (SourceReader reader = openReader(Map.of(0, point))) {
+      assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofMinutes(1)))
+          .hasMessageContaining("as after a restore");
+      assertThat(sink.readToHead(reader, 0).entries)
+          .asString()
+          .contains("\"v\":2")
+          .doesNotContain("\"v\":1");
     }
   }
 

@@ -83,6 +83,20 @@ public final class TestServer implements AutoCloseable {
     runProgram("pg_ctl", "stop", "-m", mode);
   }
 
+  /** Stops the server, and copies its files for {@link #restoreBackup}. */
+  void createBackup() throws Exception {
+    stopServer("fast");
+    runCommand(List.of("cp", "-a", getDataDirectory().toString(), directory + "/backup"));
+    startServer();
+  }
+
+  void restoreBackup() throws Exception {
+    stopServer("fast");
+    runCommand(List.of("rm", "-rf", getDataDirectory().toString()));
+    Files.move(directory.resolve("backup"), getDataDirectory());
+    startServer();
+  }
+
   public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(getUrl());
   }

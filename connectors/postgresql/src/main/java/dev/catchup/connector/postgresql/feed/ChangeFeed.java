@@ -75,6 +75,12 @@ public final class ChangeFeed implements AutoCloseable {
 
   private long position;
 
+  /** As of {@code position}. */
+  private LastCommit lastCommit;
+
+  /** Of the skipped transactions; null once it has been compared with {@code lastCommit}. */
+  private @Nullable LastCommit lastSkippedCommit;
+
   /** Whether the schema was read after every message that the channel has. */
   private boolean isSchemaCurrent;
 
@@ -93,12 +99,24 @@ public final class ChangeFeed implements AutoCloseable {
     router = channel.getRouter();
     startPosition = applier.getProgress().position();
     position = startPosition;
+    lastCommit = LastCommit.createBefore(startPosition);
     channel.setOidFilter(oid -> schemas.getSchema().relations().mayInclude(oid));
   }
 
   /** Returns the position through which every transaction has been delivered. */
   public long getPosition() {
     return position;
+  }
+
+  /** Returns the last commit as of the applier's progress. */
+  public LastCommit getLastCommit() {
+    return applier.getProgress().position() == position ? lastCommit : LastCommit.UNKNOWN;
+  }
+
+  /** Requires a snapshot unless the transactions that this feed skips end with {@code expected}. */
+  public void expectLastCommit(LastCommit expected) {
+    lastCommit = expected;
+    lastSkippedCommit = LastCommit.createBefore(channel.getStartPosition());
   }
 
   /** See {@link FeedRouter#findOriginPosition}; valid while the feed is at the head. */
@@ -134,6 +152,9 @@ public final class ChangeFeed implements AutoCloseable {
       channel.removeMessage();
     }
     if (message == null && transaction == null) {
+      if (router.getPosition() >= startPosition) {
+        checkSkippedCommits();
+      }
       position = Math.max(position, router.getPosition());
     }
     applier.applyChanges(readyChanges, schemas.getSchema(), listener);
@@ -177,6 +198,7 @@ public final class ChangeFeed implements AutoCloseable {
       beginTransaction(message);
     } else if (open != null && type == 'C') {
       position = PgOutputMessages.getCommitEnd(message);
+      lastCommit = new LastCommit(open.commitStart(), open.commit().getTimeMillis());
       if (hasDeferrableKey()) {
         DeferredKeys.reduceChanges(openChanges, open.commit());
       }
@@ -197,16 +219,28 @@ public final class ChangeFeed implements AutoCloseable {
     }
   }
 
-  private void beginTransaction(ByteBuffer message) {
+  private void beginTransaction(ByteBuffer message) throws SnapshotRequiredException {
     long commitStart = PgOutputMessages.getCommitStart(message);
     if (commitStart >= startPosition) {
+      checkSkippedCommits();
       Change.Commit commit =
           new Change.Commit(
               PgOutputMessages.getTransactionId(message),
               PgOutputMessages.getCommitTimeMillis(message));
       transaction = new Transaction(commitStart, commit);
       transactionByteCount = 0;
+    } else if (lastSkippedCommit != null) {
+      lastSkippedCommit =
+          new LastCommit(commitStart, PgOutputMessages.getCommitTimeMillis(message));
     }
+  }
+
+  private void checkSkippedCommits() throws SnapshotRequiredException {
+    if (lastSkippedCommit != null && !lastSkippedCommit.agreesWith(lastCommit)) {
+      throw new SnapshotRequiredException(
+          "its feed has other commits than before, as after a restore");
+    }
+    lastSkippedCommit = null;
   }
 
   private void decodeRelations(List<Long> oids, Transaction open, RowListener listener)

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.postgresql.feed.LastCommit;
 import dev.catchup.connector.postgresql.table.Row;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -26,7 +27,8 @@ public record FollowerState(
     long rowCount,
     long fileSignature,
     Set<String> publicationVersions,
-    Map<String, Long> changePositions) {
+    Map<String, Long> changePositions,
+    LastCommit lastCommit) {
   /** Stands for files that have not been verified. */
   static final long NO_FILES = 0;
 
@@ -36,7 +38,8 @@ public record FollowerState(
         input.readLong(),
         input.readLong(),
         Set.of(),
-        Map.of());
+        Map.of(),
+        LastCommit.UNKNOWN);
   }
 
   public void writeState(DataOutput output) throws IOException {
@@ -56,7 +59,13 @@ public record FollowerState(
     for (int count = input.readInt(); count > 0; count--) {
       positions.put(input.readUTF(), input.readLong());
     }
-    return new FollowerState(signature, rowCount, fileSignature, versions, positions);
+    return new FollowerState(
+        signature,
+        rowCount,
+        fileSignature,
+        versions,
+        positions,
+        new LastCommit(input.readLong(), input.readLong()));
   }
 
   public void writeCatalogVersions(DataOutput output) throws IOException {
@@ -70,6 +79,8 @@ public record FollowerState(
       output.writeUTF(entry.getKey());
       output.writeLong(entry.getValue());
     }
+    output.writeLong(lastCommit.start());
+    output.writeLong(lastCommit.timeMillis());
   }
 
   /** Returns whether the feed has carried the table under the same key since this state. */

@@ -99,6 +99,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         state.fileSignature() != FollowerState.computeFileSignature(schema)
             || schema.keyConstraint() == TableSchema.KeyConstraint.NONE);
     follower.startFeed(channel, state.schema(), Positions.NONE);
+    follower.getFeed().expectLastCommit(state.lastCommit());
     return follower;
   }
 
@@ -129,7 +130,8 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
             ? FollowerState.NO_FILES
             : FollowerState.computeFileSignature(schema),
         schema.publicationVersions(),
-        getChangePositions());
+        getChangePositions(),
+        getFeed().getLastCommit());
   }
 
   public Map<String, Long> getChangePositions() {

@@ -24,7 +24,7 @@ record ResumeToken(String horizon, String publication, @Nullable FollowerState s
   /**
    * Precedes the fields of this version. They come last, where a reader of version 2 ignores them.
    */
-  private static final int EXTENSION_VERSION = 4;
+  private static final int EXTENSION_VERSION = 5;
 
   static ResumeToken parseToken(String token) {
     int separatorIndex = token.indexOf(VERSION_SEPARATOR);
