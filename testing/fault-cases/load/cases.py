@@ -5,6 +5,7 @@ Each case has three monitors, two source agents and a copy agent as separate pro
 """
 import collections
 import sys
+from datetime import datetime
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -130,7 +131,7 @@ def check_notes_out_of_order(cluster, client_count=16):
             cluster.send_request(leader, f"findings/{finding['id']}/ack", {"note": f"note {client_index}-{index}"})
     for thread in [cluster.start_thread(add_notes, client_index) for client_index in range(client_count)]:
         thread.join()
-    times = [note["time"] for note in cluster.list_findings()[0]["notes"]]
+    times = [datetime.fromisoformat(note["time"]) for note in cluster.list_findings()[0]["notes"]]
     inversion_count = sum(earlier > later for earlier, later in zip(times, times[1:]))
     description = f"{inversion_count} of {len(times)} notes have an earlier time than their predecessor"
     if inversion_count:

@@ -172,6 +172,10 @@ class MembershipTest extends ClusterFixture {
 
     waitUntilAsserted(
         () ->
+            assertThat(cluster.get((follower + 1) % 3, "/api/v1/nodes").body().toString())
+                .contains("It has no quorum: no leader calls this monitor"));
+    waitUntilAsserted(
+        () ->
             assertThat(cluster.get(follower, "/readyz").body().toString())
                 .contains("give it a new name"));
   }

@@ -4,6 +4,7 @@ import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -120,6 +121,25 @@ class OperatorRequestTest extends ClusterFixture {
 
     assertThat(response.statusCode()).isEqualTo(200);
     assertThat(response.body().get("throttles")).isEmpty();
+  }
+
+  @Test
+  void listsConcurrentNotesOldestFirst() throws Exception {
+    startClusterWithNote(1);
+
+    addNotesConcurrently(0, "f-1", 80, Duration.ZERO);
+
+    assertThat(
+            cluster
+                .get(0, "/api/v1/findings/f-1?skip_keys=true")
+                .body()
+                .get("notes")
+                .findValuesAsString("time")
+                .stream()
+                .map(Instant::parse)
+                .toList())
+        .hasSizeGreaterThan(1)
+        .isSorted();
   }
 
   /** Returns the notes that got status 200. */

@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import java.time.Clock;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -13,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 public final class EvidenceClock {
   public static final EvidenceClock SYSTEM =
-      new EvidenceClock(System::nanoTime, System::currentTimeMillis);
+      new EvidenceClock(System::nanoTime, Clock.systemUTC()::millis);
 
   private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_SUSPENSION_COUNT = 1_024;

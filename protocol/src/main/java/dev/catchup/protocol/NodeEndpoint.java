@@ -15,8 +15,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the health of one monitor or agent. Thread-safe. */
@@ -29,6 +31,7 @@ public final class NodeEndpoint extends NodeServiceGrpc.NodeServiceImplBase {
   private final Transport transport;
   private final Consumer<NodeStatus.Builder> roleReporter;
   private volatile @Nullable ConfigStatusProto config;
+  private volatile Supplier<Optional<String>> outageFinder = Optional::empty;
 
   /** {@code roleReporter} adds what is particular to the node's role. */
   public NodeEndpoint(
@@ -53,6 +56,11 @@ public final class NodeEndpoint extends NodeServiceGrpc.NodeServiceImplBase {
     config = (rejection == null ? status : status.setRejection(rejection)).build();
   }
 
+  /** {@code finder} returns why this monitor has no quorum, if it has none. */
+  public void setOutageFinder(Supplier<Optional<String>> finder) {
+    outageFinder = finder;
+  }
+
   public NodeStatus createStatus() {
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
@@ -64,6 +72,7 @@ public final class NodeEndpoint extends NodeServiceGrpc.NodeServiceImplBase {
     transport
         .findCredentials()
         .ifPresent(own -> status.setCertificateExpiresAtMillis(own.computeExpiry().toEpochMilli()));
+    outageFinder.get().ifPresent(cause -> status.addProblems("It has no quorum: " + cause + "."));
     addProcessGauges(status);
     roleReporter.accept(status);
     return status.build();

@@ -440,10 +440,8 @@ public final class FollowedShard {
 
   /** Returns 0 before the first head. */
   synchronized long getHeadAgeMillis() {
-    return synchronization == null
-        ? 0
-        : TimeUnit.NANOSECONDS.toMillis(
-            environment.computeAgeNanos(synchronization.requestedNanos()));
+    Synchronization last = synchronization;
+    return last == null ? 0 : environment.computeAgeNanos(last.requestedNanos()) / 1_000_000;
   }
 
   /**

@@ -57,6 +57,8 @@ public final class RatisLog implements ReplicatedLog {
           e);
     }
     log.readBarrier.start();
+    context.nodeEndpoint.setOutageFinder(
+        () -> Optional.of(log.getOutageCause().detail()).filter(_ -> log.readBarrier.isFailing()));
     return log;
   }
 

@@ -61,6 +61,12 @@ final class ReadBarrier implements AutoCloseable {
     return nextResult.copy();
   }
 
+  /** Returns whether no read has succeeded within the timeout, also if the present one hangs. */
+  synchronized boolean isFailing() {
+    return unconfirmedSinceNanos.isPresent()
+        && EvidenceClock.SYSTEM.readNanos() - unconfirmedSinceNanos.getAsLong() > TIMEOUT.toNanos();
+  }
+
   @Override
   public void close() {
     thread.interrupt();
