@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.AuditConfig;
+import dev.catchup.core.source.SourceShard;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
@@ -11,6 +12,9 @@ import java.util.function.Supplier;
 final class HistoryTrimmer implements AutoCloseable {
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_FORCED_RETENTION_NANOS = Duration.ofDays(1).toNanos();
+
+  /** An hour with the default {@code history_retention}. */
+  private static final int EXPIRY_RETENTION_COUNT = 12;
 
   private final Collection<FollowedShard> shards;
   private final Supplier<ProjectionLayout> layout;
@@ -50,6 +54,12 @@ final class HistoryTrimmer implements AutoCloseable {
       for (FollowedShard shard : shards) {
         synchronized (shard) {
           shard.getRequiredPositions().retainViews(viewNames);
+          // A restored report is dated before the start, so its true age is not known until then.
+          if ((nowNanos - startNanos) / EXPIRY_RETENTION_COUNT > retentionNanos) {
+            shard
+                .getRequiredPositions()
+                .expireReports(nowNanos - retentionNanos * EXPIRY_RETENTION_COUNT);
+          }
           shard.trimHistory(nowNanos - retentionNanos, true);
         }
       }
@@ -59,9 +69,22 @@ final class HistoryTrimmer implements AutoCloseable {
     while (layout.get().pool().getUsedByteCount() > 0.9 * audit.get().historyMaxByteCount()
         && ageNanos > TRIM_INTERVAL.toNanos()) {
       long cutoffNanos = nowNanos - ageNanos;
-      shards.forEach(shard -> shard.trimHistory(cutoffNanos, false));
+      shards.forEach(shard -> forceTrim(shard, cutoffNanos));
       ageNanos -= ageNanos / 4;
     }
     return TRIM_INTERVAL;
+  }
+
+  private static void forceTrim(FollowedShard shard, long cutoffNanos) {
+    synchronized (shard) {
+      SourceShard state = shard.findState().orElse(null);
+      if (state != null) {
+        long previousFloor = state.getHistoryFloor();
+        shard.trimHistory(cutoffNanos, false);
+        if (state.getHistoryFloor() > previousFloor) {
+          shard.getRequiredPositions().setForcedFloor(state.getHistoryFloor());
+        }
+      }
+    }
   }
 }

@@ -11,11 +11,22 @@ import dev.catchup.config.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TransferRequestTest {
   private static final NodeAddress PEER = new NodeAddress("peer", new Address("127.0.0.1", 1));
+
+  @Test
+  void stopsWaitingAfterSecondUnansweredCall() {
+    TransferRequest request = new TransferRequest("topic", 100, 0);
+    List<PeerStatus> peers =
+        List.of(new PeerStatus(PEER, ShardStatus.createStateless(Phase.SILENT)));
+
+    assertThat(request.shouldWait(peers, 0)).isTrue();
+    assertThat(request.shouldWait(peers, Duration.ofSeconds(3).toNanos())).isFalse();
+  }
 
   @ParameterizedTest
   @CsvSource({

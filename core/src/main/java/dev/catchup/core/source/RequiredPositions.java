@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each view of a shard, the position above which its copy needs the history. An entry does not
- * expire, because a copy whose agent is down needs the history all the more. Not thread-safe.
+ * expire with age alone, because a copy whose agent is down needs the history all the more. Not
+ * thread-safe.
  */
 public final class RequiredPositions {
   /** A position, and when a round showed it to either source agent. */
@@ -27,6 +29,8 @@ public final class RequiredPositions {
   private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private final Map<String, Report> reportsByView = new TreeMap<>();
+  private long forcedFloor = Long.MIN_VALUE;
+  private @Nullable Long expiryNanos;
 
   /** Keeps the later report, because a watermark can fall. */
   public void addReport(String view, Report report) {
@@ -39,7 +43,24 @@ public final class RequiredPositions {
 
   /** Returns {@link Positions#MAX} if no copy has reported. */
   public long getLowestPosition() {
-    return reportsByView.values().stream().mapToLong(Report::position).min().orElse(Positions.MAX);
+    return reportsByView.values().stream()
+        .filter(report -> !isExpired(report))
+        .mapToLong(Report::position)
+        .min()
+        .orElse(Positions.MAX);
+  }
+
+  /** States that the size limit has dropped the entries through {@code position}. */
+  public void setForcedFloor(long position) {
+    forcedFloor = position;
+  }
+
+  /**
+   * Ignores the reports up to {@code nanos} that are below the forced floor, which would keep the
+   * history at its size limit for good. They are kept, since a new session continues from one.
+   */
+  public void expireReports(long nanos) {
+    expiryNanos = nanos;
   }
 
   public void retainViews(Set<String> views) {
@@ -62,5 +83,11 @@ public final class RequiredPositions {
           input.readUTF(), new Report(input.readPosition(), nowNanos - RESTORED_AGE_NANOS));
     }
     return restored;
+  }
+
+  private boolean isExpired(Report report) {
+    return expiryNanos != null
+        && report.position() < forcedFloor
+        && report.observedNanos() - expiryNanos <= 0;
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
 
 /** What the reachable peers answered to one poll, which began at {@code requestedNanos}. */
 record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statusesByShard) {
-  /** Asks all peers at once. One that is slow to answer counts as resuming. */
+  /** Asks all peers at once. One that is slow to answer counts as silent. */
   static PeerStatuses pollPeers(PeerClient client, Map<NodeAddress, Set<Integer>> shardsByPeer)
       throws InterruptedException {
     PeerStatuses result = new PeerStatuses(System.nanoTime(), new HashMap<>());
@@ -32,7 +32,7 @@ record PeerStatuses(long requestedNanos, Map<Integer, List<PeerStatus>> statuses
                         shard, peer, ShardStatus.decodeStatus(proto, result.requestedNanos)));
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-          ShardStatus status = ShardStatus.createStateless(Phase.RESUMING);
+          ShardStatus status = ShardStatus.createStateless(Phase.SILENT);
           shardsByPeer
               .getOrDefault(peer, Set.of())
               .forEach(shard -> result.addStatus(shard, peer, status));

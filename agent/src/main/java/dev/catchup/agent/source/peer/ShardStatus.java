@@ -35,7 +35,9 @@ public record ShardStatus(
     REQUESTING,
     /** It loads its checkpoint, or reads the entries after it. */
     RESUMING,
-    FOLLOWING
+    FOLLOWING,
+    /** It did not answer in time, so it is busy or paused. No agent sends this. */
+    SILENT
   }
 
   public static ShardStatus createStateless(Phase phase) {
@@ -43,7 +45,7 @@ public record ShardStatus(
   }
 
   boolean isStarting() {
-    return phase == Phase.REQUESTING || phase == Phase.RESUMING;
+    return phase == Phase.REQUESTING || phase == Phase.RESUMING || phase == Phase.SILENT;
   }
 
   /** Returns whether another agent's state could decide more than this one. */

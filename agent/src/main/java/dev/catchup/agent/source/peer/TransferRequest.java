@@ -12,6 +12,9 @@ public record TransferRequest(String historyId, long minPosition, long startNano
   /** A shard has no verdict while it waits, and can still extend its history later. */
   private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Allows a second call. While the peer is paused, no agent reads the entries of the shard. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Returns the peer with the longest history among those that have such a state. */
   public Optional<NodeAddress> findDonor(List<PeerStatus> peers) {
     return peers.stream()
@@ -24,8 +27,14 @@ public record TransferRequest(String historyId, long minPosition, long startNano
 
   /** Returns whether to keep waiting after a poll, begun at {@code pollNanos}, gave no state. */
   public boolean shouldWait(List<PeerStatus> peers, long pollNanos) {
-    return pollNanos - startNanos < WAIT_TIMEOUT_NANOS
-        && peers.stream().anyMatch(peer -> mayBeSatisfiedBy(peer.status()));
+    long waitNanos = pollNanos - startNanos;
+    return peers.stream()
+        .map(PeerStatus::status)
+        .anyMatch(
+            status ->
+                status.phase() == Phase.SILENT
+                    ? waitNanos < SILENCE_TIMEOUT_NANOS
+                    : waitNanos < WAIT_TIMEOUT_NANOS && mayBeSatisfiedBy(status));
   }
 
   /** A peer may have seen an event, such as a truncation, of which the store keeps no record. */

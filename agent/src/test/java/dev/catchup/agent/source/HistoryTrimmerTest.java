@@ -1,0 +1,81 @@
+package dev.catchup.agent.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.catchup.agent.support.Environment;
+import dev.catchup.config.AuditConfig;
+import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.source.RequiredPositions.Report;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.projection.Projection;
+import dev.catchup.spi.KeyId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryTrimmerTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final long MAX_BYTE_COUNT = 1 << 26;
+
+  private final AtomicLong maxByteCount = new AtomicLong(MAX_BYTE_COUNT);
+  private final FollowedShard shard =
+      new FollowedShard(AuditSession.createKeyLimit(1L << 30), Environment.SYSTEM);
+
+  @Test
+  void releasesHistoryOfSilentCopyOnlyAfterSizeLimitHasPassedIt(@TempDir Path directory) {
+    ProjectionLayout layout =
+        ProjectionLayout.createLayout(
+            List.of(Projection.WHOLE_DOCUMENT), 1, directory, () -> MAX_BYTE_COUNT);
+    shard.beginHistory(new SourceShard("history", 0, 1, layout.pool()));
+    appendEntries(0, 9);
+    shard
+        .getRequiredPositions()
+        .addReport("view", new Report(4, System.nanoTime() - TIMEOUT.toNanos()));
+    try (HistoryTrimmer trimmer =
+        new HistoryTrimmer(List.of(shard), () -> layout, this::createAudit)) {
+      trimmer.setViewNames(Set.of("view"));
+      trimmer.start();
+      waitForFloor(4);
+      assertThat(shard.getRequiredPosition()).isEqualTo(4);
+
+      maxByteCount.set(1);
+      waitForFloor(9);
+      maxByteCount.set(MAX_BYTE_COUNT);
+      appendEntries(10, 19);
+
+      waitForFloor(19);
+    }
+  }
+
+  private AuditConfig createAudit() {
+    return new AuditConfig(TIMEOUT, TIMEOUT, Duration.ofMillis(10), maxByteCount.get());
+  }
+
+  private void appendEntries(int firstPosition, int lastPosition) {
+    for (int position = firstPosition; position <= lastPosition; position++) {
+      shard.appendEntry(
+          position,
+          new KeyId(position + 1, position),
+          new byte[1],
+          new long[] {1},
+          System.currentTimeMillis() - TIMEOUT.toMillis());
+    }
+    shard.markSynchronized(lastPosition, System.nanoTime(), "");
+  }
+
+  private void waitForFloor(long position) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              synchronized (shard) {
+                return shard.getState().getHistoryFloor() == position;
+              }
+            });
+  }
+}
