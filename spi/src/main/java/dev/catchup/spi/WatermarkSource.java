@@ -12,6 +12,7 @@ public interface WatermarkSource extends Checkable {
     /**
      * Returns the last applied position by shard. A shard without a watermark has no entry.
      *
+     * @throws PartialWatermarksException if only some shards' cannot be read
      * @throws IOException if the store cannot be read; the reader stays usable
      */
     Map<Integer, Long> readWatermarks() throws IOException;

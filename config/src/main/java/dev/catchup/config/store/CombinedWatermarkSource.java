@@ -1,6 +1,7 @@
 package dev.catchup.config.store;
 
 import dev.catchup.config.ShardSet;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,14 +12,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A {@code watermark_source} that is a list, each of whose entries serves some shards. */
 record CombinedWatermarkSource(Map<ShardSet, WatermarkSource> sourcesByShards)
     implements WatermarkSource {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CombinedWatermarkSource.class);
-
   @Override
   public List<String> listNotes() {
     return sourcesByShards.values().stream()
@@ -56,28 +53,27 @@ record CombinedWatermarkSource(Map<ShardSet, WatermarkSource> sourcesByShards)
     private final WatermarkSource source;
     private final Set<Integer> shards;
     private @Nullable Reader reader;
-    private @Nullable IOException failure;
+    private final Map<Integer, IOException> failures = new HashMap<>();
 
     Part(WatermarkSource source, Set<Integer> shards) {
       this.source = source;
       this.shards = shards;
     }
 
-    /** Returns none after a failure, so that it affects only these shards. */
+    /** Omits the shards in {@link #failures}, so that a failure affects only these. */
     Map<Integer, Long> readWatermarks() {
-      try {
-        reader = reader == null ? source.openReader(shards) : reader;
-        Map<Integer, Long> watermarks = new HashMap<>(reader.readWatermarks());
-        watermarks.keySet().retainAll(shards);
-        failure = null;
-        return watermarks;
-      } catch (IOException e) {
-        if (failure == null) {
-          LOGGER.warn("Cannot read the watermark_source of shards {}: {}", shards, e.getMessage());
-        }
-        failure = e;
-        return Map.of();
-      }
+      Map<Integer, Long> watermarks = new HashMap<>();
+      failures.clear();
+      PartialWatermarksException.collectWatermarks(
+          () -> {
+            reader = reader == null ? source.openReader(shards) : reader;
+            return reader.readWatermarks();
+          },
+          shards,
+          watermarks,
+          failures);
+      watermarks.keySet().retainAll(shards);
+      return watermarks;
     }
   }
 
@@ -89,12 +85,9 @@ record CombinedWatermarkSource(Map<ShardSet, WatermarkSource> sourcesByShards)
       parts.stream()
           .gather(Gatherers.mapConcurrent(Math.max(1, parts.size()), Part::readWatermarks))
           .forEach(watermarks::putAll);
-      IOException failure =
-          watermarks.isEmpty() && !parts.isEmpty() ? parts.getFirst().failure : null;
-      if (failure != null) {
-        throw failure;
-      }
-      return watermarks;
+      Map<Integer, IOException> failures = new HashMap<>();
+      parts.forEach(part -> failures.putAll(part.failures));
+      return PartialWatermarksException.requireComplete(watermarks, failures);
     }
 
     @Override

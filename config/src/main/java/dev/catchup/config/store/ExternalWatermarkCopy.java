@@ -5,6 +5,7 @@ import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
@@ -14,6 +15,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +39,8 @@ record ExternalWatermarkCopy(
    * until it has one, so that a store which refreshes or flushes rarely is judged by its contents.
    */
   private static final Duration FIRST_WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final String FAILURE_PREFIX = "cannot read the watermark_source: ";
 
   ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) {
     this(copy, watermarkSource, new AtomicReference<>(Map.of()));
@@ -97,16 +101,11 @@ record ExternalWatermarkCopy(
     /** Reads the watermarks first, so that the rows are at least as new as they are. */
     @Override
     public void readChanges(CopySink sink) throws IOException {
-      Map<Integer, Long> watermarks = Map.of();
-      String absenceCause = "the watermark_source has no watermark for this shard";
-      boolean isMisconfigured = false;
-      try {
-        watermarks = readWatermarks();
-      } catch (IOException e) {
-        // Failing the read would discard the reader, and cost a rescan of the store.
-        absenceCause = "cannot read the watermark_source: " + e.getMessage();
-        isMisconfigured = e instanceof ConfigurationMismatchException;
-      }
+      Map<Integer, Long> watermarks = new HashMap<>();
+      Map<Integer, IOException> failures = new HashMap<>();
+      // Failing the read would discard the reader, and cost a rescan of the store.
+      PartialWatermarksException.collectWatermarks(
+          this::readWatermarks, shards, watermarks, failures);
       pendingWatermarks.addWatermarks(System.nanoTime(), watermarks);
       storeReader.readChanges(sink);
       if (storeReader.hasSwitchedStorage()) {
@@ -121,11 +120,13 @@ record ExternalWatermarkCopy(
           pendingWatermarks.releaseWatermarks(storeReader::hasReadWritesBefore);
       for (int shard : shards) {
         Long watermark = watermarks.get(shard);
-
-        if (isMisconfigured) {
-          sink.markMisconfigured(shard, absenceCause);
+        IOException failure = failures.get(shard);
+        if (failure instanceof ConfigurationMismatchException) {
+          sink.markMisconfigured(shard, FAILURE_PREFIX + failure.getMessage());
+        } else if (failure != null) {
+          sink.markUnavailable(shard, FAILURE_PREFIX + failure.getMessage());
         } else if (watermark == null) {
-          sink.markUnavailable(shard, absenceCause);
+          sink.markUnavailable(shard, "the watermark_source has no watermark for this shard");
         } else if (isWaiting && !visibleWatermarks.containsKey(shard)) {
           sink.markUnavailable(shard, "the store's acknowledged writes are not visible yet");
         } else {

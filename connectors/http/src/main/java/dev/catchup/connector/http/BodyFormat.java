@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.util.Collection;
@@ -40,14 +41,19 @@ record BodyFormat(String jsonPointer, WatermarkValue value) {
   Map<Integer, Long> parseBody(byte[] body, Collection<Integer> shards) throws IOException {
     JsonNode root = parseRoot(body);
     Map<Integer, Long> watermarks = new HashMap<>();
+    Map<Integer, IOException> failures = new HashMap<>();
     for (int shard : shards) {
       JsonNode node = root.at(jsonPointer.replace(SHARD_PLACEHOLDER, Integer.toString(shard)));
       if (!node.isMissingNode() && !node.isNull()) {
         String text = node.isString() || node.isIntegralNumber() ? node.asString() : "";
-        watermarks.put(shard, value.parseWatermark(text).orElseThrow(() -> createError(shard)));
+        value
+            .parseWatermark(text)
+            .ifPresentOrElse(
+                watermark -> watermarks.put(shard, watermark),
+                () -> failures.put(shard, createError(shard)));
       }
     }
-    return watermarks;
+    return PartialWatermarksException.requireComplete(watermarks, failures);
   }
 
   private JsonNode parseRoot(byte[] body) throws IOException {

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -57,15 +58,15 @@ final class HttpWatermarkReader implements WatermarkSource.Reader {
             responses.put(shards, client.sendAsync(requests.createRequest(uri), BODY_HANDLER)));
     try {
       Map<Integer, Long> watermarks = new HashMap<>();
-      for (var entry : responses.entrySet()) {
-        HttpResponse<byte[]> response = waitForResponse(entry.getValue(), deadlineNanos);
-        if (response.statusCode() == HTTP_OK) {
-          watermarks.putAll(format.parseBody(response.body(), entry.getKey()));
-        } else if (response.statusCode() != HTTP_NOT_FOUND || responses.size() == 1) {
-          throw createError("HTTP " + response.statusCode());
-        }
-      }
-      return watermarks;
+      Map<Integer, IOException> failures = new HashMap<>();
+      responses.forEach(
+          (shards, response) ->
+              PartialWatermarksException.collectWatermarks(
+                  () -> parseResponse(waitForResponse(response, deadlineNanos), shards),
+                  shards,
+                  watermarks,
+                  failures));
+      return PartialWatermarksException.requireComplete(watermarks, failures);
     } finally {
       responses.values().forEach(response -> response.cancel(true));
     }
@@ -74,6 +75,17 @@ final class HttpWatermarkReader implements WatermarkSource.Reader {
   @Override
   public void close() {
     client.shutdownNow();
+  }
+
+  private Map<Integer, Long> parseResponse(HttpResponse<byte[]> response, List<Integer> shards)
+      throws IOException {
+    if (response.statusCode() == HTTP_OK) {
+      return format.parseBody(response.body(), shards);
+    }
+    if (response.statusCode() != HTTP_NOT_FOUND || shardsByUri.size() == 1) {
+      throw createError("HTTP " + response.statusCode());
+    }
+    return Map.of();
   }
 
   private HttpResponse<byte[]> waitForResponse(

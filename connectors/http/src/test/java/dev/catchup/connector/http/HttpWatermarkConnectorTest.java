@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -78,6 +79,24 @@ class HttpWatermarkConnectorTest {
     setPath("/shards/{shard}");
 
     assertThat(readWatermarks(0, 1, 2)).isEqualTo(Map.of(0, 5L, 1, 6L));
+  }
+
+  @Test
+  void isolatesFailureOfOneShard() throws IOException {
+    serveBody("/shards/0", 503, "");
+    serveBody("/shards/1", 200, "6");
+    serveBody("/shards/2", 200, "unknown");
+    setPath("/shards/{shard}");
+    Map<Integer, Long> watermarks = new HashMap<>();
+    Map<Integer, IOException> failures = new HashMap<>();
+
+    PartialWatermarksException.collectWatermarks(
+        () -> readWatermarks(0, 1, 2), List.of(0, 1, 2), watermarks, failures);
+
+    assertThat(watermarks).isEqualTo(Map.of(1, 6L));
+    assertThat(failures).containsOnlyKeys(0, 2);
+    assertThat(failures.get(0)).hasMessageEndingWith("HTTP 503");
+    assertThat(failures.get(2)).isInstanceOf(ConfigurationMismatchException.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.catchup.connector.postgresql.watermark;
 
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.PartialWatermarksException;
 import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.sql.Connection;
@@ -36,6 +37,7 @@ record CustomQuery(String sql, WatermarkValue value) implements WatermarkQuery {
   private Map<Integer, Long> readRows(ResultSet result, int columnCount, Set<Integer> shards)
       throws SQLException, IOException {
     Map<Integer, Long> watermarks = new HashMap<>();
+    Map<Integer, IOException> failures = new HashMap<>();
     Set<Integer> listedShards = new HashSet<>();
     while (result.next()) {
       int shard = columnCount == 1 ? getOnlyShard(shards) : readShard(result);
@@ -50,12 +52,14 @@ record CustomQuery(String sql, WatermarkValue value) implements WatermarkQuery {
       }
       String text = result.getString(columnCount);
       if (text != null && shards.contains(shard)) {
-        watermarks.put(
-            shard,
-            value.parseWatermark(text.strip()).orElseThrow(() -> createPositionError(shard)));
+        value
+            .parseWatermark(text.strip())
+            .ifPresentOrElse(
+                watermark -> watermarks.put(shard, watermark),
+                () -> failures.put(shard, createPositionError(shard)));
       }
     }
-    return watermarks;
+    return PartialWatermarksException.requireComplete(watermarks, failures);
   }
 
   private static int readShard(ResultSet result) throws SQLException, IOException {
