@@ -31,6 +31,14 @@ public interface CopySink {
   default void setTentativeWatermark(int shard, long position, boolean isOrdered) {}
 
   /**
+   * Returns the position through which the last round verified the shard, or {@link
+   * Positions#NONE}.
+   */
+  default long getVerifiedPosition(int shard) {
+    return Positions.NONE;
+  }
+
+  /**
    * States that this reader has seen no watermark under the configured name. That is a wrong
    * configuration if the shard holds rows and claims nothing. It lapses with the next read.
    *

@@ -16,6 +16,7 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   private final AuditedShard[] shardsByNumber;
   private final ChangeBatch[] batchesByNumber;
   private final long[] watermarksByNumber;
+  private final long[] tentativeWatermarksByNumber;
   private long watermarkChangeCount;
 
   IndexingSink(Collection<AuditedShard> shards) {
@@ -24,6 +25,7 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
         new AuditedShard[shards.stream().mapToInt(AuditedShard::getNumber).max().orElse(0) + 1];
     batchesByNumber = new ChangeBatch[shardsByNumber.length];
     watermarksByNumber = new long[shardsByNumber.length];
+    tentativeWatermarksByNumber = new long[shardsByNumber.length];
     for (AuditedShard shard : shards) {
       shardsByNumber[shard.getNumber()] = shard;
       batchesByNumber[shard.getNumber()] = new ChangeBatch();
@@ -54,7 +56,14 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
 
   @Override
   public void setTentativeWatermark(int shard, long position, boolean isOrdered) {
+    watermarkChangeCount += position == tentativeWatermarksByNumber[shard] ? 0 : 1;
+    tentativeWatermarksByNumber[shard] = position;
     shardsByNumber[shard].setTentativeWatermark(position, isOrdered);
+  }
+
+  @Override
+  public long getVerifiedPosition(int shard) {
+    return shardsByNumber[shard].getOutcome().getVerifiedPosition();
   }
 
   @Override

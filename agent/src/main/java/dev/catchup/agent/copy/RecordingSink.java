@@ -31,6 +31,11 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
+  public long getVerifiedPosition(int shard) {
+    return sink.getVerifiedPosition(shard);
+  }
+
+  @Override
   public void markWatermarkAbsent(int shard, String key) {
     sink.markWatermarkAbsent(shard, key);
   }

@@ -12,6 +12,7 @@ import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +144,10 @@ public final class ShardOutcome {
       keys.forEach(key -> keeper.getTable().recordSearch(key, names.get(key)));
       nameKeysOfResult(keeper.getTable());
     }
+  }
+
+  synchronized long getVerifiedPosition() {
+    return latest == null ? Positions.NONE : latest.result.progress().verifiedPosition();
   }
 
   synchronized boolean isComplete() {

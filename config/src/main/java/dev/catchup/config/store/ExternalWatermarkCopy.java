@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy whose watermarks come from its {@code watermark_source}, not from its own store.
  *
- * @param lastReleased the watermarks that the last closed reader had released, by shard
+ * @param lastState that of the last closed reader
  */
 record ExternalWatermarkCopy(
-    Copy copy, WatermarkSource watermarkSource, AtomicReference<Map<Integer, Long>> lastReleased)
+    Copy copy, WatermarkSource watermarkSource, AtomicReference<PendingWatermarks.State> lastState)
     implements Copy {
   /**
    * How long a new reader waits for its first visible watermark. After that the copy claims nothing
@@ -43,7 +43,7 @@ record ExternalWatermarkCopy(
   private static final String FAILURE_PREFIX = "cannot read the watermark_source: ";
 
   ExternalWatermarkCopy(Copy copy, WatermarkSource watermarkSource) {
-    this(copy, watermarkSource, new AtomicReference<>(Map.of()));
+    this(copy, watermarkSource, new AtomicReference<>(PendingWatermarks.State.EMPTY));
   }
 
   @Override
@@ -70,7 +70,7 @@ record ExternalWatermarkCopy(
   @Override
   public CopyReader openReader(Set<Integer> shards, RowHasher hasher) throws IOException {
     return new Reader(
-        copy.openReader(shards, hasher), shards, Objects.requireNonNull(lastReleased.get()));
+        copy.openReader(shards, hasher), shards, Objects.requireNonNull(lastState.get()));
   }
 
   @Override
@@ -78,7 +78,7 @@ record ExternalWatermarkCopy(
       throws IOException {
     CopyReader storeReader = copy.resumeReader(shards, hasher, checkpoint);
     try {
-      return new Reader(storeReader, shards, WatermarkCheckpoint.readWatermarks(checkpoint));
+      return new Reader(storeReader, shards, WatermarkCheckpoint.readState(checkpoint));
     } catch (IOException e) {
       storeReader.close();
       throw e;
@@ -92,8 +92,8 @@ record ExternalWatermarkCopy(
     private WatermarkSource.@Nullable Reader watermarkReader;
     private OptionalLong firstReadNanos = OptionalLong.empty();
 
-    Reader(CopyReader storeReader, Set<Integer> shards, Map<Integer, Long> releasedWatermarks) {
-      pendingWatermarks.restoreReleased(releasedWatermarks);
+    Reader(CopyReader storeReader, Set<Integer> shards, PendingWatermarks.State state) {
+      pendingWatermarks.restoreState(state);
       this.storeReader = storeReader;
       this.shards = shards;
     }
@@ -112,9 +112,8 @@ record ExternalWatermarkCopy(
         pendingWatermarks.withdrawReleased();
       }
       firstReadNanos = OptionalLong.of(firstReadNanos.orElseGet(System::nanoTime));
-      boolean isTentative = storeReader.mayHideLastWrites();
       boolean isWaiting =
-          !isTentative
+          !storeReader.mayHideLastWrites()
               && System.nanoTime() - firstReadNanos.getAsLong() < FIRST_WATERMARK_TIMEOUT.toNanos();
       Map<Integer, Long> visibleWatermarks =
           pendingWatermarks.releaseWatermarks(storeReader::hasReadWritesBefore);
@@ -130,13 +129,11 @@ record ExternalWatermarkCopy(
         } else if (isWaiting && !visibleWatermarks.containsKey(shard)) {
           sink.markUnavailable(shard, "the store's acknowledged writes are not visible yet");
         } else {
-          // A rewind takes effect at once, because its replay can already be visible.
-          sink.setWatermark(
+          setWatermarks(
+              sink,
               shard,
-              Math.min(watermark, visibleWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST)));
-          if (isTentative) {
-            sink.setTentativeWatermark(shard, watermark, storeReader.showsWritesInOrder());
-          }
+              watermark,
+              visibleWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST));
         }
       }
     }
@@ -179,16 +176,30 @@ record ExternalWatermarkCopy(
 
     @Override
     public void writeCheckpoint(DataOutput output) throws IOException {
-      WatermarkCheckpoint.writeCheckpoint(storeReader, pendingWatermarks.getReleased(), output);
+      WatermarkCheckpoint.writeCheckpoint(storeReader, pendingWatermarks.getState(), output);
     }
 
     @Override
     public void close() throws IOException {
-      lastReleased.set(pendingWatermarks.getReleased());
+      lastState.set(pendingWatermarks.getState());
       try (storeReader) {
         if (watermarkReader != null) {
           watermarkReader.close();
         }
+      }
+    }
+
+    private void setWatermarks(CopySink sink, int shard, long watermark, long visibleWatermark) {
+      sink.setWatermark(shard, visibleWatermark);
+      long verifiedWatermark =
+          pendingWatermarks.advanceVerifiedWatermark(
+              shard, watermark, sink.getVerifiedPosition(shard));
+      if (storeReader.mayHideLastWrites()) {
+        sink.setTentativeWatermark(shard, watermark, storeReader.showsWritesInOrder());
+      } else if (verifiedWatermark > visibleWatermark) {
+        // The loss of a verified record is no lag. Hidden writes may still restore the same
+        // content.
+        sink.setTentativeWatermark(shard, verifiedWatermark, false);
       }
     }
 

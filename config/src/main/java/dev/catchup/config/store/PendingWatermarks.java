@@ -1,5 +1,6 @@
 package dev.catchup.config.store;
 
+import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,23 +12,48 @@ import java.util.function.LongPredicate;
 final class PendingWatermarks {
   private static final int MAX_SAMPLE_COUNT = 1024;
 
+  /**
+   * What outlasts a reader, by shard.
+   *
+   * @param verified how far the store has shown claimed entries, as audits have found
+   */
+  record State(Map<Integer, Long> released, Map<Integer, Long> verified) {
+    static final State EMPTY = new State(Map.of(), Map.of());
+  }
+
   private record Sample(long nanos, Map<Integer, Long> watermarks) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
   private final Map<Integer, Long> lastWatermarks = new HashMap<>();
   private final Map<Integer, Long> releasedWatermarks = new HashMap<>();
+  private final Map<Integer, Long> verifiedWatermarks = new HashMap<>();
+  private final Map<Integer, Long> lastVerifiedPositions = new HashMap<>();
 
-  /** Adopts the watermarks that an earlier reader of the same store has released. */
-  void restoreReleased(Map<Integer, Long> watermarks) {
-    releasedWatermarks.putAll(watermarks);
+  /** Continues from an earlier reader of the same store. */
+  void restoreState(State state) {
+    releasedWatermarks.putAll(state.released());
+    verifiedWatermarks.putAll(state.verified());
   }
 
-  Map<Integer, Long> getReleased() {
-    return Map.copyOf(releasedWatermarks);
+  State getState() {
+    return new State(Map.copyOf(releasedWatermarks), Map.copyOf(verifiedWatermarks));
   }
 
   void withdrawReleased() {
     releasedWatermarks.clear();
+    verifiedWatermarks.clear();
+  }
+
+  /**
+   * Returns the highest watermark whose entries an audit has found in the store. Only a rise of
+   * {@code verifiedPosition} counts, because a replay leaves it high while its writes are hidden.
+   */
+  long advanceVerifiedWatermark(int shard, long watermark, long verifiedPosition) {
+    Long previous = lastVerifiedPositions.put(shard, verifiedPosition);
+    if (previous != null && verifiedPosition > previous) {
+      verifiedWatermarks.merge(shard, Math.min(watermark, verifiedPosition), Math::max);
+    }
+    return verifiedWatermarks.getOrDefault(shard, Positions.BEFORE_FIRST);
   }
 
   /** Adds the watermarks by shard that were read before {@code nanos}. */
@@ -54,6 +80,7 @@ final class PendingWatermarks {
     if (previous == null || watermark < previous) {
       BiFunction<Integer, Long, Long> limit = (_, earlier) -> Math.min(earlier, watermark);
       releasedWatermarks.computeIfPresent(shard, limit);
+      verifiedWatermarks.computeIfPresent(shard, limit);
       samples.forEach(sample -> sample.watermarks().computeIfPresent(shard, limit));
     }
   }

@@ -74,7 +74,7 @@ class ExternalWatermarkCopyTest {
                   if (method.getName().equals("setWatermark")) {
                     watermarks.add((Long) arguments[1]);
                   }
-                  return null;
+                  return method.getReturnType() == long.class ? Positions.NONE : null;
                 }));
     return watermarks.getLast();
   }

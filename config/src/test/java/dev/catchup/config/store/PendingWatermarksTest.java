@@ -30,6 +30,21 @@ class PendingWatermarksTest {
   }
 
   @Test
+  void keepsVerifiedWatermarkUntilRewind() {
+    PendingWatermarks pending = new PendingWatermarks();
+    pending.addWatermarks(1, Map.of(0, 9L));
+    assertThat(pending.advanceVerifiedWatermark(0, 9, 3)).isEqualTo(-1);
+    assertThat(pending.advanceVerifiedWatermark(0, 9, 8)).isEqualTo(8);
+    assertThat(pending.advanceVerifiedWatermark(0, 9, 5)).isEqualTo(8);
+
+    pending.addWatermarks(2, Map.of(0, 2L));
+    pending.addWatermarks(3, Map.of(0, 9L));
+
+    assertThat(pending.advanceVerifiedWatermark(0, 9, 5)).isEqualTo(2);
+    assertThat(pending.getState().verified()).isEqualTo(Map.of(0, 2L));
+  }
+
+  @Test
   void withholdsWatermarkAgainAfterRewind() {
     pending.addWatermarks(1, Map.of(0, 20L));
     pending.releaseWatermarks(nanos -> true);

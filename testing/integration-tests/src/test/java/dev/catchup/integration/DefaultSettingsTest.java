@@ -73,6 +73,37 @@ class DefaultSettingsTest extends RealStoreTestBase {
     }
   }
 
+  @Test
+  void findsFlushedLossOfVerifiedRecordWithoutWal() throws Exception {
+    RocksDB.loadLibrary();
+    String copy =
+        "connector: rocksdb, options: {path: '%s', key_layout: 'd/{shard}/{key}'}"
+            .formatted(storeDirectory);
+    // So many memtables keep the watermark withheld throughout.
+    try (Options options = new Options().setCreateIfMissing(true).setMaxWriteBufferNumber(6);
+        RocksDB database = RocksDB.open(options, storeDirectory.toString());
+        WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+        FlushOptions flushOptions = new FlushOptions();
+        Pipeline pipeline = createPipeline(StoreKind.ROCKSDB);
+        AgentGroup agents = pipeline.configureAgents(agentDirectory, copy)) {
+      String document = "{\"title\": \"a\"}";
+      pipeline.commitDocument(SHARD, "key", document);
+      database.put(writeOptions, "d/0/key".getBytes(UTF_8), document.getBytes(UTF_8));
+      database.flush(flushOptions);
+      pipeline.commitOffsets(1);
+      agents.gapTimeout = Duration.ofSeconds(3);
+      agents.startAgents();
+      agents.waitForReport(SHARD, isVerifiedTo(0));
+
+      database.delete(writeOptions, "d/0/key".getBytes(UTF_8));
+      database.flush(flushOptions);
+
+      assertThat(agents.waitForFinding(SHARD).result().gaps().groups())
+          .extracting(GapGroup::fromPosition)
+          .containsExactly(0L);
+    }
+  }
+
   /**
    * Shard 0 skips an entry and stores positions, 1 stops logging, and 2 skips without positions.
    */
