@@ -10,4 +10,4 @@ Found by a model-run test of 73584b5f. The view stayed `CAUGHT_UP` although the 
 
 **Fix.** Each read resolves the link. If it leads elsewhere, the reader is replaced. The scrub and the checkpoint use the resolved path.
 
-**Cost.** One path resolution per round, and one scan after the upgrade if `path` has a link.
+**Cost.** One path resolution per round.

@@ -43,6 +43,7 @@ public final class InMemoryCopy implements Copy {
   public volatile boolean isUnreadable;
   public volatile boolean isScrubStalled;
   final AtomicInteger deliveredCount = new AtomicInteger();
+  final AtomicInteger readerCount = new AtomicInteger();
   volatile boolean storesWatermarks = true;
   volatile Duration reorderingWindow = Duration.ZERO;
 
@@ -78,12 +79,14 @@ public final class InMemoryCopy implements Copy {
 
   @Override
   public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
+    readerCount.incrementAndGet();
     return new Reader(shards, hasher);
   }
 
   @Override
   public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
       throws IOException {
+    readerCount.incrementAndGet();
     Reader reader = new Reader(shards, hasher);
     int nextIndex = checkpoint.readInt();
     reader.nextIndex = nextIndex <= changes.size() ? nextIndex : 0;

@@ -72,6 +72,19 @@ class ReloadTest extends LaggingCopyTestBase {
     assertThat(source.rebuildCount).hasValue(0);
   }
 
+  /** The old reader would take the rows of an added shard for those of none. */
+  @Test
+  void replacesCopyReaderWhenShardsAreAdded() throws IOException {
+    startWithLaggingCopy();
+    int readerCount = copy.readerCount.get();
+
+    agents.sourceShardCount++;
+    reloadAgents();
+
+    await().atMost(TIMEOUT).until(() -> copy.readerCount.get() > readerCount);
+    assertCopyIsDecidable();
+  }
+
   @Test
   void reportsProblemUntilNewAgentHasHistoryOfItsPeer() throws IOException {
     startWithLaggingCopy();

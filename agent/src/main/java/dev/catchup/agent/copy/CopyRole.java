@@ -23,6 +23,9 @@ public final class CopyRole {
   private final CheckpointDirectory checkpoints;
   private volatile List<StoreAuditor> auditors = List.of();
 
+  /** A reader tells by it whether a row's shard is another reader's, or none of the source. */
+  private int sourceShardCount;
+
   public CopyRole(
       Transport transport, ThrottleEndpoint throttles, CheckpointDirectory checkpoints) {
     client = new SourceAgentClient(transport);
@@ -48,7 +51,9 @@ public final class CopyRole {
               .findFirst()
               .orElse(null);
       unused.remove(auditor);
-      if (auditor != null && auditor.getShardNumbers().equals(copy.shards())) {
+      if (auditor != null
+          && auditor.getShardNumbers().equals(copy.shards())
+          && sourceShardCount == cluster.source().shardCount()) {
         auditor.applySettings(cluster);
       } else {
         auditor =
@@ -68,6 +73,7 @@ public final class CopyRole {
       configured.add(auditor);
     }
     auditors = configured;
+    sourceShardCount = cluster.source().shardCount();
     unused.forEach(StoreAuditor::close);
   }
 

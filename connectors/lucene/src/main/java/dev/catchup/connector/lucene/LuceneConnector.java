@@ -7,6 +7,7 @@ import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ViewDefinition;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +22,13 @@ public final class LuceneConnector implements CopyConnector {
 
   @Override
   public Copy configure(Options options, List<Field> fields) {
-    return new LuceneCopy(LuceneOptions.parseOptions(options, fields));
+    return new LuceneCopy(LuceneOptions.parseOptions(options, fields, Integer.MAX_VALUE));
+  }
+
+  @Override
+  public Copy configure(Options options, ViewDefinition view) {
+    return new LuceneCopy(
+        LuceneOptions.parseOptions(options, view.fields(), view.sourceShardCount()));
   }
 
   @Override

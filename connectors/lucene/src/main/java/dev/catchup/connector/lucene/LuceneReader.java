@@ -41,7 +41,7 @@ import org.apache.lucene.util.IOUtils;
 
 /** Follows the latest commit of an index. It takes no lock and writes nothing. */
 final class LuceneReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 4;
+  private static final int CHECKPOINT_VERSION = 5;
   private static final int MAX_PIN_ATTEMPTS = 20;
 
   /** A commit and its segments by ID. */
@@ -221,6 +221,12 @@ final class LuceneReader implements CopyReader {
     deliveredWatermarks = watermarks;
     releaseUnusedFiles();
     reportUnattributedDamage(sink);
+    if (rows.values().stream().anyMatch(SegmentRows::hasUnknownShard)) {
+      // No reader owns such a document. It is no finding, since source.shards may be outdated.
+      throw new ConfigurationMismatchException(
+          "a document's field %s names no shard below source.shards (%d); correct the document, or raise source.shards"
+              .formatted(options.shardField(), options.sourceShardCount()));
+    }
     if (rows.values().stream().allMatch(SegmentRows::isIntactAndEmpty)) {
       Decoding.runChecked(
           () -> {
@@ -231,9 +237,9 @@ final class LuceneReader implements CopyReader {
   }
 
   private long computeConfigurationHash() {
-    String linkTarget = directory.getPath().equals(options.path()) ? "" : "" + directory.getPath();
     byte[] text =
-        (options + linkTarget + new TreeSet<>(shards) + hasher.getFields()).getBytes(UTF_8);
+        ("" + options + directory.getPath() + new TreeSet<>(shards) + hasher.getFields())
+            .getBytes(UTF_8);
     return hasher.hashKey(text, 0, text.length).low();
   }
 

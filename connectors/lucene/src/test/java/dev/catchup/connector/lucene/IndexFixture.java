@@ -4,6 +4,7 @@ import dev.catchup.connector.contract.CopyFixture;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.ViewDefinition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,6 +35,8 @@ import org.apache.lucene.util.IOUtils;
 
 /** An index with a real {@link IndexWriter}; each method of the contract commits. */
 public final class IndexFixture implements CopyFixture {
+  static final int SOURCE_SHARD_COUNT = 100;
+
   static final String SOFT_DELETES_FIELD = "soft_deleted";
 
   private final Path indexPath;
@@ -92,7 +95,8 @@ public final class IndexFixture implements CopyFixture {
             "shard_field", "shard",
             "position_field", "position",
             "watermark_key", "watermark.{shard}");
-    return new LuceneConnector().configure(new MapOptions(options), fields);
+    return new LuceneConnector()
+        .configure(new MapOptions(options), new ViewDefinition(fields, false, SOURCE_SHARD_COUNT));
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,21 @@ class ServedIndexTest extends IndexTestBase {
     assertThat(readRows())
         .contains(projectRow(0, 0, bodies.get(0)))
         .doesNotContain(projectRow(1, 1, bodies.get(1)), projectRow(2, 2, bodies.get(2)));
+  }
+
+  @Test
+  void refusesLiveDocumentOfShardThatTheSourceLacks() throws IOException {
+    openIndex(_ -> {});
+    index.getWriter().addDocument(createDocument(0, 0, "text"));
+    index
+        .getWriter()
+        .addDocument(IndexFixture.createDocument(IndexFixture.SOURCE_SHARD_COUNT, "stray", 1));
+    index.getWriter().commit();
+    assertThatThrownBy(this::readRows).hasMessageContaining("raise source.shards");
+
+    index.getWriter().deleteDocuments(new Term("id", "stray"));
+    index.getWriter().commit();
+    assertThat(readRows()).containsExactly(projectRow(0, 0, "text"));
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.CopyFollower;
 import dev.catchup.connector.contract.MapOptions;
@@ -100,6 +101,9 @@ class AliasTest extends IndexTestBase {
 
       assertThat(follower.getSink().getRows(2)).hasSize(10).contains(createRow("6", "{\"a\": 1}"));
       assertThat(follower.completeScrubPass()).isEqualTo(10L * "{\"a\":1}".length());
+
+      sendRequest("PUT", "/_doc/stray?refresh", "{\"shard\": 4}");
+      assertThatThrownBy(follower::readChanges).hasMessageContaining("raise source.shards");
     }
   }
 

@@ -11,6 +11,7 @@ import dev.catchup.connector.opensearch.http.Endpoint;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.ViewDefinition;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -74,7 +75,10 @@ public final class TestCluster {
     Map<String, Object> options = new HashMap<>(extraOptions);
     options.putIfAbsent("url", getUrl());
     options.put("index", index);
-    return new OpenSearchConnector().configure(new MapOptions(options), fields);
+    return new OpenSearchConnector()
+        .configure(
+            new MapOptions(options),
+            new ViewDefinition(fields, false, options.containsKey("shard_field") ? 100 : 1));
   }
 
   private void startNodes() throws Exception {

@@ -30,10 +30,12 @@ public record LuceneOptions(
     @Nullable String watermarkKey,
     WatermarkValue watermarkValue,
     boolean commitsBeforeWatermark,
-    boolean usesDirectIo) {
+    boolean usesDirectIo,
+    int sourceShardCount) {
   private static final String SHARD_PLACEHOLDER = "{shard}";
 
-  public static LuceneOptions parseOptions(Options options, List<Field> fields) {
+  public static LuceneOptions parseOptions(
+      Options options, List<Field> fields, int sourceShardCount) {
     if (fields.isEmpty()) {
       throw new InvalidOptionException(
           "connector", "connector lucene requires a view whose projection declares fields");
@@ -46,7 +48,8 @@ public record LuceneOptions(
         options.findString("watermark_key").orElse(null),
         WatermarkValue.parseOption(options),
         options.findBoolean("commits_before_watermark").orElse(false),
-        options.findBoolean("scrub_direct_io").orElse(true));
+        options.findBoolean("scrub_direct_io").orElse(true),
+        sourceShardCount);
   }
 
   /** Rejects options that cannot distinguish {@code shards}. */

@@ -210,6 +210,8 @@ public final class RowDeriver {
         long shard = values == null ? onlyShard : values.nextValue();
         if (shard == (int) shard && shards.contains((int) shard)) {
           documentShards[document] = (int) shard;
+        } else if (shard < 0 || shard >= options.sourceShardCount()) {
+          documentShards[document] = RowTable.UNKNOWN_SHARD;
         }
       }
     }

@@ -8,6 +8,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
@@ -16,6 +17,9 @@ import org.apache.lucene.util.packed.PackedLongValues;
 public final class RowTable {
   /** The shard of a document that has no key term, or belongs to no assigned shard. */
   static final int NO_SHARD = -1;
+
+  /** The shard of a document that states one which the source lacks. */
+  static final int UNKNOWN_SHARD = -2;
 
   /** Added to the row hash of a damaged document, so that it matches no source version. */
   private static final long DAMAGE_MARKER = 0x9E3779B97F4A7C15L;
@@ -29,6 +33,7 @@ public final class RowTable {
   private final long[] keyLows;
   private final long[] rowHashes;
   private final FixedBitSet documentsWithRows;
+  private final BitSet documentsOfUnknownShards = new BitSet();
 
   /** The mutable form of a table; {@link RowTable} takes ownership of its arrays. */
   public static final class Columns {
@@ -82,7 +87,9 @@ public final class RowTable {
     for (int document = 0; document < columns.shards.length; document++) {
       shardBuilder.add(columns.shards[document]);
       positionBuilder.add(columns.positions[document]);
-      if (columns.shards[document] != NO_SHARD) {
+      if (columns.shards[document] == UNKNOWN_SHARD) {
+        documentsOfUnknownShards.set(document);
+      } else if (columns.shards[document] != NO_SHARD) {
         documentsWithRows.set(document);
       }
     }
@@ -119,9 +126,13 @@ public final class RowTable {
     }
   }
 
-  /** Returns a new set of the documents whose shard is not {@link #NO_SHARD}. */
+  /** Returns a new set of the documents of the assigned shards. */
   public FixedBitSet copyDocumentsWithRows() {
     return documentsWithRows.clone();
+  }
+
+  public boolean hasUnknownShard(FixedBitSet liveDocuments) {
+    return documentsOfUnknownShards.stream().anyMatch(liveDocuments::get);
   }
 
   public int getShard(int document) {

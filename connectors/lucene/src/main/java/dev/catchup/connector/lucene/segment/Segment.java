@@ -93,8 +93,9 @@ public final class Segment {
           } else {
             table = deriveTable(deriver, reader, damage);
           }
+          boolean hasUnknownShard = table.hasUnknownShard(documents);
           documents.and(table.copyDocumentsWithRows());
-          return new SegmentRows(signature, table, damage, documents, baselines);
+          return new SegmentRows(signature, table, damage, documents, baselines, hasUnknownShard);
         });
   }
 

@@ -17,13 +17,16 @@ import org.apache.lucene.util.FixedBitSet;
  * @param damage the damage that {@code table} reflects
  * @param liveDocuments the documents whose rows the sink holds
  * @param baselines by file name, the checksums of the file when it was last intact
+ * @param hasUnknownShard whether a live document states a shard that the source lacks; not saved,
+ *     since the first read after a checkpoint visits each segment
  */
 public record SegmentRows(
     String contentSignature,
     RowTable table,
     SegmentDamage damage,
     FixedBitSet liveDocuments,
-    Map<String, FileChecksums> baselines) {
+    Map<String, FileChecksums> baselines,
+    boolean hasUnknownShard) {
 
   public static SegmentRows readFrom(DataInput input) throws IOException {
     String contentSignature = input.readUTF();
@@ -38,7 +41,7 @@ public record SegmentRows(
     for (int i = input.readInt(); i > 0; i--) {
       baselines.put(input.readUTF(), FileChecksums.readFrom(input));
     }
-    return new SegmentRows(contentSignature, table, damage, liveDocuments, baselines);
+    return new SegmentRows(contentSignature, table, damage, liveDocuments, baselines, false);
   }
 
   public void writeTo(DataOutput output) throws IOException {

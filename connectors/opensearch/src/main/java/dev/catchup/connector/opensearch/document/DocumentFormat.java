@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedOnlyFields the paths that need not be searchable
  * @param shardFunction derives the source shard from a document's key
  * @param defaultShard the source shard of a document that states none
+ * @param lowestShard the lowest source shard of the reader
  */
 public record DocumentFormat(
     List<Field> comparedFields,
@@ -30,7 +31,9 @@ public record DocumentFormat(
     @Nullable String routingField,
     RecordLayout layout,
     @Nullable ToIntFunction<String> shardFunction,
-    int defaultShard) {
+    int defaultShard,
+    int sourceShardCount,
+    int lowestShard) {
   static final String ID_FIELD = "_id";
   static final String ROUTING_FIELD = "_routing";
   static final String VERSION_FIELD = "_version";
@@ -52,6 +55,8 @@ public record DocumentFormat(
         options.findString("routing_field").orElse(null),
         parseLayout(options),
         shardFunction,
+        0,
+        view.sourceShardCount(),
         0);
   }
 
@@ -73,7 +78,9 @@ public record DocumentFormat(
         routingField,
         layout.alignKey(schema),
         shardFunction,
-        hasSourceShards() ? 0 : Collections.min(sourceShards));
+        hasSourceShards() ? 0 : Collections.min(sourceShards),
+        sourceShardCount,
+        Collections.min(sourceShards));
   }
 
   /** Returns the members of {@code _source} that the options name. */

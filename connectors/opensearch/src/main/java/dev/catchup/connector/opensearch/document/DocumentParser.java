@@ -100,14 +100,20 @@ public final class DocumentParser {
       // The row hasher looks for the position at the top level.
       source.set(format.positionField(), position);
     }
+    // No reader owns such a document. It is no finding, since source.shards may be outdated.
+    boolean hasUnknownShard =
+        format.shardFunction() == null && identity.shard() >= format.sourceShardCount();
     return new Document(
         hit.required("_seq_no").asLong(),
         id,
         identity.key(),
-        identity.shard(),
+        hasUnknownShard ? format.lowestShard() : identity.shard(),
         RestClient.JSON.writeValueAsBytes(source),
         isMisrouted ? DocumentFormat.ROUTING_FIELD : check.defectiveField,
-        check.formatMismatch());
+        hasUnknownShard
+            ? "a document names no shard below source.shards (%d); correct the document, or raise source.shards"
+                .formatted(format.sourceShardCount())
+            : check.formatMismatch());
   }
 
   /** Returns a query that omits the documents of {@code shards}, if a search can tell them. */

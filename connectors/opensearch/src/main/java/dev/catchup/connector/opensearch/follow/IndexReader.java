@@ -175,7 +175,10 @@ public final class IndexReader implements CopyReader {
       for (int shard : settings.searchedShards()) {
         String historyId =
             Hashing.xxh3_128()
-                .hashCharsTo128Bits(state.formatHistoryId(shard) + format.layout().getKeyNames())
+                .hashCharsTo128Bits(
+                    state.formatHistoryId(shard)
+                        + format.layout().getKeyNames()
+                        + format.sourceShardCount())
                 .toString();
         ShardFollower follower = shardsByHistoryId.get(historyId);
         reads.put(
