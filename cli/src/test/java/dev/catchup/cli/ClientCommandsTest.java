@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -223,5 +224,30 @@ class ClientCommandsTest {
     {"summary": {"UNKNOWN": 1},
      "verdicts": [{"view": "search", "shard": 0, "status": "UNKNOWN", "reason": "no_quorum"}]}
     """;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "findings export --timeout=1, /api/v1/findings/export?format=JSONL",
+    "explain --key=a --timeout=1, /api/v1/explain?key=a",
+    "wait --view=a --shard=0 --position=0 --timeout=1s, timeout_seconds=0.000"
+  })
+  void sendsNoSlowRequestToStalledMonitor(String command, String expectedTarget)
+      throws IOException {
+    try (ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String urls =
+          "127.0.0.1:"
+              + stalled.getLocalPort()
+              + ","
+              + startMonitor(400, "{\"error\": \"refused\"}");
+
+      assertThat(runCommand((command + " --url=" + urls).split(" ")).errorOutput())
+          .contains("refused");
+
+      try (Socket request = stalled.accept()) {
+        assertThat(request.getInputStream().readNBytes(12)).asString().isEqualTo("GET /healthz");
+      }
+      assertThat(monitors.getFirst().getRequestTargets().getLast()).contains(expectedTarget);
+    }
   }
 }

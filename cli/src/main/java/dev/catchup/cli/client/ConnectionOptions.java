@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -16,6 +17,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** The options that every client command has. */
 class ConnectionOptions {
   static final int DEFAULT_TIMEOUT_SECONDS = 5;
+
+  /** Leaves a healthy monitor time for its read barrier. */
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(3);
 
   @Option(names = "--json", description = "Print the monitor's response as JSON.")
   boolean isJson;
@@ -32,12 +36,30 @@ class ConnectionOptions {
 
   /** Returns a client; {@code serverDuration} is how long a monitor may work on a request. */
   MonitorClient createClient(Duration serverDuration) {
+    return createClient(getTimeout(), () -> serverDuration);
+  }
+
+  /**
+   * Returns a client for a command that lasts {@code duration} from now, of which a stalled monitor
+   * takes only its share. One request lasts at most {@code maxRequestDuration}.
+   */
+  MonitorClient createClientWithDeadline(Duration duration, Duration maxRequestDuration) {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    long shareMillis = duration.toMillis() / Math.max(1, urls.size());
+    return createClient(
+        Duration.ofMillis(Math.clamp(shareMillis, MIN_TIMEOUT.toMillis(), getTimeout().toMillis())),
+        () ->
+            Duration.ofNanos(
+                Math.clamp(deadlineNanos - System.nanoTime(), 0, maxRequestDuration.toNanos())));
+  }
+
+  private MonitorClient createClient(Duration timeout, Supplier<Duration> serverDuration) {
     String defaultScheme = credentials.getDefaultScheme();
     return new MonitorClient(
         urls.stream().map(url -> parseBaseUrl(url, defaultScheme)).toList(),
         credentials.createAuthenticator(),
-        getTimeout(),
-        getTimeout().plus(serverDuration));
+        timeout,
+        serverDuration);
   }
 
   MonitorClient createClient() {

@@ -11,12 +11,14 @@ import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -58,29 +60,46 @@ final class MonitorClient {
     T runExchange(URI baseUrl) throws IOException;
   }
 
+  static final String TIMEOUT_PARAMETER = "timeout_seconds";
+
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
 
   private final List<URI> baseUrls;
   private final Consumer<HttpURLConnection> authenticator;
-  private final Duration connectTimeout;
-  private final Duration readTimeout;
+  private final Duration timeout;
+  private final Supplier<Duration> serverDuration;
 
+  /**
+   * Creates a client that gives each monitor {@code timeout} to respond.
+   *
+   * @param serverDuration how much longer a monitor may work on a request that starts now
+   */
   MonitorClient(
       List<URI> baseUrls,
       Consumer<HttpURLConnection> authenticator,
-      Duration connectTimeout,
-      Duration readTimeout) {
+      Duration timeout,
+      Supplier<Duration> serverDuration) {
     this.baseUrls = baseUrls;
     this.authenticator = authenticator;
-    this.connectTimeout = connectTimeout;
-    this.readTimeout = readTimeout;
+    this.timeout = timeout;
+    this.serverDuration = serverDuration;
   }
 
   /** Throws {@link CommandException} if a monitor rejects the request, or if none answers. */
   JsonNode fetchJson(Request request) {
-    String target = request.path() + encodeQuery(request.parameters());
     return tryMonitors(
-        baseUrl -> readJson(openConnection(baseUrl, target), request), request.isFinal());
+        baseUrl ->
+            readJson(
+                openConnection(baseUrl, request.path() + encodeQuery(resolveParameters(request))),
+                request),
+        request.isFinal());
+  }
+
+  /** A later monitor gets only the part of {@link #TIMEOUT_PARAMETER} that remains. */
+  private Map<String, String> resolveParameters(Request request) {
+    Map<String, String> parameters = new LinkedHashMap<>(request.parameters());
+    parameters.replace(TIMEOUT_PARAMETER, ConnectionOptions.formatSeconds(serverDuration.get()));
+    return parameters;
   }
 
   /** Sends the parameters as a JSON body. The request must be safe to repeat. */
@@ -94,7 +113,7 @@ final class MonitorClient {
           connection.setDoOutput(true);
           connection
               .getOutputStream()
-              .write(JsonMapper.shared().writeValueAsBytes(request.parameters()));
+              .write(JsonMapper.shared().writeValueAsBytes(resolveParameters(request)));
           return readJson(connection, request);
         },
         request.isFinal());
@@ -131,6 +150,9 @@ final class MonitorClient {
     LocalRejection rejection = null;
     for (URI baseUrl : baseUrls) {
       try {
+        if (serverDuration.get().isPositive()) {
+          probeMonitor(baseUrl);
+        }
         T response = exchange.runExchange(baseUrl);
         if (isFinal.test(response)) {
           return response;
@@ -157,10 +179,20 @@ final class MonitorClient {
     return fallbackResponse;
   }
 
+  /** Tells a stalled monitor from a slow request. Any response suffices. */
+  private void probeMonitor(URI baseUrl) throws IOException {
+    var _ = readBody(openConnection(baseUrl, "/healthz", timeout));
+  }
+
   private HttpURLConnection openConnection(URI baseUrl, String target) throws IOException {
+    return openConnection(baseUrl, target, timeout.plus(serverDuration.get()));
+  }
+
+  private HttpURLConnection openConnection(URI baseUrl, String target, Duration readTimeout)
+      throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(baseUrl + target).toURL().openConnection();
-    connection.setConnectTimeout(Math.toIntExact(connectTimeout.toMillis()));
+    connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));
     connection.setReadTimeout(Math.clamp(readTimeout.toMillis(), 1, Integer.MAX_VALUE));
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Accept", "application/json");

@@ -37,11 +37,12 @@ final class RecheckFindingCommand implements Callable<Integer> {
   public Integer call() {
     JsonNode response =
         options
-            .createClient(timeout)
+            .createClientWithDeadline(timeout, timeout)
             .postJson(
                 new MonitorClient.Request(
                     MonitorClient.createFindingPath(id) + "/recheck",
-                    Map.of("timeout_seconds", ConnectionOptions.formatSeconds(timeout)),
+                    Map.of(
+                        MonitorClient.TIMEOUT_PARAMETER, ConnectionOptions.formatSeconds(timeout)),
                     "outcome"));
     PrintWriter writer = spec.commandLine().getOut();
     options.printResponse(

@@ -74,27 +74,23 @@ public final class WaitCommand implements Callable<Integer> {
 
   private JsonNode waitForResponse() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    MonitorClient client = options.createClientWithDeadline(timeout, MAX_REQUEST_DURATION);
+    Map<String, String> parameters =
+        Map.of(
+            "view",
+            view,
+            "shard",
+            Integer.toString(shard),
+            "position",
+            Long.toString(position.value()),
+            MonitorClient.TIMEOUT_PARAMETER,
+            ConnectionOptions.formatSeconds(timeout));
     while (true) {
-      Duration duration =
-          Duration.ofNanos(
-              Math.clamp(deadlineNanos - System.nanoTime(), 0, MAX_REQUEST_DURATION.toNanos()));
-      Map<String, String> parameters =
-          Map.of(
-              "view",
-              view,
-              "shard",
-              Integer.toString(shard),
-              "position",
-              Long.toString(position.value()),
-              "timeout_seconds",
-              ConnectionOptions.formatSeconds(duration));
       try {
         JsonNode response =
-            options
-                .createClient(duration)
-                .fetchJson(
-                    new MonitorClient.Request(
-                        "/api/v1/wait", parameters, "verified", VerdictText::hasQuorum));
+            client.fetchJson(
+                new MonitorClient.Request(
+                    "/api/v1/wait", parameters, "verified", VerdictText::hasQuorum));
         if (isVerified(response) || System.nanoTime() - deadlineNanos >= 0) {
           return response;
         }
