@@ -67,7 +67,7 @@ public final class Monitor implements AutoCloseable {
             initialConfig, settings.computeInventoryFingerprint(), node, transport, state, state);
     log = RatisLog.start(replicaContext, spaceProbe);
     agents = new AgentClient(config::get, transport);
-    lagRecorder = LagRecorder.start(state);
+    lagRecorder = LagRecorder.start(state, checkpointer.getRestoredLagOnsets());
     nodeEndpoint = replicaContext.nodeEndpoint;
     nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
     OperatorContext operator =
@@ -85,7 +85,7 @@ public final class Monitor implements AutoCloseable {
     collector =
         new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
     collector.applyConfig(initialConfig);
-    checkpointer.start();
+    checkpointer.start(lagRecorder::listLagOnsets);
     throttlePublisher = ThrottlePublisher.start(operator);
   }
 

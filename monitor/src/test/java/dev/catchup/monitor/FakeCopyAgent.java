@@ -55,6 +55,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private long roundNumber;
   private boolean isReporting = true;
   private Problem failure;
+  volatile Progress.Lag lag = Progress.Lag.NONE;
 
   /** Lists no keys while the reports still have their gaps, as a leader sees outdated reports. */
   volatile boolean isRepaired;
@@ -150,14 +151,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
       AuditResult result =
           new AuditResult(
               new Round(tableId, roundNumber),
-              new Progress(
-                  "history",
-                  0,
-                  HEAD,
-                  1_800_000_000_000L,
-                  HEAD,
-                  verifiedPosition,
-                  Progress.Lag.NONE),
+              new Progress("history", 0, HEAD, 1_800_000_000_000L, HEAD, verifiedPosition, lag),
               new GapSummary(gaps, listEmptyGroups(shard), HEAD, true, true, 0),
               null);
       response.addReports(

@@ -18,12 +18,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Saves each view-shard's last source position and age, so that a restarted monitor can state them
- * while the copy agent is down. The file is expendable: a failure to read or write it is logged.
+ * while the copy agent is down, and the onset of its lag. The file is expendable: a failure to read
+ * or write it is logged.
  */
 public final class EvidenceCheckpointer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EvidenceCheckpointer.class);
@@ -34,6 +36,8 @@ public final class EvidenceCheckpointer implements AutoCloseable {
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("evidence-checkpointer").daemon().factory());
+  private final Map<ViewShard, Long> restoredLagOnsets = new HashMap<>();
+  private volatile Supplier<Map<ViewShard, Long>> lagOnsets = () -> restoredLagOnsets;
   private boolean isFailing;
 
   /** Restores the checkpoint in {@code dataDirectory}, if there is one, into {@code state}. */
@@ -49,8 +53,14 @@ public final class EvidenceCheckpointer implements AutoCloseable {
     }
   }
 
+  /** Returns the wall-clock onset of each episode of lag that the checkpoint had. */
+  public Map<ViewShard, Long> getRestoredLagOnsets() {
+    return restoredLagOnsets;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the scheduler.
-  public void start() {
+  public void start(Supplier<Map<ViewShard, Long>> lagOnsetSupplier) {
+    lagOnsets = lagOnsetSupplier;
     scheduler.scheduleWithFixedDelay(
         TaskGuard.guardTask(this::writeCheckpoint),
         INTERVAL.toMillis(),
@@ -82,6 +92,12 @@ public final class EvidenceCheckpointer implements AutoCloseable {
               nowNanos - MILLISECONDS.toNanos(read.getAgeMillis() + downtimeMillis)));
     }
     state.update(locked -> locked.restoreSourceReads(reads));
+    proto
+        .getLagOnsetsList()
+        .forEach(
+            onset ->
+                restoredLagOnsets.put(
+                    StateCodec.decodeViewShard(onset.getViewShard()), onset.getTimeMillis()));
   }
 
   private void writeCheckpoint() {
@@ -115,6 +131,14 @@ public final class EvidenceCheckpointer implements AutoCloseable {
                     .setHead(read.head())
                     .setHeadTimeMillis(read.headTimeMillis())
                     .setAgeMillis(NANOSECONDS.toMillis(nowNanos - read.earliestNanos()) + 1)));
+    lagOnsets
+        .get()
+        .forEach(
+            (viewShard, timeMillis) ->
+                proto
+                    .addLagOnsetsBuilder()
+                    .setViewShard(StateCodec.encodeViewShard(viewShard))
+                    .setTimeMillis(timeMillis));
     return proto.build();
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.monitor.summary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The recent lag of one view-shard, at a fixed interval. Thread-safe. */
 public final class LagHistory {
@@ -39,6 +40,10 @@ public final class LagHistory {
       onsetMillis = oldestEntryMillis;
     }
     return onsetMillis;
+  }
+
+  synchronized OptionalLong findOnset() {
+    return onsetMillis < 0 ? OptionalLong.empty() : OptionalLong.of(onsetMillis);
   }
 
   synchronized void endEpisode() {

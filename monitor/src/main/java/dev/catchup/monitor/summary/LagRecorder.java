@@ -8,6 +8,7 @@ import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.state.SharedState;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,12 +27,16 @@ public final class LagRecorder implements AutoCloseable {
           Thread.ofPlatform().name("lag-recorder").daemon().factory());
   private final Map<ViewShard, LagHistory> histories = new ConcurrentHashMap<>();
 
+  /** Kept apart from the histories, which are pruned while the inventory is still loading. */
+  private final Map<ViewShard, Long> restoredOnsets = new ConcurrentHashMap<>();
+
   private LagRecorder(SharedState state) {
     this.state = state;
   }
 
-  public static LagRecorder start(SharedState state) {
+  public static LagRecorder start(SharedState state, Map<ViewShard, Long> restoredOnsets) {
     LagRecorder recorder = new LagRecorder(state);
+    recorder.restoredOnsets.putAll(restoredOnsets);
     long interval = LagHistory.SAMPLE_INTERVAL_SECONDS;
     var _ =
         recorder.executor.scheduleWithFixedDelay(
@@ -49,7 +54,19 @@ public final class LagRecorder implements AutoCloseable {
     Measurement measurement = Objects.requireNonNull(verdict.measurement());
     return histories
         .computeIfAbsent(verdict.viewShard(), _ -> new LagHistory())
-        .recordOnset(timeMillis - measurement.ageMillis() - measurement.lagMillis());
+        .recordOnset(
+            restoredOnsets.getOrDefault(
+                verdict.viewShard(),
+                timeMillis - measurement.ageMillis() - measurement.lagMillis()));
+  }
+
+  /** Returns the onset of each episode of lag that has not been seen to end. */
+  public Map<ViewShard, Long> listLagOnsets() {
+    Map<ViewShard, Long> onsets = new HashMap<>(restoredOnsets);
+    histories.forEach(
+        (viewShard, history) ->
+            history.findOnset().ifPresent(millis -> onsets.put(viewShard, millis)));
+    return onsets;
   }
 
   @Override
@@ -77,11 +94,15 @@ public final class LagRecorder implements AutoCloseable {
       if (verdict.status() == Status.LAGGING) {
         recordLagOnset(verdict, timeMillis);
       } else if (verdict.status() != Status.UNKNOWN) {
+        restoredOnsets.remove(verdict.viewShard());
         history.endEpisode();
       }
     }
     histories
         .keySet()
         .retainAll(verdicts.stream().map(Verdict::viewShard).collect(Collectors.toSet()));
+    if (!verdicts.isEmpty()) {
+      restoredOnsets.keySet().retainAll(histories.keySet());
+    }
   }
 }
