@@ -283,7 +283,13 @@ class ExplainTest extends ClusterTestBase {
     for (int index = 0; index < leftOverCount; index++) {
       CommandResult result =
           cluster.runCommand("explain", "--key=key-" + index, "--view=replica", "--json");
-      assertThat(parseJson(result.output()).findValuesAsString("shard")).containsExactly("0", "1");
+      JsonNode records = parseJson(result.output()).path("records");
+      // Only a record that a finding names has a source state and a shard.
+      assertThat(records.findValuesAsString("source_state"))
+          .containsExactly(
+              "live",
+              records.at("/1/views/0").hasNonNull("finding_id") ? "never_committed" : "unknown");
+      assertThat(result.exitCode()).isEqualTo(3);
     }
   }
 }

@@ -1,12 +1,11 @@
 package dev.catchup.monitor.operator;
 
-import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.SourceRecord;
-import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.explain.ViewAnswer;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -64,20 +63,16 @@ final class FindingSearch {
   }
 
   private Explanation explainUnknown(Verdict verdict) {
-    SourceRecord record =
-        new SourceRecord(
-            verdict.viewShard().shard(),
-            verdict.findings().getFirst().historyId(),
-            new RecordKey(key, null),
-            Positions.NONE,
-            Positions.NONE,
-            SourceState.NEVER_COMMITTED);
-    Explanation.View view =
-        new Explanation.View(
-            verdict.viewShard().view(),
-            verdict,
-            Explainer.findAbsenceProblem(verdict, search).orElseThrow());
-    return new Explanation(record, null, search.getHeadAgeMillis(), List.of(view));
+    ViewAnswer answer = Explainer.findAbsenceProblem(verdict, search).orElseThrow();
+    Problem cause = Objects.requireNonNull(answer.problem());
+    String detail =
+        "shard %d has open findings whose keys cannot be read: %s"
+            .formatted(verdict.viewShard().shard(), cause.detail());
+    return new Explanation(
+        null,
+        new Problem(cause.reason(), detail),
+        -1,
+        List.of(new Explanation.View(verdict.viewShard().view(), null, answer)));
   }
 
   private boolean hasSearchedGaps(Verdict verdict) {
