@@ -34,13 +34,13 @@ def list_finds():
 
 
 def read_entries():
-    """Returns the file name, status and test of each ID that has a journal entry."""
+    """Returns the file name, status, test and, if only some still fail, the cases of each ID that has a journal entry."""
     entries = {}
     for bug_file in sorted(BUG_DIRECTORY.glob("*.md")):
-        fields = dict(re.findall(r"^- (IDs|Status|Test): (.*)", bug_file.read_text(), re.MULTILINE))
+        fields = dict(re.findall(r"^- (IDs|Status|Test|Failing cases): (.*)", bug_file.read_text(), re.MULTILINE))
         for bug_id in re.findall(r"K\d+|[a-z]+-\d+", fields.get("IDs", "")):
             if bug_id not in entries or bug_file.stem == bug_id:
-                entries[bug_id] = (bug_file.name, fields["Status"], fields.get("Test", ""))
+                entries[bug_id] = (bug_file.name, fields["Status"], fields.get("Test", ""), fields.get("Failing cases"))
     return entries
 
 
@@ -49,11 +49,13 @@ def main():
     rows, failures, status_counts = [], [], Counter()
     issues = {severity: [] for severity in SEVERITIES}
     for bug_id, severity, description, cases in list_finds():
-        file_name, status, test = entries.get(bug_id, (None, "open, no fix tried", ""))
+        file_name, status, test, failing_cases = entries.get(bug_id, (None, "open, no fix tried", "", None))
+        if failing_cases is not None:
+            cases = re.findall(r"`([^`]+)`", failing_cases)
         status_counts[status] += 1
         link = f"[{bug_id}]({file_name})" if file_name else bug_id
         rows.append(f"| {link} | {severity} | {status} | {test} |\n")
-        if not status.startswith(("fixed", "not a bug")):
+        if not status.startswith(("fixed", "not a bug", "duplicate")):
             issues[severity].append(f"- {description[0].upper()}{description[1:]} ({bug_id}).\n")
             failures += [f"{bug_id.split('-')[0]}\t{case}\t{bug_id}\n" for case in cases]
     (BUG_DIRECTORY / "README.md").write_text(
