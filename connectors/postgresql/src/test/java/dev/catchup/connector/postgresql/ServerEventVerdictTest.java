@@ -77,7 +77,9 @@ class ServerEventVerdictTest extends PipelineTestBase {
   void readsKeyTypeOutsideSearchPath() throws Exception {
     primary.executeSql("CREATE SCHEMA extensions; CREATE EXTENSION ltree SCHEMA extensions");
     primary.createTable("id extensions.ltree PRIMARY KEY");
-    assertThat(configureSource(primary.getUrl()).normalizeKey("a.b")).asString().isEqualTo("a.b");
+    assertThat(configureSource(primary.getUrl()).normalizeKey(Set.of(0), "a.b").get(0))
+        .asString()
+        .isEqualTo("a.b");
   }
 
   @Test
