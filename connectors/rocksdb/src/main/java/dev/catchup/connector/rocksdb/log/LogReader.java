@@ -151,14 +151,15 @@ public final class LogReader {
       if (!fillBuffer(HEADER_SIZE)) {
         return 0;
       }
-      int type = getType(getBufferIndex());
-      int length = getLength(getBufferIndex());
       int size = getSize(getBufferIndex());
-      boolean isPreallocated = type == 0 && length == 0;
       boolean isIncomplete = size <= blockRemaining && !fillBuffer(size);
-      if (!isPreallocated && !isIncomplete && hasValidFragment(getBufferIndex())) {
-        return acceptFragment(type, size, length) ? type : 0;
+      // That read may have replaced the header, if the writer is overwriting a recycled file.
+      int index = getBufferIndex();
+      int type = getType(index);
+      if (hasValidFragment(index)) {
+        return acceptFragment(type, getSize(index), getLength(index)) ? type : 0;
       }
+      boolean isPreallocated = type == 0 && getLength(index) == 0;
       if (!isRecyclable && !isPreallocated) {
         if (isIncomplete) {
           return 0;
