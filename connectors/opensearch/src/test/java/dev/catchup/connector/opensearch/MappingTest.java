@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks what the mapping and the settings of an index make of its documents. */
 class MappingTest extends IndexTestBase {
@@ -146,6 +147,20 @@ class MappingTest extends IndexTestBase {
 
     assertThat(readRows(followIndex(index, Map.of())).contains(createRow("1", json)))
         .isEqualTo(isIntact);
+  }
+
+  @Test
+  @ExpectedToFail("K10")
+  void findsValueThatOnlyMultiFieldLacks() throws Exception {
+    index = createIndex("{\"properties\": {\"f\": {\"type\": \"text\"}}}");
+    String json = "{\"f\": \"a\"}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+    sendRequest(
+        "PUT",
+        "/_mapping",
+        "{\"properties\": {\"f\": {\"type\": \"text\", \"fields\": {\"raw\": {\"type\": \"keyword\"}}}}}");
+
+    assertThat(readRows(followIndex(index, Map.of()))).doesNotContain(createRow("1", json));
   }
 
   /** An exists query misses such a document, although a search by its value finds it. */

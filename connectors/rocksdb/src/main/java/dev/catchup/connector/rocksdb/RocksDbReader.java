@@ -27,9 +27,13 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the change feed, the scrub and the row decoder of one database. */
 final class RocksDbReader implements CopyReader {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbReader.class);
+
   private final RocksDbCopy copy;
   private final Set<Integer> shards;
   private final RowDecoder decoder;
@@ -88,6 +92,15 @@ final class RocksDbReader implements CopyReader {
           "the default column family has keys, but none fits key_layout '%s'; correct that option"
               .formatted(copy.rowLayout().getTemplate());
       shards.forEach(shard -> sink.markRowsUnselected(shard, detail));
+    }
+  }
+
+  @Override
+  public void checkIdleResources() {
+    try {
+      follower.releaseDeletedFiles();
+    } catch (IOException e) {
+      LOG.warn("Cannot close the logs of {}", copy.directory(), e);
     }
   }
 

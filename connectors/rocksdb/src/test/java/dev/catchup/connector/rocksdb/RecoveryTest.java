@@ -19,8 +19,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 
@@ -100,6 +102,46 @@ class RecoveryTest extends StoreTestBase {
           mirror.readEntries();
           assertThat(mirror.resetShards).contains(0);
         });
+  }
+
+  @Test
+  @ExpectedToFail(value = "indexes-28", withExceptions = AssertionError.class)
+  void reflectsSingleDeleteThatWasFlushedBeforeFirstRead() throws Exception {
+    openStore(options -> options.setDisableAutoCompactions(true));
+    store.put("d/0/a", "first");
+    store.getDatabase().compactRange();
+    store.put("d/0/a", "second");
+    store.put("d/0/b", "x");
+    store.flush();
+    store.getDatabase().singleDelete(encode("d/0/a"));
+    store.put("d/0/b", "y");
+    store.flush();
+    mirror.readEntries();
+    List<String> names = store.listTableFiles().stream().skip(1).map(Path::toString).toList();
+    try (CompactionOptions options = new CompactionOptions()) {
+      store.getDatabase().compactFiles(options, names, 1, 0, null);
+    }
+
+    assertMirrorMatchesStore();
+  }
+
+  @Test
+  void releasesDeletedWalFilesWhileIdle() throws Exception {
+    openStore();
+    mirror.readEntries();
+    store.put("d/0/first", "x");
+    store.flush();
+    mirror.releaseDeletedFiles();
+    assertMirrorMatchesWithoutScan();
+
+    waitUntil(
+        () -> {
+          store.put("d/0/later", "x");
+          store.flush();
+          mirror.releaseDeletedFiles();
+          assertThat(mirror.hasOpenLogs()).isFalse();
+        });
+    assertMirrorMatchesStore();
   }
 
   /** The Java binding lacks atomic_replace_range, which makes one edit of these two. */

@@ -61,6 +61,14 @@ final class StoreMirror implements EntryListener, Closeable {
     return follower.hasOnlyUnselectedKeys();
   }
 
+  void releaseDeletedFiles() throws IOException {
+    follower.releaseDeletedFiles();
+  }
+
+  boolean hasOpenLogs() {
+    return follower.getIdentity() != null;
+  }
+
   void scrubNextFile() throws IOException {
     scrubber.scrubFiles(1);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RemoveEmptyValueCompactionFilter;
 import org.rocksdb.RocksDB;
 
@@ -75,6 +76,15 @@ class UnloggedChangeTest extends StoreTestBase {
     store.flush();
     mirror.reopen();
     assertThat(mirror.readEntries()).containsOnlyKeys("d/0/unlogged", "w/0");
+  }
+
+  @Test
+  @ExpectedToFail("K6")
+  void reflectsATrailingWriteWithoutWalBeforeItsFlush() throws Exception {
+    openStore();
+    store.put("d/0/a", "logged");
+    store.putWithoutWal("d/0/a", "unlogged");
+    assertMirrorMatchesStore();
   }
 
   @Test

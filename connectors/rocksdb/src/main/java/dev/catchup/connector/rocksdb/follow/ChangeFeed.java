@@ -186,6 +186,10 @@ final class ChangeFeed implements Closeable {
     return manifest.hasUnreadEdits();
   }
 
+  long countDeletedWalFiles() {
+    return wal.countDeletedFiles();
+  }
+
   String getIdentity() {
     return identity;
   }

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreFollower implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFollower.class);
   private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final int MAX_IDLE_DELETED_FILE_COUNT = 4;
   private static final Duration PACED_SCAN_DURATION = Duration.ofMillis(250);
 
   private final Path directory;
@@ -76,6 +77,13 @@ public final class StoreFollower implements Closeable {
     }
     throw new IOException(
         "%s changed during each of %d attempts to read it".formatted(directory, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Frees the writer's disk space during a pause, at the cost of a scan in the next read. */
+  public void releaseDeletedFiles() throws IOException {
+    if (feed != null && feed.countDeletedWalFiles() > MAX_IDLE_DELETED_FILE_COUNT) {
+      discardFeed(new StoreChangedException("the writer deleted WAL files during a pause"));
+    }
   }
 
   /** Returns the ID of the database that was last read, or null before the first read. */

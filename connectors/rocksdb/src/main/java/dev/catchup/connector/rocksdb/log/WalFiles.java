@@ -103,6 +103,17 @@ public final class WalFiles implements Closeable {
     return isFull;
   }
 
+  /** Counts the files whose disk space only this object keeps in use. */
+  synchronized long countDeletedFiles() {
+    return files.values().stream()
+        .map(file -> file.path().getFileName())
+        .filter(
+            name ->
+                Files.notExists(directory.resolve(name))
+                    && Files.notExists(directory.resolve(ARCHIVE_NAME).resolve(name)))
+        .count();
+  }
+
   synchronized List<LogFile> getFilesFrom(long fileNumber) {
     return List.copyOf(files.tailMap(fileNumber).values());
   }

@@ -129,6 +129,10 @@ public final class WalTailer implements Closeable {
     return hasReadOperation;
   }
 
+  public long countDeletedFiles() {
+    return files.countDeletedFiles();
+  }
+
   public boolean hasReadSingleDelete() {
     return hasReadSingleDelete;
   }
