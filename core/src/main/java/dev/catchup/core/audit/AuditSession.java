@@ -322,6 +322,7 @@ public final class AuditSession {
         policy.projection(),
         isLocated ? Math.min(Math.max(watermark, heldPosition), head) : head,
         start != null && start.isPositionless(),
+        AuditScope.create(source, policy),
         expiry);
   }
 
@@ -357,6 +358,10 @@ public final class AuditSession {
     return isPastFloor
         ? Math.clamp(source.getHistoryFloor(), watermark, current.context().head())
         : watermark;
+  }
+
+  private long getScopePosition(Round current) {
+    return Math.max(source.getScopePosition(), current.model().getScope().trimmedPosition());
   }
 
   private long getKeyLimit(Round current) {
@@ -416,7 +421,7 @@ public final class AuditSession {
                 ? current
                     .narrowing()
                     .findRemainingMismatches(
-                        source.getScopePosition(),
+                        getScopePosition(current),
                         context.head(),
                         start != null && start.isPositionless())
                 : null,
@@ -457,7 +462,7 @@ public final class AuditSession {
     boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || differingCount == 0);
     return new Progress(
         source.getHistoryId(),
-        source.getScopePosition(),
+        getScopePosition(current),
         context.head(),
         context.headTimeMillis(),
         inference == null ? current.watermark() : watermark,

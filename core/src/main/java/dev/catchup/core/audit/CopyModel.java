@@ -31,6 +31,7 @@ final class CopyModel {
   private final boolean isPositionless;
   private final BucketDigests digests = new BucketDigests();
   private final ExpiryRule expiry;
+  private final AuditScope scope;
   private final OffloadedKeys offloadedKeys = new OffloadedKeys();
   private Map<KeyId, Deviation> deviations = new HashMap<>();
   private long maxDeviationCount = Long.MAX_VALUE;
@@ -58,7 +59,9 @@ final class CopyModel {
       int projection,
       long position,
       boolean isPositionless,
+      AuditScope scope,
       ExpiryRule expiry) {
+    this.scope = scope;
     this.expiry = expiry;
     this.isPositionless = isPositionless;
     this.source = source;
@@ -72,6 +75,10 @@ final class CopyModel {
   /** Returns false once the history no longer reaches back to the cursor. */
   boolean isUsable() {
     return cursor >= source.getHistoryFloor();
+  }
+
+  AuditScope getScope() {
+    return scope;
   }
 
   long getCursor() {
@@ -199,6 +206,7 @@ final class CopyModel {
     if (findValidUntil(copy, true) == Positions.NONE) {
       copy.validUntil = Math.min(state.validUntil, cursor);
       copy.isWrittenVersion = state.isWrittenVersion;
+      copy.isTrimmedVersion = state.isTrimmedVersion;
     }
     return copy;
   }
@@ -310,7 +318,7 @@ final class CopyModel {
   }
 
   private Deviation createDeviation(KeyId key, SourceVersion version) {
-    return new Deviation(key, version, isPositionless, source.getFirstPosition() > 0, expiry);
+    return new Deviation(key, version, isPositionless, scope, expiry);
   }
 
   private boolean hasEntryThrough(long position) {

@@ -18,7 +18,7 @@ final class Deviation {
 
   final KeyId key;
   private final boolean isPositionless;
-  private final boolean isLogTrimmed;
+  private final AuditScope scope;
   private final ExpiryRule expiry;
   SourceVersion cursorVersion;
   long heldPosition;
@@ -32,6 +32,9 @@ final class Deviation {
 
   /** Whether an entry wrote that content, as opposed to the key not existing yet. */
   boolean isWrittenVersion;
+
+  /** Whether the log has lost that version, so that any content matches it. */
+  boolean isTrimmedVersion;
 
   /** The oldest version that the search could reach; meaningful if nothing matched. */
   SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
@@ -56,9 +59,9 @@ final class Deviation {
       KeyId key,
       SourceVersion version,
       boolean isPositionless,
-      boolean isLogTrimmed,
+      AuditScope scope,
       ExpiryRule expiry) {
-    this.isLogTrimmed = isLogTrimmed;
+    this.scope = scope;
     this.expiry = expiry;
     this.key = key;
     this.isPositionless = isPositionless;
@@ -84,7 +87,7 @@ final class Deviation {
 
   /** Returns whether {@code validUntil} only says that a trimmed log has no entry until then. */
   boolean isAssumed() {
-    return isLogTrimmed && validUntil != Positions.NONE && !isWrittenVersion;
+    return validUntil != Positions.NONE && isTrimmedVersion;
   }
 
   /** Returns whether the two differ only by an expiry, or by a key that a trimmed log lacks. */
@@ -110,7 +113,7 @@ final class Deviation {
     boolean endsValidity = matchesContent(cursorVersion) && !matchesContent(version);
     if (endsValidity && searchedThrough < version.position()) {
       validUntil = version.position() - 1;
-      isWrittenVersion = cursorVersion.isWritten();
+      recordMatch(cursorVersion);
       searchedThrough = version.position();
     }
     cursorVersion = version;
@@ -154,16 +157,20 @@ final class Deviation {
     }
     validUntil = versionEnd;
     undecodableUntil = hasPassedUndecodable ? undecodableUntil : Positions.NONE;
-    isWrittenVersion = version.isWritten();
+    recordMatch(version);
     // The end of the latest version, or of the last one before skipped versions, is not final.
     boolean isFinal = versionEnd != Positions.MAX && !hasSkipped;
     searchedThrough = isFinal ? latest.position() : Positions.NONE;
   }
 
+  private void recordMatch(SourceVersion version) {
+    isTrimmedVersion = scope.isTrimmed(version);
+    isWrittenVersion = version.isWritten() && !isTrimmedVersion;
+  }
+
   private boolean matchesContent(SourceVersion version) {
     // The trimmed part of a log may have written anything.
-    return expiry.areEquivalent(heldFingerprint, version.fingerprint())
-        || (isLogTrimmed && !version.isWritten());
+    return expiry.areEquivalent(heldFingerprint, version.fingerprint()) || scope.isTrimmed(version);
   }
 
   private void finishWithoutMatch(

@@ -55,6 +55,10 @@ public final class ProjectionBackfill {
       long slot = donorIndex.findNextSlot(nextDonorSlot);
       if (slot == NO_SLOT) {
         target.getReasons().addReasons(donor.getReasons());
+        target
+            .getReasons()
+            .setTrimmedPosition(
+                target.getProjectionIds().get(projection), donor.getFirstPosition());
         target.getIndex().setBuilt(projection, true);
         return true;
       }

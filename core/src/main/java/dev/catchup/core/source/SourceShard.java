@@ -88,6 +88,7 @@ public final class SourceShard {
     }
     int[] oldProjections = findProjections(newIds);
     projectionIds = List.copyOf(newIds);
+    reasons.retainProjections(newIds);
     layoutVersion++;
     index.changeProjections(oldProjections);
     if (previousIndex != null) {
@@ -112,6 +113,11 @@ public final class SourceShard {
   /** Returns the position from which each written key is known; at least the first position. */
   public long getScopePosition() {
     return retention.getScopePosition();
+  }
+
+  /** Returns the position below which the log was trimmed when a projection was built, or 0. */
+  public long getTrimmedPosition(int projection) {
+    return reasons.getTrimmedPosition(projectionIds.get(projection));
   }
 
   public ChangeHistory getHistory() {

@@ -5,12 +5,17 @@ import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /** Why the most recent undecodable versions of a shard could not be decoded. */
 final class UndecodableReasons {
   private record Subject(KeyId key, long projectionId) {}
+
+  /** Marks a saved trimmed position, so that the format stays one that earlier releases read. */
+  private static final KeyId TRIMMED_KEY = new KeyId(0, 0);
 
   private static final int MAX_REASON_COUNT = 256;
   private static final int MAX_REASON_LENGTH = 500;
@@ -19,6 +24,21 @@ final class UndecodableReasons {
           + " that projection was built";
 
   private final SequencedMap<Subject, String> reasons = new LinkedHashMap<>();
+
+  /** By projection ID: the log had lost the entries below it when that projection was built. */
+  private final Map<Long, Long> trimmedPositions = new TreeMap<>();
+
+  void setTrimmedPosition(long projectionId, long position) {
+    trimmedPositions.put(projectionId, position);
+  }
+
+  long getTrimmedPosition(long projectionId) {
+    return trimmedPositions.getOrDefault(projectionId, 0L);
+  }
+
+  void retainProjections(List<Long> projectionIds) {
+    trimmedPositions.keySet().retainAll(projectionIds);
+  }
 
   void addReason(KeyId key, long projectionId, String reason) {
     reasons.putLast(
@@ -39,8 +59,15 @@ final class UndecodableReasons {
   }
 
   void writeCheckpoint(CheckpointOutput output) throws IOException {
-    output.writeLong(reasons.size());
-    for (Map.Entry<Subject, String> entry : reasons.entrySet()) {
+    Map<Subject, String> saved = new LinkedHashMap<>(reasons);
+    trimmedPositions.forEach(
+        (id, position) -> {
+          if (position > 0) {
+            saved.put(new Subject(TRIMMED_KEY, id), Long.toString(position));
+          }
+        });
+    output.writeLong(saved.size());
+    for (Map.Entry<Subject, String> entry : saved.entrySet()) {
       output.writeLong(entry.getKey().key().high());
       output.writeLong(entry.getKey().key().low());
       output.writeLong(entry.getKey().projectionId());
@@ -50,7 +77,12 @@ final class UndecodableReasons {
 
   void readCheckpoint(CheckpointInput input) throws IOException {
     for (long remaining = input.readCount(3 * Long.BYTES); remaining > 0; remaining--) {
-      addReason(new KeyId(input.readLong(), input.readLong()), input.readLong(), input.readUTF());
+      KeyId key = new KeyId(input.readLong(), input.readLong());
+      if (key.equals(TRIMMED_KEY)) {
+        setTrimmedPosition(input.readLong(), Long.parseLong(input.readUTF()));
+      } else {
+        addReason(key, input.readLong(), input.readUTF());
+      }
     }
   }
 }

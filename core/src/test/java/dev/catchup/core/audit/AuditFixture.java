@@ -91,13 +91,15 @@ final class AuditFixture {
 
   /** Continues with a source agent that knows nothing yet. */
   void replaceSource(String historyId, long firstPosition) {
-    long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 16);
-    ChunkPool pool =
-        new ChunkPool(
-            () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
-            chunkByteCount);
-    source = new SourceShard(historyId, firstPosition, 1, pool);
+    source = new SourceShard(historyId, firstPosition, 1, createPool());
     session = createSession();
+  }
+
+  static ChunkPool createPool() {
+    long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 16);
+    return new ChunkPool(
+        () -> Optional.of(Arena.ofAuto().allocate(64 * chunkByteCount, Long.BYTES)),
+        chunkByteCount);
   }
 
   static KeyId hashKey(int key) {

@@ -1,15 +1,27 @@
 package dev.catchup.core.audit;
 
+import static dev.catchup.core.audit.AuditFixture.createPool;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.ProjectionBackfill;
+import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source.ResumePoint;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -103,5 +115,40 @@ class RetainedScopeTest {
     assertThat(scopePosition).isBetween(101, 300_000);
     assertThat(fixture.source.isKeyDeleted(AuditFixture.hashKey(scopePosition))).isTrue();
     assertThat(fixture.source.isKeyDeleted(AuditFixture.hashKey(scopePosition - 1))).isFalse();
+  }
+
+  @Test
+  void auditsANewProjectionFromWhereTheLogThenBegan() throws IOException {
+    SourceShard donor = new SourceShard(AuditFixture.HISTORY_ID, 20, 1, createPool());
+    for (int key = 20; key < 100; key++) {
+      long[] fingerprints = {Fingerprints.computeRowTerm(key)};
+      donor.appendEntry(key, AuditFixture.hashKey(key), new byte[] {1}, fingerprints, 0);
+    }
+    fixture.source.invalidateProjection(0);
+    ProjectionBackfill backfill = new ProjectionBackfill(fixture.source, donor, 0, 99);
+    assertThat(Stream.generate(backfill::runStep).limit(9).anyMatch(isBuilt -> isBuilt)).isTrue();
+    restartSourceAgent();
+    fixture.copy.setWatermark(99);
+
+    AuditResult result = fixture.runRounds(2);
+    assertThat(result.problem()).isNull();
+    assertThat(result.progress().verifiedPosition()).isEqualTo(99);
+    assertThat(result.progress().firstPosition()).isEqualTo(20);
+
+    fixture.deleteRecord(20);
+    assertThat(listConfirmed(fixture.runRounds(50))).hasSize(1);
+  }
+
+  private void restartSourceAgent() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    SourceShardCodec.ClockReading now = new SourceShardCodec.ClockReading(fixture.nowNanos, 0);
+    try (CheckpointOutput output = new CheckpointOutput(bytes)) {
+      ResumePoint point = new ResumePoint(AuditFixture.HISTORY_ID, fixture.head, "");
+      SourceShardCodec.writeShard(output, fixture.source, point, -1, now);
+    }
+    CheckpointInput input =
+        new CheckpointInput(new ByteArrayInputStream(bytes.toByteArray()), bytes.size());
+    fixture.source = SourceShardCodec.readShard(input, 1, createPool(), now).shard();
+    fixture.replaceSession();
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a view whose records expire, with and without stored positions. */
 @ParameterizedClass
@@ -120,6 +121,22 @@ class TtlTest {
     fixture.copy.getIndex().addRow(hashKey(2), getStoredPosition(), createRow(2, PAST_SECONDS));
 
     assertFindings(GapKind.CORRUPT, GapKind.DUPLICATE);
+  }
+
+  @Test
+  @ExpectedToFail("K53")
+  void callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept() {
+    fixture.skipWrite(2, null);
+    replicateRow(1, createRow(1, PAST_SECONDS));
+    fixture.runRound();
+    putRow(1, createRow(3, PAST_SECONDS));
+    assertFindings(GapKind.CORRUPT);
+
+    replicateRow(1, createRow(1, PAST_SECONDS));
+    replicateRow(2, createRow(2, PAST_SECONDS));
+    assertVerified();
+    putRow(2, createRow(3, PAST_SECONDS));
+    assertFindings(GapKind.CORRUPT);
   }
 
   @Test
