@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -77,6 +78,7 @@ public final class AuditedShard {
    */
   private @Nullable GapTable listedTable;
 
+  private Predicate<KeyId> mayHaveMoved = _ -> false;
   private boolean isFlooded;
   private boolean needsSecondRead;
   private long nextRoundNanos;
@@ -234,6 +236,11 @@ public final class AuditedShard {
         });
   }
 
+  /** In a shared store, only the removal of {@code keys} from this shard counts as a repair. */
+  synchronized void setUnmovedKeys(Set<KeyId> keys) {
+    mayHaveMoved = key -> !keys.contains(key);
+  }
+
   /** Like {@link #skipNextRound}, unless the present read has a problem of its own. */
   synchronized void skipNextRoundIfReadable(Problem problem) {
     readProblem = readProblem == null ? problem : readProblem;
@@ -311,6 +318,7 @@ public final class AuditedShard {
       Evaluation evaluation, ReadTime readTime, String sourceAgent) {
     synchronized (outcome.getKeeper()) {
       GapTable table = outcome.getKeeper().getTable();
+      table.setMoveCheck(mayHaveMoved);
       Optional<AuditResult> result =
           isClosed
               ? Optional.empty()

@@ -20,6 +20,7 @@ import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,7 +41,7 @@ final class RecordPlacer {
 
   private static final int MAX_KEY_COUNT = 1 << 15;
 
-  /** A finding closes if its key moves; the next keys take their turn as these close. */
+  /** The next keys take their turn as these are repaired. */
   private static final int MAX_CONFIRMED_KEY_COUNT = 256;
 
   /** The keys per read whose order is looked up in the source's store, with a request for each. */
@@ -83,6 +84,7 @@ final class RecordPlacer {
             .build();
     records = new PlacedRecords(shards, hasTtl, overwritten);
     batchKeyCount = Math.clamp(MAX_LOOKUP_COUNT / shards.size(), 1, MAX_KEY_COUNT);
+    shards.values().forEach(shard -> shard.setUnmovedKeys(Set.of()));
     deleteFeed = new DeleteFeed(shards, client, header, records, batchKeyCount);
   }
 
@@ -126,6 +128,36 @@ final class RecordPlacer {
     if (!undecided.isEmpty()) {
       orderVersions(undecided, gapShardsByKey);
     }
+    findUnmovedKeys();
+  }
+
+  /**
+   * A key that has left the shard of its finding is repaired unless the copy lacks it in another.
+   */
+  private void findUnmovedKeys() {
+    Set<KeyId> keys = new HashSet<>();
+    for (AuditedShard shard : shards.values()) {
+      int maxCount = batchKeyCount - keys.size();
+      keys.addAll(shard.getOutcome().callTable(table -> table.listRemovedKeys(maxCount)));
+    }
+    if (!keys.isEmpty()) {
+      LocateCall call = new LocateCall(shards, header, true);
+      keys.forEach(key -> records.addRecordTo(call, key));
+      boolean isAnswered = sendRequests(call) && call.getProblems().isEmpty();
+      keys.removeIf(key -> !isAnswered || isMissingInOtherShard(key, call));
+    }
+    shards.values().forEach(shard -> shard.setUnmovedKeys(keys));
+  }
+
+  private boolean isMissingInOtherShard(KeyId key, LocateCall call) {
+    List<KeyHolder> liveHolders =
+        call.getHolders(key).stream()
+            .filter(holder -> holder.fingerprint() != Fingerprints.ABSENT)
+            .filter(holder -> !overwritten.containsVersion(key, holder))
+            .toList();
+    return !liveHolders.isEmpty()
+        && (records.getFingerprint(key) == Fingerprints.ABSENT
+            || liveHolders.stream().noneMatch(KeyHolder::hasMatch));
   }
 
   private void acceptHistory(int shard, String historyId) {

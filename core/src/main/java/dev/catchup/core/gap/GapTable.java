@@ -46,6 +46,7 @@ public final class GapTable {
   private StallTimer stallTimer = new StallTimer();
   private TrackedKeyStore rows = new TrackedKeyStore();
   private final GroupRegistry groups;
+  private Predicate<KeyId> mayHaveMoved = _ -> false;
   private Coverage coverage = Coverage.NONE;
 
   /** Continues across restorations, so that the newer of two saved tables has the higher one. */
@@ -219,7 +220,7 @@ public final class GapTable {
       recordState(state, isHeld.test(state), read);
     }
     if (isNewHistory || keys.states().stream().anyMatch(PositionReset::isUnknownKey)) {
-      PositionReset.abandonUnknownKeys(rows, groups, isNewHistory);
+      PositionReset.abandonUnknownKeys(rows, groups, isNewHistory, mayHaveMoved);
     }
     if (isNewHistory) {
       PositionReset.moveGaps(rows, progress.head());
@@ -244,7 +245,7 @@ public final class GapTable {
             read.visiblePosition(),
             evaluation.historyFloor(),
             isUnmatched,
-            new RepairRule(policy, progress.firstPosition(), elapsedNanos),
+            new RepairRule(policy, progress.firstPosition(), elapsedNanos, mayHaveMoved),
             watermarks.getSettledPosition(),
             read.hasStoredWatermark()
                 ? Positions.NONE
@@ -284,16 +285,19 @@ public final class GapTable {
 
   /** Lists up to {@code maxCount} keys that are not correct, and either confirmed or not. */
   public List<KeyId> listIncorrectKeys(boolean isConfirmed, int maxCount) {
-    List<KeyId> keys = new ArrayList<>();
-    rows.forEachRow(
-        row -> {
-          if (keys.size() < maxCount
-              && row.state().type() != KeyState.Type.CORRECT
-              && isConfirmed == (row.gap() != null && row.gap().stage() == Stage.CONFIRMED)) {
-            keys.add(row.state().getKey());
-          }
-        });
-    return keys;
+    return rows.listKeys(
+        row -> row.state().type() != KeyState.Type.CORRECT && isConfirmed == row.isConfirmed(),
+        maxCount);
+  }
+
+  /** Lists the keys of findings that this shard no longer has, on either side. */
+  public List<KeyId> listRemovedKeys(int maxCount) {
+    return rows.listKeys(row -> row.getGroupId() != GapGroup.NO_ID && row.isRemoved(), maxCount);
+  }
+
+  /** Keeps a removed key in its finding while it may be lost in another shard of the store. */
+  public void setMoveCheck(Predicate<KeyId> mayHaveMoved) {
+    this.mayHaveMoved = mayHaveMoved;
   }
 
   /** Lists the keys that the next round could confirm or show repaired, except confirmed ones. */
@@ -354,7 +358,7 @@ public final class GapTable {
     table.groups.copyGroups(saved.groups());
     table.overflow.restoreSample(saved.sample());
     table.rows = saved.rows();
-    table.rows.updateRows(GapTable::markRestored);
+    table.rows.updateRows(TrackedKey::markRestored);
     return table;
   }
 
@@ -368,12 +372,6 @@ public final class GapTable {
     if (saved.coverage().historyId().equals(getHistoryId())) {
       rows.updateRows(row -> row.inheritAge(saved.rows().findRow(row.state().getKey())));
     }
-  }
-
-  private static TrackedKey markRestored(TrackedKey row) {
-    KeyFacts facts = row.facts().withWrite(true, row.facts().wasRemoved());
-    return row.withGapStage(Stage.RESTORED)
-        .invalidateState(facts.withVerifiedPosition(facts.verifiedPosition(), true));
   }
 
   private long getKeyLimit() {

@@ -2,9 +2,11 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Changes the rows of a gap table whose positions a rewind or a new history has invalidated. */
 final class PositionReset {
@@ -32,7 +34,11 @@ final class PositionReset {
    * Ends the groups whose keys have all vanished from both sides in a new history or a snapshot.
    * They may only have been renamed, as by a new primary key, so that is no repair.
    */
-  static void abandonUnknownKeys(TrackedKeyStore rows, GroupRegistry groups, boolean isNewHistory) {
+  static void abandonUnknownKeys(
+      TrackedKeyStore rows,
+      GroupRegistry groups,
+      boolean isNewHistory,
+      Predicate<KeyId> mayHaveMoved) {
     Map<Long, Boolean> isUnknownByGroupId = new HashMap<>();
     rows.forEachRow(
         row -> {
@@ -41,6 +47,7 @@ final class PositionReset {
             boolean isUnknown =
                 row.isStateCurrent()
                     && isUnknownKey(row.state())
+                    && (isNewHistory || !mayHaveMoved.test(row.state().getKey()))
                     && (isNewHistory || row.state().position() > gap.position());
             isUnknownByGroupId.merge(gap.groupId(), isUnknown, Boolean::logicalAnd);
           }

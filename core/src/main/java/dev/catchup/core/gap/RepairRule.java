@@ -7,15 +7,19 @@ import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
 
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.function.Predicate;
 
 /**
  * Decides, for one round, what a key of a finding must reach and whether it has. Pure.
  *
  * @param firstPosition the position below which the source's log was trimmed before it was read
  * @param elapsedNanos since the previous round
+ * @param mayHaveMoved whether another shard of the same store may now lack the record of a key
  */
-record RepairRule(GapPolicy policy, long firstPosition, long elapsedNanos) {
+record RepairRule(
+    GapPolicy policy, long firstPosition, long elapsedNanos, Predicate<KeyId> mayHaveMoved) {
   /**
    * Returns whether {@code state} proves a repair. A record that the copy has not changed must be
    * the latest version, since the source may only have passed through its content.
@@ -29,6 +33,7 @@ record RepairRule(GapPolicy policy, long firstPosition, long elapsedNanos) {
                 && (gap.position() >= firstPosition || gap.kind() == GapKind.UNEXPECTED))
             || gap.isUnmatched();
     return isKnown
+        && !(state.isAbsent() && mayHaveMoved.test(state.getKey()))
         && state.validUntil() >= gap.position()
         && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX);
   }

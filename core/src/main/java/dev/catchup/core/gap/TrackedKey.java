@@ -63,6 +63,25 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
     return isStateCurrent ? state.validUntil() : Positions.NONE;
   }
 
+  boolean isConfirmed() {
+    return gap != null && gap.stage() == Gap.Stage.CONFIRMED;
+  }
+
+  /** Returns whether the copy has no record, and needs none. */
+  boolean isRemoved() {
+    return isStateCurrent
+        && state.isAbsent()
+        && state.validUntil() != Positions.NONE
+        && (state.type() == KeyState.Type.CORRECT
+            || (gap != null && state.validUntil() >= gap.position()));
+  }
+
+  TrackedKey markRestored() {
+    KeyFacts written = facts.withWrite(true, facts.wasRemoved());
+    return withGapStage(Gap.Stage.RESTORED)
+        .invalidateState(written.withVerifiedPosition(written.verifiedPosition(), true));
+  }
+
   long getGroupId() {
     return gap == null ? GapGroup.NO_ID : gap.groupId();
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a gap table, off the heap. Not thread-safe. */
@@ -83,6 +84,17 @@ final class TrackedKeyStore {
     KeyId key = row.state().getKey();
     writeRow(table.findOrInsertSlot(key.low(), key.high()), row);
     peakSize = Math.max(peakSize, table.getSize());
+  }
+
+  List<KeyId> listKeys(Predicate<TrackedKey> condition, int maxCount) {
+    List<KeyId> keys = new ArrayList<>();
+    forEachRow(
+        row -> {
+          if (keys.size() < maxCount && condition.test(row)) {
+            keys.add(row.state().getKey());
+          }
+        });
+    return keys;
   }
 
   void forEachRow(Consumer<TrackedKey> consumer) {

@@ -148,6 +148,21 @@ class RepairProofTest {
     assertGroup(fixture.runRound(), groupId, GapKind.ABSENT, 100);
   }
 
+  @Test
+  void keepsARemovedKeyUntilNoOtherShardLacksIt() {
+    fixture.deleteRecord(7);
+    long groupId = confirmGap();
+    fixture.keeper.getTable().setMoveCheck(_ -> true);
+
+    fixture.skipWrite(7, null);
+
+    assertGroup(fixture.runRounds(3), groupId, GapKind.ABSENT, 7);
+    assertThat(fixture.keeper.getTable().listRemovedKeys(9))
+        .containsExactly(AuditFixture.hashKey(7));
+    fixture.keeper.getTable().setMoveCheck(_ -> false);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
+  }
+
   private long confirmGap() {
     return listConfirmed(fixture.runRounds(50)).getFirst().id();
   }
