@@ -8,6 +8,6 @@ Found by a model-run test of 5809c129. It lasted 3 s after a change of the proje
 
 **Cause.** Every gap under 2 s of age counted as a write in flight, also in a new table.
 
-**Fix.** A gap in the range of an open finding is `gap_unconfirmed`.
+**Fix.** A late record in the range of an open finding is `gap_unconfirmed`.
 
 **Cost.** None.

@@ -56,17 +56,9 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
   }
 
   private ViewAnswer evaluateUncommittedGap(GapGroup gap) {
-    // A new gap table gives no age to the keys of an open finding.
-    boolean mayBeInFinding =
-        verdict.listConfirmedLosses().stream()
-            .map(Finding::group)
-            .anyMatch(
-                group ->
-                    group.fromPosition() <= gap.fromPosition()
-                        && gap.fromPosition() <= group.toPosition());
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
     if (isMissedWrite
-        && !mayBeInFinding
+        && !mayBeInFinding(gap.fromPosition())
         && gap.status() == GapStatus.UNCONFIRMED
         && gap.ageMillis() <= GapSummary.GRACE_MILLIS) {
       return ViewAnswer.createBehind(gap.ageMillis());
@@ -96,10 +88,21 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
           new Problem(Reason.HISTORY_UNAVAILABLE, "the source agent lacks a version of the key"),
           -1);
     }
+    if (inspection.state() == RecordState.BEHIND && mayBeInFinding(record.position())) {
+      return ViewAnswer.createUnknown(
+          new Problem(Reason.GAP_UNCONFIRMED, "the record is in the range of an open finding"), -1);
+    }
     if (inspection.state() == RecordState.BEHIND) {
       return ViewAnswer.createBehind(inspection.lagMillis());
     }
     return ViewAnswer.createCorrect(inspection.state());
+  }
+
+  /** A new gap table does not know the keys of an open finding. */
+  private boolean mayBeInFinding(long position) {
+    return verdict.listConfirmedLosses().stream()
+        .map(Finding::group)
+        .anyMatch(group -> group.fromPosition() <= position && position <= group.toPosition());
   }
 
   /** Evaluates a position at which no key is known. */

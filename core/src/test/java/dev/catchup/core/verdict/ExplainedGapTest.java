@@ -11,27 +11,29 @@ import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.report.GapGroup;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExplainedGapTest {
   private final MonitorFixture monitor = new MonitorFixture();
 
-  @Test
-  void callsNoYoungGapLateThatAnOpenFindingMayCover() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsNoYoungGapLateThatAnOpenFindingMayCover(boolean isListed) {
     monitor.commitResult(buildResult(1, 1, createGroup(7, 50, 52, true, 0)));
     monitor.commitResult(buildResult(2, 1, createGroup(0, 50, 52, false, 0)));
 
-    assertThat(explainGapAt(51)).isEqualTo(Status.UNKNOWN);
-    assertThat(explainGapAt(53)).isEqualTo(Status.LAGGING);
+    assertThat(explainGapAt(51, isListed)).isEqualTo(Status.UNKNOWN);
+    assertThat(explainGapAt(53, isListed)).isEqualTo(Status.LAGGING);
   }
 
-  private Status explainGapAt(long position) {
+  private Status explainGapAt(long position, boolean isListed) {
     GapGroup gap = createGroup(0, position, position, false, 0);
     RecordKey key = new RecordKey(gap.firstKey().id(), null);
     SourceRecord record =
         new SourceRecord(0, "history-1", key, position, position, SourceState.LIVE);
     return new RecordEvaluator(record, monitor.getVerdict())
-        .evaluateRecord(new KeyInspection(RecordState.BEHIND, 0, gap, null))
+        .evaluateRecord(new KeyInspection(RecordState.BEHIND, 0, isListed ? gap : null, null))
         .status();
   }
 }
