@@ -1,6 +1,6 @@
 # record-11: a moved view, or a late backup, loses the keys of range findings
 
-- IDs: record-11, network-4, load-4
+- IDs: record-11, network-4, load-4, procedures-6
 - Status: fixed
 - Test: OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions
 

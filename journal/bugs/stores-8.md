@@ -1,7 +1,7 @@
 # stores-8: a finding closes when its absent record moves to another shard
 
 - IDs: stores-8
-- Status: fixed
+- Status: open, the finding now stays open with its note, but the new shard's finding lacks that note
 - Test: RepairProofTest.keepsARemovedKeyUntilNoOtherShardLacksIt
 
 Found by a model-run test of 73584b5f. In a copy with looked-up shards, the finding closed as `repaired` and lost its

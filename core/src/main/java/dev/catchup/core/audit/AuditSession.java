@@ -446,7 +446,9 @@ public final class AuditSession {
     if (progress.lag().millis() >= policy.gapTimeout().toMillis()) {
       reporter.reportOldestPendingKey(progress.verifiedPosition());
     }
-    if (start != null && start.hasMissedWrites()) {
+    if (start != null
+        && start.hasMissedWrites()
+        && start.historyId().equals(source.getHistoryId())) {
       inference.observeStoredVersions(
           progress.watermark(), key -> evaluated.getState(key).getHeldRecord());
     }

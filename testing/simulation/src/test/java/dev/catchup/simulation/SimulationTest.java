@@ -25,7 +25,8 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350
+        6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
+        439640
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));

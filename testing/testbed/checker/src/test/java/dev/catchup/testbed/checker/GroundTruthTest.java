@@ -130,7 +130,7 @@ final class GroundTruthTest {
   }
 
   @Test
-  void doesNotExcuseRemovedTombstone() throws IOException {
+  void takesRemovedTombstoneForUndecidable() throws IOException {
     entries.add(1, new ShardLogBuilder.Entry(15, 0, "a", null));
     removals.recordRemoval(15, 0);
     try (StoreJournal journal = openJournal(0, 0)) {
@@ -140,7 +140,7 @@ final class GroundTruthTest {
 
     assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
         .extracting(Gap::cause, gap -> gap.positions().getLong(0))
-        .containsExactly(tuple(Gap.Cause.UNAPPLIED_ENTRY, 15L));
+        .containsExactly(tuple(Gap.Cause.COMPACTED_TOMBSTONE, 15L));
   }
 
   @Test

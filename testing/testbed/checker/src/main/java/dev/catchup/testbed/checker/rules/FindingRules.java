@@ -80,7 +80,7 @@ final class FindingRules {
       long unreportedNanos =
           truth.clockStops().measureOutside(gap.start().latest(), unreportedUntil);
       boolean isOverdue =
-          gap.cause() != Gap.Cause.COMPACTED_ENTRY
+          !gap.cause().isCompacted()
               && unreportedNanos > Limits.DETECTION_TIMEOUT + Limits.POLL_TOLERANCE;
       if (isOverdue) {
         reporter.report(

@@ -47,6 +47,7 @@ final class VerdictRules {
                 .filter(
                     gap ->
                         gap.cause() == Gap.Cause.UNAPPLIED_ENTRY
+                            || gap.cause() == Gap.Cause.COMPACTED_TOMBSTONE
                             || gap.cause() == Gap.Cause.ENGINE_DAMAGE));
     certainBitFlips =
         GapIndex.indexCertainPeriods(

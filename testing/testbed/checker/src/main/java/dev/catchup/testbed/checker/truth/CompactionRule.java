@@ -37,11 +37,11 @@ final class CompactionRule {
 
   /**
    * Returns whether a replica was seen to lack {@code entry}, and may have before an auditor saw
-   * the gap that began at {@code claimMoment}. A tombstone, a key's last entry and an entry that
-   * the copy has held are never excused.
+   * the gap that began at {@code claimMoment}. A key's last entry and an entry that the copy has
+   * held are never excused.
    */
   boolean mayExcuseEntry(int entry, Moment claimMoment) {
-    if (logRetention == null || entry < 0 || heldEntries.get(entry) || log.isTombstone(entry)) {
+    if (logRetention == null || entry < 0 || heldEntries.get(entry)) {
       return false;
     }
     int successor = chains.getNextEntry(entry);

@@ -30,9 +30,17 @@ public record Gap(
     UNAPPLIED_ENTRY,
     /** Likewise, but {@link CompactionRule} may excuse the entry, which makes it lag. */
     COMPACTED_ENTRY,
+    /**
+     * Likewise for a superseded tombstone, which makes the key undecidable: no lag, and no loss.
+     */
+    COMPACTED_TOMBSTONE,
     /** The rows changed outside the apply path. */
     ENGINE_DAMAGE,
-    BIT_FLIP
+    BIT_FLIP;
+
+    public boolean isCompacted() {
+      return this == COMPACTED_ENTRY || this == COMPACTED_TOMBSTONE;
+    }
   }
 
   /** Returns the earliest time at which a finding may name this gap, or NEVER. */
@@ -40,7 +48,7 @@ public record Gap(
     // An entry that a fault made the applier drop had been read, so compaction did not remove it.
     boolean canBeInFlight =
         switch (cause) {
-          case COMPACTED_ENTRY -> !isContiguous || faultIds.isEmpty();
+          case COMPACTED_ENTRY, COMPACTED_TOMBSTONE -> !isContiguous || faultIds.isEmpty();
           case UNAPPLIED_ENTRY -> !isContiguous;
           case ENGINE_DAMAGE, BIT_FLIP -> false;
         };

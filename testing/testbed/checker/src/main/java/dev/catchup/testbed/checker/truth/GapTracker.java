@@ -137,9 +137,7 @@ final class GapTracker {
         entry++) {
       int keyId = log.keyIds().getInt(entry);
       TrackedGap gap = openGaps.get(keyId);
-      if (gap != null
-          && gap.cause == Gap.Cause.COMPACTED_ENTRY
-          && !compaction.mayExcuseEntry(entry, moment)) {
+      if (gap != null && gap.cause.isCompacted() && !compaction.mayExcuseEntry(entry, moment)) {
         endGap(keyId, moment);
         keyIds.add(keyId);
       }
@@ -164,7 +162,10 @@ final class GapTracker {
             Math.min(gap.lowestEntry, Math.max(previous.lowestEntry, unreflectedEntry));
       }
       if (compaction.mayExcuseEntry(gap.highestEntry, moment)) {
-        gap.cause = Gap.Cause.COMPACTED_ENTRY;
+        gap.cause =
+            log.isTombstone(gap.highestEntry)
+                ? Gap.Cause.COMPACTED_TOMBSTONE
+                : Gap.Cause.COMPACTED_ENTRY;
       }
       openGaps.put(keyId, gap);
       unrepairedGaps.computeIfAbsent(keyId, _ -> new ArrayList<>(1)).add(gap);
