@@ -167,6 +167,9 @@ def check_added_table_discards_history(case, adds_table=True, initial_count=2):
     sleep_seconds(15)
     if not poll_until(lambda: cluster.get_verdict("m0")["status"] == "LAGGING", 40):
         raise VerdictError(f"expected LAGGING, got {cluster.get_verdict('m0')['reason']}")
+    slot_query = "SELECT count(*) FROM pg_replication_slots WHERE starts_with(slot_name, 'catchup_')"
+    if not poll_until(lambda: int(case.source.execute_sql(slot_query)) == 2, 40):
+        raise VerdictError(f"expected 2 slots, got {case.source.execute_sql(slot_query)}")
 
 
 @register_case(control={"is_trimmed": False})

@@ -147,7 +147,7 @@ public interface Source extends Checkable {
    * whether the reader is open or not.
    *
    * @return one line that identifies what the store keeps for the reader under the present options;
-   *     empty if the store keeps nothing for readers
+   *     empty if the store keeps nothing for readers, or the reader still needs a former resource
    */
   default Optional<String> maintainDurableReader(String readerName) throws IOException {
     return Optional.empty();

@@ -100,6 +100,33 @@ class SlotCleanupTest extends PipelineTestBase {
     }
   }
 
+  @Test
+  void continuesHistoryOfOnlyTableWhenSourceBecomesSharded() throws Exception {
+    RecordingSourceSink sink = new RecordingSourceSink();
+    MapOptions options = createOptions(primary.getUrl());
+    try (SourceReader reader =
+        new PostgresConnector()
+            .configure(options)
+            .openDurableReader("test.agent", Set.of(0), Map.of())) {
+      sink.readToHead(reader, 0);
+    }
+    waitForSlots(primary, "count(*) FILTER (WHERE active)", 0);
+    long snapshotPosition = sink.getShard(0).compactedPosition;
+    primary.executeSql("DELETE FROM t");
+    Source sharded =
+        new PostgresConnector()
+            .configureServer(createOptions(primary.getUrl()), Set.of(0))
+            .orElseThrow();
+    assertThat(sharded.maintainDurableReader("test.agent")).isEmpty();
+
+    try (SourceReader reader =
+        sharded.openDurableReader(
+            "test.agent", Set.of(0), Map.of(0, sink.getShard(0).getResumePoint()))) {
+      assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(snapshotPosition);
+      assertThat(sharded.maintainDurableReader("test.agent")).isPresent();
+    }
+  }
+
   private static void createIdleSlot(Source source) throws Exception {
     try (SourceReader reader = source.openDurableReader("test.agent", Set.of(0), Map.of())) {
       new RecordingSourceSink().readToHead(reader, 0);

@@ -38,6 +38,15 @@ public final class SlotCatalog {
       WHERE slot_name = ? AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL
       """;
 
+  private static final String COPYABLE_SLOT =
+      """
+      FROM pg_replication_slots
+      WHERE slot_name = ? AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL
+        AND current_setting('max_slot_wal_keep_size') <> '-1'
+        AND (SELECT count(*) < current_setting('max_replication_slots')::int
+          AND NOT bool_or(slot_name = ?) FROM pg_replication_slots)
+      """;
+
   private static final String DROP_SLOT =
       "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?";
 
@@ -86,6 +95,24 @@ public final class SlotCatalog {
     return queryStrings(connection, POSITION_QUERY, name).stream()
         .mapToLong(Long::parseLong)
         .findFirst();
+  }
+
+  /** Returns whether {@code formerName} is usable, {@code name} is absent, and a slot is free. */
+  public static boolean canCopySlot(Connection connection, String formerName, String name)
+      throws SQLException {
+    return !queryStrings(connection, "SELECT slot_name " + COPYABLE_SLOT, formerName, name)
+        .isEmpty();
+  }
+
+  /** Does nothing unless {@link #canCopySlot}. The former slot is not changed. */
+  public static void copySlot(Connection connection, String formerName, String name)
+      throws SQLException {
+    queryStrings(
+        connection,
+        "SELECT pg_copy_logical_replication_slot(slot_name, ?::name) " + COPYABLE_SLOT,
+        name,
+        formerName,
+        name);
   }
 
   /** Returns false if the slot does not exist, and fails if it is in use. */

@@ -143,8 +143,15 @@ public final class PostgresSource implements Source {
   @Override
   public Optional<String> maintainDurableReader(String readerName) throws IOException {
     slotCleaner.boundSlots(readerName);
-    return Optional.of(
-        database.runQueries(connection -> slotCleaner.formatSlotId(connection, readerName)));
+    // Stating the new slot makes the agent drop the former one, which the reader has yet to copy.
+    return database.runQueries(
+        connection ->
+            SlotCatalog.canCopySlot(
+                    connection,
+                    SlotCatalog.deriveDurableName(connection, readerName, getFormerQualifier()),
+                    SlotCatalog.deriveDurableName(connection, readerName, qualifier))
+                ? Optional.empty()
+                : Optional.of(slotCleaner.formatSlotId(connection, readerName)));
   }
 
   @Override
@@ -244,9 +251,14 @@ public final class PostgresSource implements Source {
             .toList();
     return new PostgresSourceReader(
         sourceTables,
-        new SlotStarter(durableName, qualifier),
+        new SlotStarter(durableName, qualifier, getFormerQualifier()),
         scrubPolicy,
         remotePrimary == null ? null : new PrimaryHead(remotePrimary));
+  }
+
+  /** Returns the qualifier from before the source got its second table, or lost it. */
+  private String getFormerQualifier() {
+    return qualifier.isEmpty() ? tables.firstEntry().getValue().name() : "";
   }
 
   private Database getPrimary() {

@@ -10,23 +10,29 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives a source's session its slot: the agent's durable one if a shard can resume, or a new one.
  */
 final class SlotStarter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SlotStarter.class);
+
   /** Empty for a reader that must leave no slot. */
   private final String durableReaderName;
 
   private final String qualifier;
+  private final String formerQualifier;
   private boolean needsNewSlot;
 
   /** Null if the session's slot is to be temporary. */
   private @Nullable String durableName;
 
-  SlotStarter(String durableReaderName, String qualifier) {
+  SlotStarter(String durableReaderName, String qualifier, String formerQualifier) {
     this.durableReaderName = durableReaderName;
     this.qualifier = qualifier;
+    this.formerQualifier = formerQualifier;
   }
 
   SnapshotLock createLock(ServerSession session) {
@@ -44,6 +50,11 @@ final class SlotStarter {
         durableReaderName.isEmpty()
             ? null
             : SlotCatalog.deriveDurableName(connection, durableReaderName, qualifier);
+    if (name != null
+        && !needsNewSlot
+        && tables.stream().anyMatch(table -> table.getStarter().findResumePosition().isPresent())) {
+      copyFormerSlot(connection, name);
+    }
     OptionalLong confirmedPosition =
         name == null ? OptionalLong.empty() : SlotCatalog.acquireSlot(connection, name);
     // Without the server's bound, the slot of a dead agent would fill the disk.
@@ -76,6 +87,18 @@ final class SlotStarter {
   /** {@code cause} has ended a session. */
   void recordFailure(Exception cause) {
     needsNewSlot |= cause instanceof SlotLostException || isUnreadableSlot(cause);
+  }
+
+  /** Only a copy is safe, because the former name may be that of another cluster's slot. */
+  private void copyFormerSlot(Connection connection, String name) {
+    try {
+      SlotCatalog.copySlot(
+          connection,
+          SlotCatalog.deriveDurableName(connection, durableReaderName, formerQualifier),
+          name);
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot create slot {} from the reader's former slot: {}", name, e.getMessage());
+    }
   }
 
   /**
