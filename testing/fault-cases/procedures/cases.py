@@ -142,8 +142,9 @@ def check_added_partitions_discard_state(case, adds_partitions=True, scope="comp
         raise VerdictError(f"expected MISSING for row 7, got {cluster.describe_shard()}")
 
 
-@register_case(control={"adds_table": False}, added_second_table={"initial_count": 1})
-def check_added_table_discards_history(case, adds_table=True, initial_count=2):
+@register_case(control={"adds_table": False}, added_second_table={"initial_count": 1},
+               added_table_new_publication={"initial_count": 1, "keeps_publication": False})
+def check_added_table_discards_history(case, adds_table=True, initial_count=2, keeps_publication=True):
     """procedures-5: a copy that is behind stays LAGGING when the source, which has durable slots, gets another table."""
     def set_tables(count):
         tables = ["items", "second", "third"][:count]
@@ -152,7 +153,8 @@ def check_added_table_discards_history(case, adds_table=True, initial_count=2):
         cluster.write_config()
     cluster = AuditedCluster(case)
     case.source.execute_sql("CREATE TABLE second (LIKE items INCLUDING ALL); CREATE TABLE third (LIKE items INCLUDING ALL); "
-                            "CREATE PUBLICATION catchup FOR TABLE items, second, third")
+                            + ("ALTER PUBLICATION items ADD TABLE second, third" if keeps_publication
+                               else "CREATE PUBLICATION catchup FOR TABLE items, second, third"))
     case.source.execute_sql("ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'")
     case.source.execute_sql("SELECT pg_reload_conf()")
     cluster.config["views"]["copy"]["shards"] = "0"
