@@ -4,6 +4,7 @@
 PREVIOUS_RELEASE_DIRECTORY is the unpacked release 73584b5f; the default is .cache/release-73584b5f.
 """
 import hashlib
+import os
 import shutil
 import ssl
 import sys
@@ -172,6 +173,27 @@ def check_added_table_discards_history(case, adds_table=True, initial_count=2, k
     slot_query = "SELECT count(*) FROM pg_replication_slots WHERE starts_with(slot_name, 'catchup_')"
     if not poll_until(lambda: int(case.source.execute_sql(slot_query)) == 2, 40):
         raise VerdictError(f"expected 2 slots, got {case.source.execute_sql(slot_query)}")
+
+
+@register_case()
+def check_blocked_thread_is_reported(case):
+    """agent-threads: `nodes` shows an agent whose write of a checkpoint blocks, and no problem once it continues."""
+    def list_problems():
+        return [problem for node in cluster.call_api("m0", "nodes")[1]["nodes"] for problem in node["problems"]]
+    cluster = AuditedCluster(case, source_names=("s0",))
+    cluster.config["audit"] = {"round_interval": "200ms"}
+    cluster.write_config()
+    cluster.start_nodes(*cluster.list_nodes())
+    cluster.wait_for_status("CAUGHT_UP")
+    path = cluster.get_data_directory("s0") / "checkpoints/source-0.tmp"
+    wait_until("the first checkpoint exists", path.with_suffix("").exists)
+    os.mkfifo(path)  # Opening it for writing blocks until it has a reader.
+    case.source.execute_sql("UPDATE items SET title = 'new' WHERE id < 10")
+    if not poll_until(lambda: any("source-checkpoint has been blocked" in problem for problem in list_problems()), 100):
+        raise VerdictError(f"expected a blocked thread, got {list_problems()}")
+    path.read_bytes()
+    if not poll_until(lambda: not list_problems(), 60):
+        raise VerdictError(f"expected no problem, got {list_problems()}")
 
 
 @register_case(control={"is_trimmed": False})
