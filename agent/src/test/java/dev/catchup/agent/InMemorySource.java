@@ -2,6 +2,7 @@ package dev.catchup.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
@@ -32,6 +33,8 @@ public final class InMemorySource implements Source {
   public final AtomicLong readCount = new AtomicLong();
   public volatile boolean isUnreachable;
   public final Set<String> stalledReaderNames = ConcurrentHashMap.newKeySet();
+  public volatile boolean failsNormalization;
+  public volatile int caseSensitiveShard = -1;
   volatile boolean canSuspendShards;
   volatile BooleanSupplier reportsHead = () -> true;
 
@@ -100,6 +103,23 @@ public final class InMemorySource implements Source {
       throw new InvalidKeyException("a key has one column");
     }
     return typedKey.toLowerCase(Locale.ROOT).getBytes(UTF_8);
+  }
+
+  /** The keys of {@link #caseSensitiveShard} keep their case. */
+  @Override
+  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
+      throws IOException {
+    if (failsNormalization) {
+      throw new IOException("too many connections");
+    }
+    return Maps.toMap(
+        shards,
+        shard -> shard == caseSensitiveShard ? typedKey.getBytes(UTF_8) : normalizeKey(typedKey));
+  }
+
+  @Override
+  public boolean hasKeyTypePerShard() {
+    return caseSensitiveShard >= 0;
   }
 
   @Override

@@ -292,4 +292,22 @@ class ExplainTest extends ClusterTestBase {
       assertThat(result.exitCode()).isEqualTo(3);
     }
   }
+
+  @Test
+  void searchesConvertedKeyAlsoIfAnotherShardHasTypedText() throws IOException {
+    cluster.source.caseSensitiveShard = 0;
+    cluster.replicateWrite(0, "LOST", DOCUMENT);
+    cluster.skipWrite(1, "lost");
+    cluster.startNodes();
+    cluster.waitForCommand(result -> result.exitCode() == 2, "explain", "--key=lost");
+    cluster.waitForCommand(result -> result.exitCode() == 0, "explain", "--key=LOST", "--shard=0");
+
+    assertStates("--key=LOST --view=replica", 2, "skipped", "present");
+
+    cluster.source.failsNormalization = true;
+    assertStates("--key=LOST --view=replica", 3, "unknown", "present");
+    assertThat(cluster.runCommand("explain", "--key=Lost").output())
+        .contains("could not be converted", "too many connections")
+        .doesNotContain("No such record");
+  }
 }

@@ -108,6 +108,14 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Returns whether {@link #normalizeKey(Set, String)} may differ between shards. It is then also
+   * called for a key that some shard has as typed.
+   */
+  default boolean hasKeyTypePerShard() {
+    return false;
+  }
+
+  /**
    * Splits keys into the columns that they were made of, for a repair script. May contact the store
    * for the names of the columns.
    *

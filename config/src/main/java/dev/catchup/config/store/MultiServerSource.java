@@ -78,6 +78,11 @@ public record MultiServerSource(List<SourceServer> servers) implements Source {
   }
 
   @Override
+  public boolean hasKeyTypePerShard() {
+    return true;
+  }
+
+  @Override
   public List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
     return getServer(Set.of(shard)).source().splitKeys(shard, keys);
   }

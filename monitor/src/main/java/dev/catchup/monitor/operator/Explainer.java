@@ -137,6 +137,15 @@ final class Explainer {
         .orElse(Status.CAUGHT_UP);
   }
 
+  Explanation explainProblem(Problem problem) {
+    ViewAnswer answer = ViewAnswer.createUnknown(problem, -1);
+    return new Explanation(
+        null,
+        problem,
+        -1,
+        views.stream().map(view -> new Explanation.View(view, null, answer)).toList());
+  }
+
   private Explanation explainUnsearchedShard(int shard, SourceSearch search) {
     return new Explanation(
         null,

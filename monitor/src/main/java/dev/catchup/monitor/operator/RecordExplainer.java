@@ -6,6 +6,7 @@ import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
 import dev.catchup.core.explain.ViewAnswer;
+import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,19 +106,59 @@ public final class RecordExplainer {
             : IntStream.range(0, context.config().get().source().shardCount()).boxed().toList();
     Search search = searchShards(target, shards);
     Result result = explainSearch(target, search, readsFields);
-    if (!isTypedKey || result.isKnownToAnyStore()) {
+    boolean isKnown = result.isKnownToAnyStore();
+    if (!isTypedKey
+        || (isKnown && !context.config().get().source().source().hasKeyTypePerShard())) {
       return result;
     }
-    List<KeyForm> forms = normalizeKey(target.getKey(), shards, search.source());
-    List<Result> results = new ArrayList<>();
-    if (forms.stream().anyMatch(form -> !form.getKey().equals(target.getKey()))) {
-      for (KeyForm form : forms) {
-        LocateRequest request = target.toBuilder().setKey(form.getKey()).build();
-        Search formSearch = searchShards(request, form.getShardsList());
-        results.add(explainSearch(request, formSearch, readsFields));
+    Set<Integer> knownShards =
+        result.explanations().stream()
+            .filter(Explanation::isKnownToAnyStore)
+            .flatMap(explanation -> Stream.ofNullable(explanation.record()))
+            .map(SourceRecord::shard)
+            .collect(Collectors.toSet());
+    List<Integer> otherShards =
+        shards.stream().filter(shard -> !knownShards.contains(shard)).toList();
+    try {
+      List<KeyForm> forms = normalizeKey(target.getKey(), otherShards, search.source());
+      return explainForms(result, forms, readsFields);
+    } catch (InvalidKeyException e) {
+      if (isKnown) {
+        return result;
+      }
+      throw e;
+    } catch (AgentClient.CallException e) {
+      Problem problem =
+          new Problem(
+              Reason.SOURCE_UNREACHABLE,
+              "the key could not be converted to the source's type: " + e.getMessage());
+      // A shard that could not be searched explains the failure better.
+      return search.source().findUnavailableShard() >= 0
+          ? result
+          : result.mergeResult(
+              new Result(target, List.of(explainer.explainProblem(problem)), false));
+    }
+  }
+
+  /**
+   * Extends the {@code typed} result to the other spellings, or replaces it if it has no record.
+   */
+  private Result explainForms(Result typed, List<KeyForm> forms, boolean readsFields)
+      throws InterruptedException {
+    Predicate<KeyForm> isConverted = form -> !form.getKey().equals(typed.target().getKey());
+    if (forms.stream().noneMatch(isConverted)) {
+      return typed;
+    }
+    boolean isKnown = typed.isKnownToAnyStore();
+    List<Result> results = new ArrayList<>(isKnown ? List.of(typed) : List.of());
+    for (KeyForm form : forms) {
+      if (!isKnown || isConverted.test(form)) {
+        LocateRequest request = typed.target().toBuilder().setKey(form.getKey()).build();
+        results.add(
+            explainSearch(request, searchShards(request, form.getShardsList()), readsFields));
       }
     }
-    return results.stream().reduce(Result::mergeResult).orElse(result);
+    return results.stream().reduce(Result::mergeResult).orElseThrow();
   }
 
   private Search searchShards(LocateRequest target, List<Integer> shards)
@@ -154,29 +196,24 @@ public final class RecordExplainer {
         records.size() > RecordLocator.MAX_RECORD_COUNT);
   }
 
-  /** Returns an empty list if no source agent can tell. */
+  /** Returns an empty list if no source agent has responded. */
   private List<KeyForm> normalizeKey(ByteString typedKey, List<Integer> shards, SourceSearch search)
-      throws InterruptedException {
+      throws AgentClient.CallException, InterruptedException {
     Optional<String> agent = search.findRespondingAgent();
-    if (agent.isEmpty()) {
+    if (agent.isEmpty() || shards.isEmpty()) {
       return List.of();
     }
     NormalizeKeyRequest request =
         NormalizeKeyRequest.newBuilder().setTypedKeyBytes(typedKey).addAllShards(shards).build();
-    NormalizeKeyResponse response;
-    try {
-      response =
-          AgentClient.awaitResponse(
-              context
-                  .agents()
-                  .callAgent(
-                      agent.get(),
-                      SourceRecordServiceGrpc::newStub,
-                      NORMALIZATION_TIMEOUT,
-                      (stub, observer) -> stub.normalizeKey(request, observer)));
-    } catch (AgentClient.CallException e) {
-      return List.of();
-    }
+    NormalizeKeyResponse response =
+        AgentClient.awaitResponse(
+            context
+                .agents()
+                .callAgent(
+                    agent.get(),
+                    SourceRecordServiceGrpc::newStub,
+                    NORMALIZATION_TIMEOUT,
+                    (stub, observer) -> stub.normalizeKey(request, observer)));
     if (response.hasRejection()) {
       throw new InvalidKeyException(response.getRejection());
     }

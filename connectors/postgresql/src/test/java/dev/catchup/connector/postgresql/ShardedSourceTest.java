@@ -18,6 +18,7 @@ import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,6 +88,33 @@ class ShardedSourceTest {
     assertThat(keys.get(0)).asString(UTF_8).isEqualTo("7");
     assertThat(keys.get(1)).asString(UTF_8).isEqualTo("007");
     assertThat(source.normalizeKey(SHARDS, "seven")).containsOnlyKeys(1);
+  }
+
+  @Test
+  void normalizesKeyToStoredFormInEachTableOfOneType() throws Exception {
+    for (int shard : SHARDS) {
+      server.executeSql("ALTER TABLE s%d.t ALTER k TYPE numeric".formatted(shard));
+    }
+    server.executeSql("INSERT INTO s1.t (k) VALUES (7.50); INSERT INTO s2.t (k) VALUES (7.500)");
+
+    Map<Integer, byte[]> keys = source.normalizeKey(SHARDS, "07.5");
+
+    assertThat(Stream.of(0, 1, 2).map(shard -> new String(keys.get(shard), UTF_8)))
+        .containsExactly("7.5", "7.50", "7.500");
+  }
+
+  @Test
+  void normalizesKeyWithoutReadingTablesWhoseKeysHaveOneTextForm() throws Exception {
+    server.executeSql("DROP TABLE s0.t");
+    try (Connection locker = DriverManager.getConnection(server.getUrl())) {
+      locker.setAutoCommit(false);
+      locker.createStatement().execute("LOCK TABLE s1.t, s2.t");
+
+      Map<Integer, byte[]> keys = source.normalizeKey(SHARDS, "007");
+
+      assertThat(Stream.of(0, 1, 2).map(shard -> new String(keys.get(shard), UTF_8)))
+          .containsExactly("007", "7", "7");
+    }
   }
 
   @Test

@@ -8,13 +8,12 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.KeyNormalizer;
 import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.CompositeKeys;
-import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source;
@@ -25,7 +24,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,27 +169,14 @@ public final class PostgresSource implements Source {
   @Override
   public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
       throws IOException {
+    Map<Integer, String> namesByShard = Maps.toMap(shards, shard -> getTable(shard).name());
     return database.runQueries(
-        connection -> {
-          Map<Integer, byte[]> keys = new HashMap<>();
-          InvalidKeyException refusal = null;
-          for (int shard : shards) {
-            try {
-              keys.put(
-                  shard,
-                  RowLookup.normalizeKey(connection, readSchema(connection, shard), typedKey));
-            } catch (InvalidKeyException e) {
-              refusal = requireNonNullElse(refusal, e);
-            } catch (ConfigurationMismatchException _) {
-              // The search of this shard then fails for the same cause, and names it.
-              keys.put(shard, normalizeKey(typedKey));
-            }
-          }
-          if (keys.isEmpty() && refusal != null) {
-            throw refusal;
-          }
-          return keys;
-        });
+        connection -> KeyNormalizer.normalizeKey(connection, namesByShard, typedKey));
+  }
+
+  @Override
+  public boolean hasKeyTypePerShard() {
+    return tables.size() > 1;
   }
 
   @Override

@@ -29,11 +29,16 @@ public final class RowLookup {
   public static List<StoredRow> readRows(
       Connection connection, TableSchema schema, List<List<String>> keys) throws SQLException {
     // The limit applies only to a table that has many rows with one key.
-    return readRows(connection, schema, keys, 2 * keys.size());
+    return readRows(connection, schema, schema.name(), keys, 2 * keys.size());
   }
 
-  private static List<StoredRow> readRows(
-      Connection connection, TableSchema schema, List<List<String>> keys, int maxRowCount)
+  /** The table {@code tableName} has the columns of {@code schema}. */
+  static List<StoredRow> readRows(
+      Connection connection,
+      TableSchema schema,
+      String tableName,
+      List<List<String>> keys,
+      int maxRowCount)
       throws SQLException {
     String condition =
         schema.listKeyColumns().stream()
@@ -41,7 +46,7 @@ public final class RowLookup {
             .collect(Collectors.joining(" AND ", "(", ")"));
     String conditions = String.join(" OR ", Collections.nCopies(keys.size(), condition));
     String query =
-        schema.formatSelect(schema.name() + " WHERE " + conditions + " LIMIT " + maxRowCount);
+        schema.formatSelect(tableName + " WHERE " + conditions + " LIMIT " + maxRowCount);
     try (PreparedStatement statement = connection.prepareStatement(query)) {
       int parameterNumber = 1;
       for (String value : Iterables.concat(keys)) {
@@ -68,7 +73,12 @@ public final class RowLookup {
             .mapToObj(index -> columns.get(index).conversion().listStoredForms(values.get(index)))
             .toList();
     try {
-      return readRows(connection, schema, Lists.cartesianProduct(storedForms), MAX_RECORD_ROW_COUNT)
+      return readRows(
+              connection,
+              schema,
+              schema.name(),
+              Lists.cartesianProduct(storedForms),
+              MAX_RECORD_ROW_COUNT)
           .stream()
           .map(StoredRow::row)
           .filter(row -> Arrays.equals(row.encodeKey(), key))
@@ -81,10 +91,8 @@ public final class RowLookup {
     }
   }
 
-  /**
-   * Converts a key that an operator typed to the text that the table has, or would have, for it.
-   */
-  public static byte[] normalizeKey(Connection connection, TableSchema schema, String typedKey)
+  /** Converts a key that an operator typed to the text of each key column. */
+  static List<String> castKey(Connection connection, TableSchema schema, String typedKey)
       throws SQLException {
     List<Column> columns = schema.listKeyColumns();
     List<String> typedValues = CompositeKeys.splitKey(typedKey, columns.size());
@@ -99,9 +107,7 @@ public final class RowLookup {
               .collect(
                   Collectors.joining(",", "a key of " + schema.name() + " has the form ", "")));
     }
-    // Equal values of some types have several text forms, such as 1.5 and 1.50.
-    List<StoredRow> rows = readRows(connection, schema.selectKeyColumns(), List.of(values));
-    return rows.isEmpty() ? CompositeKeys.joinValues(values) : rows.getFirst().row().encodeKey();
+    return values;
   }
 
   /** Returns empty if the column cannot hold {@code text}, or would truncate or round it. */
