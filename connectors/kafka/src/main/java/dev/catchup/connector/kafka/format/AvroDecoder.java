@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -26,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AvroDecoder {
   private static final int HEADER_BYTE_COUNT = 1 + Integer.BYTES;
+  private static final GenericData DEFAULTS_MODEL = createDataModel(1 << 16);
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   /** The equivalent of each logical type of Avro, for a schema that Kafka Connect did not write. */
@@ -65,7 +67,8 @@ final class AvroDecoder {
     try {
       JsonNode payload =
           convertDatum(
-              new GenericDatumReader<>(schema, schema, createDataModel()).read(null, decoder));
+              new GenericDatumReader<>(schema, schema, createDataModel(bytes.length))
+                  .read(null, decoder));
       if (decoder.isEnd()) {
         return new Message(connectSchema, payload);
       }
@@ -76,9 +79,20 @@ final class AvroDecoder {
         "the record does not fit the Avro schema with ID " + readSchemaId(bytes));
   }
 
-  /** The fast reader would load the classes that a schema's properties name. */
-  private static GenericData createDataModel() {
-    return new GenericData().setFastReaderEnabled(false);
+  private static GenericData createDataModel(int maxFixedSize) {
+    GenericData model =
+        new GenericData() {
+          // Avro allocates the declared size before it reads.
+          @Override
+          public Object createFixed(Object old, Schema schema) {
+            if (schema.getFixedSize() > maxFixedSize) {
+              throw new AvroRuntimeException("the fixed size exceeds " + maxFixedSize + " bytes");
+            }
+            return super.createFixed(old, schema);
+          }
+        };
+    // The fast reader would load the classes that a schema's properties name.
+    return model.setFastReaderEnabled(false);
   }
 
   private static JsonNode convertDatum(@Nullable Object datum) {
@@ -176,7 +190,7 @@ final class AvroDecoder {
   /** A registry accepts a default that does not fit its type, and no record depends on it. */
   private static Optional<JsonNode> convertDefault(Schema.Field field) {
     try {
-      return Optional.of(convertDatum(GenericData.get().getDefaultValue(field)));
+      return Optional.of(convertDatum(DEFAULTS_MODEL.getDefaultValue(field)));
     } catch (RuntimeException _) {
       return Optional.empty(); // The type of the exception depends on that of the field.
     }

@@ -122,6 +122,23 @@ class AvroFormatTest {
   }
 
   @Test
+  void allocatesNoFixedValueThatExceedsItsRecord() throws IOException {
+    String schema =
+        """
+        {"type": "record", "name": "Row", "fields": [
+          {"name": "a", "type": {"type": "fixed", "name": "A", "size": 200000000}}]}""";
+    registry.putEntry("/schemas/ids/1", Map.of("schema", schema));
+    RecordFormat format = parseFormat(Map.of());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedByteCount = threads.getCurrentThreadAllocatedBytes();
+
+    Change change = format.decodeRecord(KEY, HexFormat.of().parseHex("000000000100"));
+
+    assertThat(change.kind).isEqualTo(Change.Kind.UNDECODABLE);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedByteCount).isLessThan(1 << 27);
+  }
+
+  @Test
   void decodesRecordOnceRegistryKnowsItsSchema() throws IOException {
     RecordFormat format = parseFormat(Map.of());
     byte[] key = HexFormat.of().parseHex("0000000063" + "0278");
