@@ -1,7 +1,7 @@
 # kafka-16: a new projection revived a key that was deleted through an added partition
 
 - IDs: kafka-16
-- Status: partly fixed
+- Status: fixed
 - Test: OverwrittenVersionsTest.keepsReleasedVersionsAcrossProjectionsButNotHistories
 
 A model-run test found that the deleted row was `absent` after its view got another field.

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each record's title equals its key. */
 class KafkaLogFilesTest {
@@ -191,6 +192,20 @@ class KafkaLogFilesTest {
     logs.appendBatches(0, 0, createBatch(1, "key"));
     logs.setHighWatermark(0, 2);
     assertState(1, createRow("key", 1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
+  void reportsFlippedBitInOverwrittenRecord() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "key"), createBatch(1, "key"));
+    logs.setHighWatermark(0, 2);
+    LogDirectory.flipBit(logs.getSegment(0, 0), "title");
+    List<Integer> unavailableShards = new ArrayList<>();
+    follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
+
+    follower.readChanges();
+
+    assertThat(unavailableShards).containsExactly(0);
   }
 
   @Test
