@@ -20,9 +20,9 @@ SEVERITIES = {
 def list_finds():
     """Yields the ID, severity, description and case names of each find."""
     for finds_file in sorted(CASE_DIRECTORY.glob("*/FINDS.md")):
-        for section in finds_file.read_text().split("\n## "):
+        for section in re.split(r"\n###? ", finds_file.read_text()):
             if heading := re.match(r"([a-z]+-\d+):? (.*?)(?: \(([A-E])[^()]*\))?\n", section):
-                severity = heading[3] or re.search(r"Severity\W*([A-E])\b", section)[1]
+                severity = heading[3] or re.search(r"Severity(?:, promises)?\W*([A-E])\b", section)[1]
                 case_text = " ".join(re.findall(r"\*\*Cases?\b.*", section))
                 cases = []
                 for name in re.findall(r"`(?:\S*cases.py )?([a-z0-9-]+)`", case_text):
@@ -58,6 +58,8 @@ def main():
         if not status.startswith(("fixed", "not a bug", "duplicate")):
             issues[severity].append(f"- {description[0].upper()}{description[1:]} ({bug_id}).\n")
             failures += [f"{bug_id.split('-')[0]}\t{case}\t{bug_id}\n" for case in cases]
+    if unlisted_ids := entries.keys() - {find[0] for find in list_finds()}:
+        raise SystemExit(f"add these IDs to a FINDS.md or to without-case.txt: {sorted(unlisted_ids)}")
     (BUG_DIRECTORY / "README.md").write_text(
         "# Bugs\n\n`scripts/update-bug-index.py` writes this table from the entries here, `without-case.txt` and"
         " `testing/fault-cases/*/FINDS.md`.\n\n| ID | Severity | Status | Test |\n|---|---|---|---|\n" + "".join(rows))

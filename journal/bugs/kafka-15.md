@@ -1,6 +1,6 @@
 # kafka-15: with 600 columns, a restart discarded the checkpoint
 
-- IDs: kafka-15
+- IDs: kafka-15, postgresql-10
 - Status: fixed
 - Test: DebeziumTopicCases.resumesTableWithMostColumns
 

@@ -3,6 +3,7 @@
 - IDs: network-3
 - Status: open, fixed except in a shared table (`cut-loses-removal-shared`)
 - Test: UnclaimedCopyTest.confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound
+- Failing cases: `cut-loses-removal-shared`
 
 Found by a model-run test of 73584b5f. A copy without a watermark lost a new row during a failover.
 

@@ -177,7 +177,7 @@ def check_added_table_discards_history(case, adds_table=True, initial_count=2, k
 
 @register_case()
 def check_blocked_thread_is_reported(case):
-    """agent-threads: `nodes` shows an agent whose write of a checkpoint blocks, and no problem once it continues."""
+    """agent-1: `nodes` shows an agent whose write of a checkpoint blocks, and no problem once it continues."""
     def list_problems():
         return [problem for node in cluster.call_api("m0", "nodes")[1]["nodes"] for problem in node["problems"]]
     cluster = AuditedCluster(case, source_names=("s0",))

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
@@ -30,6 +31,30 @@ class SimulationTest {
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-1", withExceptions = AssertionError.class)
+  void keepsKeyInFindingAfterLateBackup() {
+    Simulation.runSeed(201187, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-2", withExceptions = AssertionError.class)
+  void keepsHistoryThatCopyOfPeerNeeds() {
+    Simulation.runSeed(206424, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+  void infersNoWatermarkAheadOfWorkers() {
+    Simulation.runSeed(227156, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
+  void reportsLossOfFormerlyHeldRecord() {
+    Simulation.runSeed(414860, null);
   }
 
   @Test

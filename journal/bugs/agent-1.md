@@ -1,6 +1,6 @@
-# agent-threads: an agent looked healthy with a dead or blocked thread
+# agent-1: an agent looked healthy with a dead or blocked thread
 
-- IDs: agent-threads
+- IDs: agent-1
 - Status: fixed
 - Test: PeriodicThreadTest.continuesAfterStepSetsInterruptFlagOrIsInterrupted
 
