@@ -79,10 +79,18 @@ final class UndecodableReasons {
     for (long remaining = input.readCount(3 * Long.BYTES); remaining > 0; remaining--) {
       KeyId key = new KeyId(input.readLong(), input.readLong());
       if (key.equals(TRIMMED_KEY)) {
-        setTrimmedPosition(input.readLong(), Long.parseLong(input.readUTF()));
+        setTrimmedPosition(input.readLong(), parsePosition(input.readUTF()));
       } else {
         addReason(key, input.readLong(), input.readUTF());
       }
+    }
+  }
+
+  private static long parsePosition(String text) throws IOException {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IOException("the checkpoint has an invalid trimmed position", e);
     }
   }
 }
