@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.catchup.testbed.checker.truth.FaultLog;
 import dev.catchup.testbed.checker.truth.Gap;
 import dev.catchup.testbed.checker.truth.GroundTruth;
+import dev.catchup.testbed.checker.truth.Limits;
 import dev.catchup.testbed.checker.truth.Moment;
 import dev.catchup.testbed.checker.truth.Projection;
 import dev.catchup.testbed.checker.truth.RemovalTimes;
@@ -139,8 +140,9 @@ final class GroundTruthTest {
     }
 
     assertThat(deriveTruth(Duration.ZERO, COMPLETE_ROWS).gaps())
-        .extracting(Gap::cause, gap -> gap.positions().getLong(0))
-        .containsExactly(tuple(Gap.Cause.COMPACTED_TOMBSTONE, 15L));
+        .extracting(
+            Gap::cause, gap -> gap.positions().getLong(0), gap -> gap.findConfirmationTime(false))
+        .containsExactly(tuple(Gap.Cause.COMPACTED_TOMBSTONE, 15L, Limits.NEVER));
   }
 
   @Test

@@ -46,6 +46,9 @@ public record Gap(
   /** Returns the earliest time at which a finding may name this gap, or NEVER. */
   public long findConfirmationTime(boolean isContiguous) {
     // An entry that a fault made the applier drop had been read, so compaction did not remove it.
+    if (cause == Cause.COMPACTED_TOMBSTONE && faultIds.isEmpty()) {
+      return Limits.NEVER;
+    }
     boolean canBeInFlight =
         switch (cause) {
           case COMPACTED_ENTRY, COMPACTED_TOMBSTONE -> !isContiguous || faultIds.isEmpty();
