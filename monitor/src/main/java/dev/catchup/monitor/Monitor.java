@@ -67,7 +67,9 @@ public final class Monitor implements AutoCloseable {
             initialConfig, settings.computeInventoryFingerprint(), node, transport, state, state);
     log = RatisLog.start(replicaContext, spaceProbe);
     agents = new AgentClient(config::get, transport);
-    lagRecorder = LagRecorder.start(state, checkpointer.getRestoredLagOnsets());
+    lagRecorder =
+        LagRecorder.start(
+            state, checkpointer.getRestoredLagOnsets(), checkpointer.getRestoredTimeMillis());
     nodeEndpoint = replicaContext.nodeEndpoint;
     nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
     OperatorContext operator =

@@ -22,6 +22,8 @@ public final class SourcePaths {
 
   private final List<SourcePath> paths = new ArrayList<>();
   private final List<String> ignoredFields;
+  private final List<SourcePath> selectingPaths;
+  private final boolean selectsByAnyMember;
   private final boolean readsAllMembers;
   private final boolean readsAllInitialValues;
 
@@ -40,6 +42,8 @@ public final class SourcePaths {
       String path = String.join(".", PathSyntax.splitPath("rows", projection.rows()));
       paths.add(new SourcePath("rows", path, true, "write a record that has it"));
     }
+    selectingPaths = List.copyOf(paths);
+    selectsByAnyMember = hasOpenFilter || projection.ttl() != null;
     for (FieldDeclaration field : projection.fields()) {
       if (field.expression() != null) {
         // A record that lacks a member of an expression is undecodable, and so never passes
@@ -69,6 +73,12 @@ public final class SourcePaths {
   public boolean readsMember(String name) {
     return (readsAllMembers && !ignoredFields.contains(name))
         || paths.stream().anyMatch(path -> path.startsWithMember(name));
+  }
+
+  /** Returns whether the member {@code name} can decide whether a document has rows at all. */
+  public boolean selectsByMember(String name) {
+    return selectsByAnyMember
+        || selectingPaths.stream().anyMatch(path -> path.startsWithMember(name));
   }
 
   /** Returns whether adding the column {@code name} can change the rows of existing records. */

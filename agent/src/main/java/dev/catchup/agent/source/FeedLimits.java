@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.KeyReport;
@@ -27,17 +28,10 @@ final class FeedLimits {
     OptionalLong position =
         changePositions.entrySet().stream()
             .filter(change -> change.getValue() > evaluation.progress().watermark())
-            .filter(
-                change ->
-                    change.getKey().equals(SourceSink.ALL_MEMBERS)
-                        || paths.readsMember(change.getKey()))
+            .filter(change -> mayExplainGaps(change.getKey(), evaluation.keys(), paths))
             .mapToLong(Map.Entry::getValue)
             .max();
-    KeyReport keys = evaluation.keys();
-    if (position.isEmpty()
-        || (keys.overflow() == null
-            && keys.states().stream()
-                .noneMatch(state -> state.type() == KeyState.Type.INCORRECT))) {
+    if (position.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -62,5 +56,21 @@ final class FeedLimits {
             && evaluation.problem() == null
         ? evaluation.withKeys(evaluation.keys(), new Problem(Reason.SCRUB_OVERDUE, detail))
         : reply;
+  }
+
+  /** A changed column explains an absent or extra record only if it selects the records. */
+  private static boolean mayExplainGaps(String member, KeyReport keys, SourcePaths paths) {
+    boolean isWholeRecord = member.equals(SourceSink.ALL_MEMBERS);
+    if (!isWholeRecord && !paths.readsMember(member)) {
+      return false;
+    }
+    boolean explainsAnyKind = isWholeRecord || paths.selectsByMember(member);
+    return keys.overflow() != null
+        || keys.states().stream()
+            .filter(state -> state.type() == KeyState.Type.INCORRECT)
+            .anyMatch(
+                state ->
+                    explainsAnyKind
+                        || (state.kind() != GapKind.ABSENT && state.kind() != GapKind.UNEXPECTED));
   }
 }

@@ -38,6 +38,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
           Thread.ofPlatform().name("evidence-checkpointer").daemon().factory());
   private final Map<ViewShard, Long> restoredLagOnsets = new HashMap<>();
   private volatile Supplier<Map<ViewShard, Long>> lagOnsets = () -> restoredLagOnsets;
+  private long restoredTimeMillis;
   private boolean isFailing;
 
   /** Restores the checkpoint in {@code dataDirectory}, if there is one, into {@code state}. */
@@ -56,6 +57,11 @@ public final class EvidenceCheckpointer implements AutoCloseable {
   /** Returns the wall-clock onset of each episode of lag that the checkpoint had. */
   public Map<ViewShard, Long> getRestoredLagOnsets() {
     return restoredLagOnsets;
+  }
+
+  /** Returns when the restored checkpoint was written, by the wall clock. */
+  public long getRestoredTimeMillis() {
+    return restoredTimeMillis;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the scheduler.
@@ -78,6 +84,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
   private void restoreCheckpoint() throws IOException {
     EvidenceCheckpointProto proto = EvidenceCheckpointProto.parseFrom(Files.readAllBytes(file));
     StateCodec.checkFormatVersion(proto.getFormatVersion());
+    restoredTimeMillis = proto.getTimeMillis();
     long downtimeMillis = Math.max(0, System.currentTimeMillis() - proto.getTimeMillis());
     long nowNanos = EvidenceClock.SYSTEM.readNanos();
     Map<ViewShard, SourceRead> reads = new HashMap<>();

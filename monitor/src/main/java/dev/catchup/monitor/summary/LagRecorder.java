@@ -30,12 +30,16 @@ public final class LagRecorder implements AutoCloseable {
   /** Kept apart from the histories, which are pruned while the inventory is still loading. */
   private final Map<ViewShard, Long> restoredOnsets = new ConcurrentHashMap<>();
 
-  private LagRecorder(SharedState state) {
+  private final long restoredTimeMillis;
+
+  private LagRecorder(SharedState state, long restoredTimeMillis) {
+    this.restoredTimeMillis = restoredTimeMillis;
     this.state = state;
   }
 
-  public static LagRecorder start(SharedState state, Map<ViewShard, Long> restoredOnsets) {
-    LagRecorder recorder = new LagRecorder(state);
+  public static LagRecorder start(
+      SharedState state, Map<ViewShard, Long> restoredOnsets, long restoredTimeMillis) {
+    LagRecorder recorder = new LagRecorder(state, restoredTimeMillis);
     recorder.restoredOnsets.putAll(restoredOnsets);
     long interval = LagHistory.SAMPLE_INTERVAL_SECONDS;
     var _ =
@@ -52,12 +56,14 @@ public final class LagRecorder implements AutoCloseable {
   /** Returns when the lag of a LAGGING verdict began, which stays the same while it lasts. */
   public long recordLagOnset(Verdict verdict, long timeMillis) {
     Measurement measurement = Objects.requireNonNull(verdict.measurement());
+    long measuredMillis = timeMillis - measurement.ageMillis() - measurement.lagMillis();
+    if (measuredMillis > restoredTimeMillis) {
+      // Nothing shows that the restored lag lasted while this monitor was down.
+      restoredOnsets.remove(verdict.viewShard());
+    }
     return histories
         .computeIfAbsent(verdict.viewShard(), _ -> new LagHistory())
-        .recordOnset(
-            restoredOnsets.getOrDefault(
-                verdict.viewShard(),
-                timeMillis - measurement.ageMillis() - measurement.lagMillis()));
+        .recordOnset(restoredOnsets.getOrDefault(verdict.viewShard(), measuredMillis));
   }
 
   /** Returns the onset of each episode of lag that has not been seen to end. */
