@@ -38,6 +38,11 @@
 | [clients-21](clients-21.md) | C | fixed | GapFloodTest.callsNoLostRowADuplicateWhenTheRowCountWraps |
 | [clients-22](clients-22.md) | E | fixed | ExplainTest.explainsAnyLegalKey |
 | [clients-23](clients-14.md) | E | fixed | RepairScriptTest.deletesOnlyDocumentsThatSourceLacks, FindingCommandsTest.exportsStoredIdOfRowWithoutKey |
+| connectors-1 | A | open, no fix tried |  |
+| connectors-2 | B | open, no fix tried |  |
+| connectors-3 | E | open, no fix tried |  |
+| connectors-4 | C | open, no fix tried |  |
+| connectors-5 | C | open, no fix tried |  |
 | [core-1](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
 | [core-2](core-2.md) | A | fixed | TtlTest.matchesAlthoughMostRecordsArePurged |
 | [core-3](core-3.md) | A | fixed | RepairProofTest.followsASecondSkippedWriteAndOutlastsAnOutdatedRepair |
@@ -116,7 +121,7 @@
 | load-3 | E | open, no fix tried |  |
 | [load-4](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
 | [load-5](load-5.md) | E | fixed | OperatorRequestTest.listsConcurrentNotesOldestFirst |
-| network-1 | A | open, no fix tried |  |
+| [network-1](network-1.md) | A | fixed | the fault case `unreachable-shard-closes-finding` |
 | [network-2](network-2.md) | A | fixed | UnclaimedCopyTest.passesASkipAmongWritesThatOnlyARescanShows |
 | [network-3](network-3.md) | A | open, fixed except in a shared table (`cut-loses-removal-shared`) | UnclaimedCopyTest.confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound |
 | [network-4](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
@@ -191,6 +196,8 @@
 | [record-10](core-4.md) | C | fixed | RepairProofTest.takesThePositionOfItsKeyInANewHistory |
 | [record-8](record-8.md) | E | fixed | OperatorRequestTest.statesNoCountOfFindingsDuringARebuild |
 | [record-6](operator-11.md) | E | fixed | OperatorRequestTest.storesEveryAcceptedNoteWhileItsFindingCloses |
+| [regressions-1](regressions-1.md) | C | open, fixed for absent and extra records | the fault cases `loss-after-ddl` and `repair-after-ddl` |
+| [regressions-2](regressions-2.md) | C | fixed | LagOnsetTest.takesNewOnsetForLagThatBeganDuringDowntime |
 | [review-1](review-1.md) | B | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-2](review-1.md) | E | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-3](review-3.md) | C | fixed | RecordExplainerTest.appliesKeyOfReleasedAgentToAllShards |
