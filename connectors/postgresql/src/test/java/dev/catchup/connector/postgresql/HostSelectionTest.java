@@ -53,6 +53,18 @@ class HostSelectionTest {
   }
 
   @Test
+  void refusesFencedPrimaryWhileAnotherHostIsSilent() throws Exception {
+    standby.stopServer("immediate");
+    primary.executeSql(
+        "CREATE ROLE reader LOGIN SUPERUSER; ALTER ROLE reader SET default_transaction_read_only = on");
+    assertThat(configureSource(url.replace("=postgres", "=reader")).checkStore()).hasSize(1);
+
+    primary.executeSql("ALTER DATABASE postgres SET default_transaction_read_only = on");
+
+    assertThatThrownBy(configureSource(url)::checkStore).hasMessageContaining("is read-only");
+  }
+
+  @Test
   void leavesFormerPrimaryAndNeverReturns() throws Exception {
     ResumePoint point;
     try (SourceReader reader = configureSource(url).openReader("reader", Set.of(0), Map.of())) {

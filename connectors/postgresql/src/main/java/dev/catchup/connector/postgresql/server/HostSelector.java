@@ -22,7 +22,7 @@ final class HostSelector {
     Connection openConnection(String hostUrl) throws SQLException;
   }
 
-  /** {@code timeline} is 0 on a standby. */
+  /** {@code timeline} is 0 on a standby. A read-only role does not make {@code isReadOnly} true. */
   private record HostState(String url, String systemId, long timeline, boolean isReadOnly) {
     boolean isPrimary() {
       return timeline > 0;
@@ -40,7 +40,8 @@ final class HostSelector {
       """
       SELECT system_identifier, CASE WHEN pg_is_in_recovery() THEN 0
           ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
-        current_setting('transaction_read_only')::bool
+        (SELECT setting::bool AND source NOT IN ('user', 'database user', 'client')
+          FROM pg_settings WHERE name = 'default_transaction_read_only')
       FROM pg_control_system()
       """;
 
@@ -89,6 +90,10 @@ final class HostSelector {
           "the only primary that answers is on timeline %d, which timeline %d has replaced; if the host that does not answer is gone, remove it from the URL"
               .formatted(best.timeline(), knownTimeline));
     }
+    if (!isComplete && best.isReadOnly()) {
+      throw new SQLException(
+          "the only primary that answers is read-only, so the host that does not answer may have replaced it");
+    }
     if (best.isPrimary()) {
       timelinesBySystemId.put(best.systemId(), best.timeline());
     }
@@ -100,9 +105,13 @@ final class HostSelector {
     hosts.forEach(host -> host.startProbe(CHECK_INTERVAL_NANOS));
     List<HostState> states =
         hosts.stream().map(host -> host.state).filter(Objects::nonNull).toList();
+    boolean hasSilentHost = hosts.stream().anyMatch(host -> host.failure != null);
     return states.stream()
         .filter(own -> own.url().equals(hostUrl))
-        .anyMatch(own -> states.stream().anyMatch(other -> other.supersedes(own)));
+        .anyMatch(
+            own ->
+                (own.isReadOnly() && hasSilentHost)
+                    || states.stream().anyMatch(other -> other.supersedes(own)));
   }
 
   private boolean needsWait(Host host) {
