@@ -11,3 +11,5 @@ Found by a model-run test of 73584b5f. The view turned `LAGGING`, and stayed so 
 **Fix.** The highest claimed position that a round has verified is a tentative watermark. Below it, a record that the copy held and lost is `MISSING`. It is in the checkpoint, and a rewind or another store withdraws it.
 
 **Cost.** `CopySink` has a new default method, `getVerifiedPosition`.
+
+A loss within one round of a record's first verification is still only `record_overdue`. The test once failed by that race, and now waits for that round.

@@ -93,7 +93,9 @@ class DefaultSettingsTest extends RealStoreTestBase {
       pipeline.commitOffsets(1);
       agents.gapTimeout = Duration.ofSeconds(3);
       agents.startAgents();
-      agents.waitForReport(SHARD, isVerifiedTo(0));
+      // The verified position becomes the watermark one round later.
+      agents.waitForReport(
+          SHARD, isVerifiedTo(0).and(report -> report.result().progress().watermark() == 0));
 
       database.delete(writeOptions, "d/0/key".getBytes(UTF_8));
       database.flush(flushOptions);
