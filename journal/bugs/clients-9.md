@@ -11,3 +11,5 @@ Found by a model-run test of 73584b5f. A PostgreSQL copy that served a deleted r
 **Fix.** Such a row counts in the lowest shard of each reader of the table.
 
 **Cost.** None.
+
+[connectors-2](connectors-2.md) has replaced the finding by a `configuration_mismatch`.

@@ -153,7 +153,13 @@ agents:
   - {view: copy, connector: postgresql, options: {url: '%s', table: t, shard_column: shard}, watermark_source: subscription}
 """
                 .formatted(primary.getUrl(), findFreePort(), copy.getUrl()));
-    cluster.waitForRecordCount(VIEW, 1);
+    cluster.waitForVerdict(
+        VIEW,
+        verdict -> verdict.path("reason_detail").asString("").contains("a row states shard 1"));
+
+    copy.executeSql("DELETE FROM t WHERE id = 10");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
   }
 
   @Test

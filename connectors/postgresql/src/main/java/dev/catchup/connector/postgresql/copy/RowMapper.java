@@ -193,8 +193,10 @@ final class RowMapper {
     }
     int shard = identity.shard() == RecordLayout.NO_SHARD ? defaultShard : identity.shard();
     if (shard >= sourceShardCount) {
-      // No reader owns that shard, so none would report the row.
-      shard = Collections.min(shards);
+      // No reader owns such a row. It is no finding, since source.shards may be outdated.
+      throw new ConfigurationMismatchException(
+          "a row states shard %d, but source.shards is %d; correct the row, or raise source.shards"
+              .formatted(shard, sourceShardCount));
     }
     return shards.contains(shard) ? new Identity(identity.key(), shard) : null;
   }

@@ -113,6 +113,11 @@ public final class ChangeFeed implements AutoCloseable {
     return applier.getProgress().position() == position ? lastCommit : LastCommit.UNKNOWN;
   }
 
+  /** The last commit may have been on a relation that a resumed feed no longer carries. */
+  public void forgetLastCommit() {
+    lastCommit = LastCommit.UNKNOWN;
+  }
+
   /** Requires a snapshot unless the transactions that this feed skips end with {@code expected}. */
   public void expectLastCommit(LastCommit expected) {
     lastCommit = expected;

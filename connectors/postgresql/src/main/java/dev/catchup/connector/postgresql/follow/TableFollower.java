@@ -257,6 +257,9 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       index.forgetRows();
     }
     getFeed().recordRenames(signature, newSchema);
+    if (!newSchema.relations().oids().containsAll(schema.relations().oids())) {
+      getFeed().forgetLastCommit();
+    }
     schema = newSchema;
     scrubber.restartPass(newSchema, needsVerification);
   }
