@@ -38,9 +38,9 @@
 | [clients-21](clients-21.md) | C | fixed | GapFloodTest.callsNoLostRowADuplicateWhenTheRowCountWraps |
 | [clients-22](clients-22.md) | E | fixed | ExplainTest.explainsAnyLegalKey |
 | [clients-23](clients-14.md) | E | fixed | RepairScriptTest.deletesOnlyDocumentsThatSourceLacks, FindingCommandsTest.exportsStoredIdOfRowWithoutKey |
-| connectors-1 | A | open, no fix tried |  |
-| connectors-2 | B | open, no fix tried |  |
-| connectors-3 | E | open, no fix tried |  |
+| [connectors-1](connectors-1.md) | A | fixed | HostSelectionTest.refusesFencedPrimaryWhileAnotherHostIsSilent |
+| [connectors-2](connectors-2.md) | B | fixed | ServerEventVerdictTest.reportsRowOfShardThatTheSourceLacks |
+| [connectors-3](connectors-3.md) | E | fixed | the fault case `restart-after-dropped-partition` |
 | connectors-4 | C | open, no fix tried |  |
 | connectors-5 | C | open, no fix tried |  |
 | [core-1](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
