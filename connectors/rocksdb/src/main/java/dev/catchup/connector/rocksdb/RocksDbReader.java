@@ -77,7 +77,8 @@ final class RocksDbReader implements CopyReader {
     decoder.reportAbsentWatermarks(sink, shards);
     for (int shard : follower.listOverdueShards()) {
       sink.markUnavailable(
-          shard, "a compaction filter may have dropped rows, and the scan of the shard is overdue");
+          shard,
+          "a compaction filter or a SingleDelete may have changed rows, and the scan of the shard is overdue");
     }
     List<String> families = follower.listFamiliesUsedInstead();
     if (!families.isEmpty()) {
@@ -171,29 +172,29 @@ final class RocksDbReader implements CopyReader {
   private <T> List<T> collectRows(KeySpace keySpace, BiFunction<Bytes, Bytes, Optional<T>> mapper)
       throws IOException {
     Map<ByteBuffer, T> resultsByKey = new HashMap<>();
-    try (var scanFollower = new StoreFollower(copy.directory(), keySpace, new DamageLog(), null)) {
-      scanFollower.readChanges(
-          new EntryListener() {
-            @Override
-            public void resetShard(int shard) {
-              resultsByKey.clear();
-            }
+    StoreFollower.scanOnce(
+        copy.directory(),
+        keySpace,
+        new EntryListener() {
+          @Override
+          public void resetShard(int shard) {
+            resultsByKey.clear();
+          }
 
-            @Override
-            public void putEntry(int shard, Bytes key, Bytes value) {
-              if (!keySpace.isWatermarkKey(key)) {
-                mapper
-                    .apply(key, value)
-                    .ifPresent(result -> resultsByKey.put(ByteBuffer.wrap(key.toArray()), result));
-              }
+          @Override
+          public void putEntry(int shard, Bytes key, Bytes value) {
+            if (!keySpace.isWatermarkKey(key)) {
+              mapper
+                  .apply(key, value)
+                  .ifPresent(result -> resultsByKey.put(ByteBuffer.wrap(key.toArray()), result));
             }
+          }
 
-            @Override
-            public void deleteEntry(int shard, Bytes key) {
-              resultsByKey.remove(ByteBuffer.wrap(key.toArray()));
-            }
-          });
-    }
+          @Override
+          public void deleteEntry(int shard, Bytes key) {
+            resultsByKey.remove(ByteBuffer.wrap(key.toArray()));
+          }
+        });
     return List.copyOf(resultsByKey.values());
   }
 }

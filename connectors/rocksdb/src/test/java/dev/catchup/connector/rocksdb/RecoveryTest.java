@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
@@ -105,7 +104,6 @@ class RecoveryTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "indexes-28", withExceptions = AssertionError.class)
   void reflectsSingleDeleteThatWasFlushedBeforeFirstRead() throws Exception {
     openStore(options -> options.setDisableAutoCompactions(true));
     store.put("d/0/a", "first");

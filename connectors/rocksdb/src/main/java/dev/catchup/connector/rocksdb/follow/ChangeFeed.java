@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb.follow;
 
+import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.log.LogPosition;
 import dev.catchup.connector.rocksdb.log.ManifestTailer;
 import dev.catchup.connector.rocksdb.log.ManifestTailer.FileChange;
@@ -36,6 +37,7 @@ final class ChangeFeed implements Closeable {
   private final WalTailer wal;
   private final long minArchivedNumber;
   private final Map<Long, TableFile> lostFiles = new HashMap<>();
+  private final SingleDeleteFiles singleDeleteFiles = new SingleDeleteFiles();
   private WriterOptions options;
   private long lastSkippedSequence;
   private boolean hadLoggedWrites;
@@ -80,13 +82,16 @@ final class ChangeFeed implements Closeable {
                 lastSequence,
                 WalFiles.findLastSequenceBefore(options.walDirectory(), manifest.getLogNumber()));
       }
-      return new ChangeFeed(
-          directory,
-          schedule,
-          manifest,
-          options,
-          lastSequence + 1,
-          WalFiles.findArchiveEnd(options.walDirectory()));
+      var feed =
+          new ChangeFeed(
+              directory,
+              schedule,
+              manifest,
+              options,
+              lastSequence + 1,
+              WalFiles.findArchiveEnd(options.walDirectory()));
+      feed.singleDeleteFiles.addCandidates(manifest.getLiveFiles(), _ -> true);
+      return feed;
     } catch (IOException e) {
       manifest.close();
       throw e;
@@ -117,6 +122,9 @@ final class ChangeFeed implements Closeable {
         feed.lastSkippedSequence = state.lastSkippedSequence();
         feed.hadLoggedWrites = state.hasLoggedWrites();
         feed.hadSingleDeletes = state.hasSingleDeletes();
+        feed.singleDeleteFiles.addCandidates(
+            manifest.getLiveFiles(),
+            file -> checkpoint.singleDeleteFileNumbers().contains(file.number()));
         if (feed.identity.equals(checkpoint.identity()) && feed.wal.resumeAt(state.position())) {
           return feed;
         }
@@ -165,6 +173,10 @@ final class ChangeFeed implements Closeable {
       lostFiles.clear();
       lostFiles.putAll(absentFiles);
     }
+  }
+
+  void inspectTombstones(KeySpace keySpace) {
+    singleDeleteFiles.inspectFiles(directory, keySpace);
   }
 
   List<TableFile> getLostFiles() {
@@ -250,7 +262,8 @@ final class ChangeFeed implements Closeable {
             hasLoggedWrites() && !usesOnlyOtherFamilies(),
             minArchivedNumber,
             hasSingleDeletes()),
-        schedule.getCurrentShards());
+        schedule.getCurrentShards(),
+        singleDeleteFiles.getCandidateNumbers());
   }
 
   @Override
@@ -334,7 +347,10 @@ final class ChangeFeed implements Closeable {
   private void classifyChange(FileChange change, boolean hasFilter) {
     List<TableFile> addedFiles = change.addedFiles();
     List<TableFile> deletedFiles = change.deletedFiles();
+    singleDeleteFiles.applyChange(change, schedule);
     if (change.isFlush()) {
+      singleDeleteFiles.addCandidates(
+          addedFiles, file -> file.smallestSequence() <= lastSkippedSequence);
       for (TableFile file : addedFiles) {
         if (file.smallestSequence() <= lastSkippedSequence) {
           schedule.invalidateRange(file.keyRange());
@@ -345,6 +361,7 @@ final class ChangeFeed implements Closeable {
     } else if (deletedFiles.isEmpty()
         || addedFiles.isEmpty()
         || change.replacesFilesByIngestion()) {
+      singleDeleteFiles.addCandidates(addedFiles, _ -> true);
       Stream.concat(addedFiles.stream(), deletedFiles.stream())
           .forEach(file -> schedule.invalidateRange(file.keyRange()));
     } else if (hasFilter) {
@@ -357,6 +374,8 @@ final class ChangeFeed implements Closeable {
       return;
     }
     lastSkippedSequence = gap.lastSequence();
+    singleDeleteFiles.addCandidates(
+        manifest.getLiveFiles(), file -> file.largestSequence() >= gap.firstSequence());
     boolean isRetired = gap.isBetweenFiles() && gap.lastSequence() <= manifest.getRetiredSequence();
     if (!gap.isDamaged() && !isRetired) {
       unflushedGap = gap;

@@ -6,6 +6,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity the content of the IDENTITY file
  * @param currentShards the shards whose delivered state was exact at these positions
+ * @param singleDeleteFileNumbers the SST files that may hold a SingleDelete that no WAL has shown
  */
 public record ReaderCheckpoint(
-    String identity, LogPosition manifestPosition, WalTailer.State wal, BitSet currentShards) {
+    String identity,
+    LogPosition manifestPosition,
+    WalTailer.State wal,
+    BitSet currentShards,
+    Set<Long> singleDeleteFileNumbers) {
   private static final int EMPTY = 0;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Returns null for an empty checkpoint or one in another format. */
   public static @Nullable ReaderCheckpoint read(DataInput input) throws IOException {
@@ -38,7 +45,11 @@ public record ReaderCheckpoint(
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       shards.set(input.readInt());
     }
-    return new ReaderCheckpoint(identity, manifestPosition, wal, shards);
+    Set<Long> fileNumbers = new HashSet<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      fileNumbers.add(input.readLong());
+    }
+    return new ReaderCheckpoint(identity, manifestPosition, wal, shards, fileNumbers);
   }
 
   public static void write(@Nullable ReaderCheckpoint checkpoint, DataOutput output)
@@ -59,6 +70,10 @@ public record ReaderCheckpoint(
     output.writeInt(checkpoint.currentShards.cardinality());
     for (int shard : checkpoint.currentShards.stream().toArray()) {
       output.writeInt(shard);
+    }
+    output.writeInt(checkpoint.singleDeleteFileNumbers.size());
+    for (long fileNumber : checkpoint.singleDeleteFileNumbers) {
+      output.writeLong(fileNumber);
     }
   }
 }

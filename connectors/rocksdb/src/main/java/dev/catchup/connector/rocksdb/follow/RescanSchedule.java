@@ -26,7 +26,7 @@ final class RescanSchedule {
   /** The shards that probably did not change, in the order in which they are read again. */
   private final SequencedSet<Integer> pacedShards = new LinkedHashSet<>();
 
-  /** For each shard, the oldest run of a compaction filter that no scan has covered. */
+  /** For each shard, the oldest compaction that may have changed rows since the last scan. */
   private final Map<Integer, Long> filteredSinceNanos = new HashMap<>();
 
   /** The entries of {@code filteredSinceNanos} that the present scan will cover. */
@@ -79,7 +79,7 @@ final class RescanSchedule {
     keySpace.copyShards().stream().forEach(pacedShards::add);
   }
 
-  /** Returns the shards whose scan after a compaction filter is too late for a verdict. */
+  /** Returns the shards whose scan after such a compaction is too late for a verdict. */
   List<Integer> listOverdueShards(long nowNanos) {
     return filteredSinceNanos.entrySet().stream()
         .filter(entry -> nowNanos - entry.getValue() > MAX_FILTER_SCAN_DELAY.toNanos())

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,20 @@ public final class StoreFollower implements Closeable {
     }
   }
 
+  /** Delivers the present state of {@code keySpace}, without preparing to follow it. */
+  public static void scanOnce(Path directory, KeySpace keySpace, EntryListener listener)
+      throws IOException {
+    try (var follower = new StoreFollower(directory, keySpace, new DamageLog(), null)) {
+      follower.deliverChanges(listener, _ -> {});
+    }
+  }
+
   public void readChanges(EntryListener listener) throws IOException {
+    deliverChanges(listener, feed -> feed.inspectTombstones(keySpace));
+  }
+
+  private void deliverChanges(EntryListener listener, Consumer<ChangeFeed> beforeScan)
+      throws IOException {
     long startNanos = System.nanoTime();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
@@ -67,7 +81,7 @@ public final class StoreFollower implements Closeable {
             feed.assumeSingleDeletes();
           }
         }
-        if (tryReadChanges(feed, listener)) {
+        if (tryReadChanges(feed, listener, beforeScan)) {
           flushTracker.recordRead(startNanos, feed);
           return;
         }
@@ -149,7 +163,8 @@ public final class StoreFollower implements Closeable {
   }
 
   /** Returns false if a concurrent change requires another attempt. */
-  private boolean tryReadChanges(ChangeFeed feed, EntryListener listener) throws IOException {
+  private boolean tryReadChanges(
+      ChangeFeed feed, EntryListener listener, Consumer<ChangeFeed> beforeScan) throws IOException {
     WalBatch.Handler router =
         new OperationRouter(
             keySpace,
@@ -160,6 +175,7 @@ public final class StoreFollower implements Closeable {
     feed.readLogs(router);
     feed.detectLostFiles(router);
     applyScrubResults(feed);
+    beforeScan.accept(feed);
     if (feed.releaseFlushedWal()
         || !scanShards(feed, router, listener)
         || !resolveKeys(feed, listener)) {

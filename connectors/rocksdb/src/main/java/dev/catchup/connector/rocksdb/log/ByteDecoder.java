@@ -3,16 +3,16 @@ package dev.catchup.connector.rocksdb.log;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import java.io.IOException;
 
-/** Decodes the little-endian and variable-length integers of RocksDB's log records. */
-final class ByteDecoder {
+/** Decodes the little-endian and variable-length integers of RocksDB's files. */
+public final class ByteDecoder {
   private final Bytes input;
   private int index;
 
-  ByteDecoder(Bytes input) {
+  public ByteDecoder(Bytes input) {
     this.input = input;
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return index < input.length();
   }
 
@@ -21,7 +21,7 @@ final class ByteDecoder {
     return input.getByte(index++) & 0xff;
   }
 
-  long readFixed(int byteCount) throws IOException {
+  public long readFixed(int byteCount) throws IOException {
     long value = 0;
     for (int i = 0; i < byteCount; i++) {
       value |= (long) readByte() << (8 * i);
@@ -29,7 +29,7 @@ final class ByteDecoder {
     return value;
   }
 
-  long readVarint() throws IOException {
+  public long readVarint() throws IOException {
     long value = 0;
     int nextByte;
     int shift = 0;
@@ -41,8 +41,15 @@ final class ByteDecoder {
     return value;
   }
 
-  Bytes readLengthPrefixed() throws IOException {
-    long length = readVarint();
+  public Bytes readLengthPrefixed() throws IOException {
+    return readBytes(readVarint());
+  }
+
+  public Bytes readRemaining() throws IOException {
+    return readBytes((long) input.length() - index);
+  }
+
+  public Bytes readBytes(long length) throws IOException {
     requireRemaining(length);
     int start = index;
     index += (int) length;
