@@ -114,7 +114,11 @@ public final class CheckpointFile {
     try {
       if (writer == null) {
         waitForCommit();
-        writer = new CheckpointWriter(Path.of(path + TEMPORARY_SUFFIX), bindingHashes.getFirst());
+        writer =
+            new CheckpointWriter(
+                Path.of(path + TEMPORARY_SUFFIX),
+                CheckpointFormat.VERSION,
+                bindingHashes.getFirst());
       }
       encoder.writeBody(writer.getOutput());
       return true;

@@ -22,8 +22,14 @@ final class CheckpointFormat {
 
   private static final int MAGIC = 0x43434b50;
 
-  /** Changes with the layout of any body, including that of the off-heap tables. */
-  private static final int VERSION = 6;
+  /**
+   * Changes with the layout of any body, including that of the off-heap tables. Version 7 adds long
+   * resume tokens and trimmed positions, so each body of version 6 is also one of version 7.
+   */
+  static final int VERSION = 7;
+
+  /** Peers of this version exchange shards with later ones during a rolling upgrade. */
+  static final int MIN_VERSION = 6;
 
   private CheckpointFormat() {}
 
@@ -37,12 +43,13 @@ final class CheckpointFormat {
   }
 
   static long hashFormat(String binding) {
-    return hashBinding(VERSION + binding);
+    return hashBinding(MIN_VERSION + binding);
   }
 
-  static void writeHeader(CheckpointOutput output, long bindingHash) throws IOException {
+  static void writeHeader(CheckpointOutput output, int version, long bindingHash)
+      throws IOException {
     output.writeInt(MAGIC);
-    output.writeInt(VERSION);
+    output.writeInt(version);
     output.writeLong(bindingHash);
   }
 
@@ -56,7 +63,8 @@ final class CheckpointFormat {
       int magic = input.readInt();
       CheckpointInput.checkValue(magic == MAGIC, "magic number", magic);
       int version = input.readInt();
-      CheckpointInput.checkValue(version == VERSION, "format version", version);
+      CheckpointInput.checkValue(
+          version >= MIN_VERSION && version <= VERSION, "format version", version);
       if (!bindingHashes.contains(input.readLong())) {
         throw new IOException("it belongs to another store, projection or hash_seed");
       }

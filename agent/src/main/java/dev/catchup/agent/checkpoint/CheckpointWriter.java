@@ -22,7 +22,7 @@ final class CheckpointWriter implements Closeable {
   private final CountingOutputStream counter;
   private final CheckpointOutput output;
 
-  CheckpointWriter(Path temporaryPath, long bindingHash) throws IOException {
+  CheckpointWriter(Path temporaryPath, int version, long bindingHash) throws IOException {
     this.temporaryPath = temporaryPath;
     Path directory = getDirectory(temporaryPath);
     if (!Files.isDirectory(directory)) {
@@ -34,7 +34,7 @@ final class CheckpointWriter implements Closeable {
             new BufferedOutputStream(
                 new CheckedOutputStream(file, checksum), CheckpointFormat.BUFFER_BYTE_COUNT));
     output = new CheckpointOutput(counter);
-    CheckpointFormat.writeHeader(output, bindingHash);
+    CheckpointFormat.writeHeader(output, version, bindingHash);
   }
 
   CheckpointOutput getOutput() {
