@@ -1,13 +1,22 @@
 # K54: after a loss of all disks and a clock set back, an old log outranks the new one
 
 - IDs: K54
-- Status: open, fixed for old disks on a minority
-- Test: RecoveryRuleTest.recognizesALogWhoseTermNoRecoveredMonitorKnows
+- Status: impossible to fix once every monitor has stopped; fixed while one keeps running
+- Test: TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader, RecoveryRuleTest.keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode
 
-Found by a model-run review. No run sets a clock back.
+Found by a model-run review. The cluster test gives the first log a future term through the witness; no run sets a clock back.
 
-**Cause.** Only the term, which starts from the wall clock, orders two unrelated logs.
+**Cause.** Only the term, which starts from the wall clock, ordered two unrelated logs. A running leader also ruled out a
+loss, even if the starting log was about to replace its own.
 
-**Fix.** A starting log whose last term exceeds that of the running monitors is replaced, if those intersect every quorum. If old disks return on a majority at once, they still prevail.
+**Fix.** The leader gives the log a random ID, which each monitor stores in `log-metadata`. A starting log whose ID differs from that of a
+running member is archived, and no floor is taken from it. A leader that a starting log outranks rules out no loss, so where
+the old log wins, the findings are rebuilt before any answer.
 
-**Cost.** None.
+**What remains.** Let two disks hold log X with term 9, and one log Y with term 1, and restart every node. Either Y followed X
+after the clock was set back, or X followed Y. The disks are equal in both histories, and no other state survives, so no
+rule keeps the later log in both. The higher term wins, which is right if the clock was. The other log's notes are lost from the
+API. Witnesses that remember Y do not decide it either, since they may have been cut off during X. A disk that was saved
+before this release has no ID, and still wins on a majority.
+
+**Cost.** One call and one small file, which older monitors lack; they then behave as before.

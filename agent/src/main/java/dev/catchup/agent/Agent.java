@@ -83,7 +83,7 @@ public final class Agent implements AutoCloseable {
             cluster.findCertificateDirectory(),
             new NodeIdentity(NodeIdentity.Role.AGENT, nodeName));
     AccessPolicy accessPolicy = new AccessPolicy(cluster);
-    ThrottleEndpoint throttles = new ThrottleEndpoint();
+    ThrottleEndpoint throttles = new ThrottleEndpoint(config.dataDirectory());
     CheckpointDirectory checkpoints = new CheckpointDirectory(config.dataDirectory());
     checkpoints.deleteTransferFiles();
     SourceRole sourceRole = new SourceRole(transport, throttles, checkpoints);

@@ -5,6 +5,8 @@ import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -18,6 +20,7 @@ import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ProtocolVersion;
+import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.WitnessEndpoint;
@@ -30,15 +33,19 @@ import dev.catchup.protocol.v1.ScrubRequest;
 import dev.catchup.protocol.v1.ScrubResponse;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.protocol.v1.ViewShardBackup;
+import dev.catchup.protocol.v1.WitnessRecordProto;
+import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A copy agent that reports every shard of one view as caught up, except for the gaps it is given.
@@ -57,6 +64,14 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private Problem failure;
   volatile Progress.Lag lag = Progress.Lag.NONE;
 
+  /** While false, the witness keeps its record but fails every call. */
+  volatile boolean isWitnessReachable = true;
+
+  final AtomicLong highestRefusedFindingId = new AtomicLong();
+
+  /** What the witness remembers after the next {@link #start}. */
+  volatile LogPosition initialPosition = LogPosition.EMPTY;
+
   /** Lists no keys while the reports still have their gaps, as a leader sees outdated reports. */
   volatile boolean isRepaired;
 
@@ -72,7 +87,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   void start() throws IOException {
     server =
         Transport.PLAINTEXT.startServer(
-            "127.0.0.1", port, (_, _) -> true, this, new WitnessEndpoint(), new KeyEndpoint());
+            "127.0.0.1", port, (_, _) -> true, this, new PartitionedWitness(), new KeyEndpoint());
   }
 
   int getPort() {
@@ -180,6 +195,25 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   /** A group that is listed again takes precedence over its empty predecessor. */
   private Map<Long, Long> listEmptyGroups(int shard) {
     return Maps.toMap(endedGroupIds.get(shard), _ -> 1L);
+  }
+
+  private final class PartitionedWitness extends WitnessServiceGrpc.WitnessServiceImplBase {
+    private final WitnessEndpoint witness = new WitnessEndpoint();
+    private final WitnessRecord initialRecord = new WitnessRecord(initialPosition, 0);
+
+    @Override
+    public void mergeRecord(
+        WitnessRecordProto request, StreamObserver<WitnessRecordProto> observer) {
+      if (isWitnessReachable) {
+        witness.mergeRecord(
+            RecoveryCodec.encodeWitnessRecord(
+                initialRecord.merge(RecoveryCodec.decodeWitnessRecord(request))),
+            observer);
+      } else {
+        highestRefusedFindingId.accumulateAndGet(request.getLastFindingId(), Math::max);
+        observer.onError(Status.UNAVAILABLE.asException());
+      }
+    }
   }
 
   /** Lists one key for each position of each gap. */

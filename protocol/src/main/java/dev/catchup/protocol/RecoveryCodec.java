@@ -1,9 +1,11 @@
 package dev.catchup.protocol;
 
+import dev.catchup.core.recovery.LogMetadata;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReplicaStatus;
 import dev.catchup.core.recovery.WitnessRecord;
+import dev.catchup.protocol.v1.LogMetadataProto;
 import dev.catchup.protocol.v1.LogPositionProto;
 import dev.catchup.protocol.v1.ReplicaStatusProto;
 import dev.catchup.protocol.v1.WitnessRecordProto;
@@ -22,6 +24,7 @@ public final class RecoveryCodec {
         .setIsLeader(status.isLeader())
         .addAllCurrentMembers(status.membership().current())
         .addAllPreviousMembers(status.membership().previous())
+        .setMetadata(encodeMetadata(status.metadata()))
         .build();
   }
 
@@ -33,7 +36,23 @@ public final class RecoveryCodec {
         proto.getIsRecovered(),
         proto.getIsLeader(),
         new Membership(
-            Set.copyOf(proto.getCurrentMembersList()), Set.copyOf(proto.getPreviousMembersList())));
+            Set.copyOf(proto.getCurrentMembersList()), Set.copyOf(proto.getPreviousMembersList())),
+        decodeMetadata(proto.getMetadata()));
+  }
+
+  public static LogMetadataProto encodeMetadata(LogMetadata metadata) {
+    return LogMetadataProto.newBuilder()
+        .setLogId(metadata.logId())
+        .setAnnouncedPosition(encodePosition(metadata.announcedPosition()))
+        .build();
+  }
+
+  public static LogMetadata decodeMetadata(LogMetadataProto proto) {
+    return new LogMetadata(
+        proto.getLogId(),
+        proto.hasAnnouncedPosition()
+            ? decodePosition(proto.getAnnouncedPosition())
+            : LogPosition.EMPTY);
   }
 
   public static WitnessRecordProto encodeWitnessRecord(WitnessRecord record) {

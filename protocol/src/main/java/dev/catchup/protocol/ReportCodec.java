@@ -10,6 +10,7 @@ import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.MovedKeys;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
@@ -21,6 +22,7 @@ import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.v1.AuditResultProto;
 import dev.catchup.protocol.v1.GapGroupProto;
 import dev.catchup.protocol.v1.GapKeyProto;
+import dev.catchup.protocol.v1.MovedKeysProto;
 import dev.catchup.protocol.v1.OrphanProto;
 import dev.catchup.protocol.v1.ProblemProto;
 import dev.catchup.protocol.v1.ProgressProto;
@@ -135,6 +137,14 @@ public final class ReportCodec {
             .setTransientGapCount(gaps.transientGapCount());
     gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
     gaps.addedCountsOfEmptyGroups().forEach(proto::putAddedCountsOfEmptyGroups);
+    gaps.restoredCounts().forEach(proto::putRestoredCounts);
+    for (MovedKeys moved : gaps.movedKeys()) {
+      proto
+          .addMovedKeysBuilder()
+          .setGroupId(moved.groupId())
+          .setHeirShard(moved.heirShard())
+          .setHeirGroupId(moved.heirGroupId());
+    }
     if (result.problem() != null) {
       proto.setProblem(encodeProblem(result.problem()));
     }
@@ -157,8 +167,14 @@ public final class ReportCodec {
             proto.getProgress().getHead() - proto.getAccountedDistance(),
             proto.getIsComplete(),
             proto.getHasResolvedInitialGaps(),
-            proto.getTransientGapCount()),
+            proto.getTransientGapCount(),
+            Map.copyOf(proto.getRestoredCountsMap()),
+            List.copyOf(Lists.transform(proto.getMovedKeysList(), ReportCodec::decodeMovedKeys))),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
+  }
+
+  private static MovedKeys decodeMovedKeys(MovedKeysProto proto) {
+    return new MovedKeys(proto.getGroupId(), proto.getHeirShard(), proto.getHeirGroupId());
   }
 
   static ProgressProto encodeProgress(Progress progress) {

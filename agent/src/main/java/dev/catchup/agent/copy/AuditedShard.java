@@ -10,6 +10,7 @@ import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.MovedKeys;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
@@ -79,6 +80,7 @@ public final class AuditedShard {
   private @Nullable GapTable listedTable;
 
   private Predicate<KeyId> mayHaveMoved = _ -> false;
+  private List<MovedKeys> movedKeys = List.of();
   private boolean isFlooded;
   private boolean needsSecondRead;
   private long nextRoundNanos;
@@ -241,6 +243,11 @@ public final class AuditedShard {
     mayHaveMoved = key -> !keys.contains(key);
   }
 
+  /** Sets what the next results state about the keys of findings that other shards have now. */
+  synchronized void setMovedKeys(List<MovedKeys> newMovedKeys) {
+    movedKeys = newMovedKeys;
+  }
+
   /** Like {@link #skipNextRound}, unless the present read has a problem of its own. */
   synchronized void skipNextRoundIfReadable(Problem problem) {
     readProblem = readProblem == null ? problem : readProblem;
@@ -323,7 +330,8 @@ public final class AuditedShard {
           isClosed
               ? Optional.empty()
               : session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
-      result.ifPresent(present -> outcome.recordResult(present, readTime, sourceAgent));
+      result.ifPresent(
+          present -> outcome.recordResult(present.withMovedKeys(movedKeys), readTime, sourceAgent));
       hasViewMatched.compareAndSet(false, table.hasMatched());
       needsSecondRead = table.needsSecondRead();
       isFlooded = table.getKeyCount() > FLOOD_GAP_COUNT;

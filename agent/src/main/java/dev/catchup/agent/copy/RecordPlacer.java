@@ -135,18 +135,24 @@ final class RecordPlacer {
    * A key that has left the shard of its finding is repaired unless the copy lacks it in another.
    */
   private void findUnmovedKeys() {
+    KeyMoves moves = new KeyMoves(shards);
     Set<KeyId> keys = new HashSet<>();
     for (AuditedShard shard : shards.values()) {
       int maxCount = batchKeyCount - keys.size();
-      keys.addAll(shard.getOutcome().callTable(table -> table.listRemovedKeys(maxCount)));
+      List<KeyId> removedKeys =
+          shard.getOutcome().callTable(table -> table.listRemovedKeys(maxCount));
+      keys.addAll(removedKeys);
+      moves.recordRemovals(shard.getNumber(), removedKeys);
     }
     if (!keys.isEmpty()) {
       LocateCall call = new LocateCall(shards, header, true);
       keys.forEach(key -> records.addRecordTo(call, key));
       boolean isAnswered = sendRequests(call) && call.getProblems().isEmpty();
+      moves.findHeirs(call);
       keys.removeIf(key -> !isAnswered || isMissingInOtherShard(key, call));
     }
     shards.values().forEach(shard -> shard.setUnmovedKeys(keys));
+    moves.publishMoves();
   }
 
   private boolean isMissingInOtherShard(KeyId key, LocateCall call) {

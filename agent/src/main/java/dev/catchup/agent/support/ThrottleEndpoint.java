@@ -6,6 +6,7 @@ import dev.catchup.protocol.v1.ThrottleServiceGrpc;
 import dev.catchup.protocol.v1.ThrottlesRequest;
 import dev.catchup.protocol.v1.ThrottlesResponse;
 import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -15,13 +16,19 @@ public final class ThrottleEndpoint extends ThrottleServiceGrpc.ThrottleServiceI
   /** Keeps the sender's wall clock, so that an expiry needs neither a monitor nor this host's. */
   private record Publication(List<Throttle> throttles, long timeMillis, long arrivalNanos) {}
 
-  private volatile Publication publication = new Publication(List.of(), 0, System.nanoTime());
+  private final ThrottleFile file;
+  private volatile Publication publication;
+
+  /** Starts with the throttles that the previous process stored in {@code dataDirectory}. */
+  public ThrottleEndpoint(Path dataDirectory) {
+    file = new ThrottleFile(dataDirectory);
+    publication = decodePublication(file.readThrottles());
+  }
 
   @Override
   public void applyThrottles(ThrottlesRequest request, StreamObserver<ThrottlesResponse> observer) {
-    List<Throttle> throttles =
-        request.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList();
-    publication = new Publication(throttles, request.getTimeMillis(), System.nanoTime());
+    publication = decodePublication(request);
+    file.writeThrottles(request);
     observer.onNext(ThrottlesResponse.getDefaultInstance());
     observer.onCompleted();
   }
@@ -37,5 +44,11 @@ public final class ThrottleEndpoint extends ThrottleServiceGrpc.ThrottleServiceI
 
   public boolean isPaused(String view) {
     return findThrottle(view).filter(Throttle::isPause).isPresent();
+  }
+
+  private static Publication decodePublication(ThrottlesRequest request) {
+    List<Throttle> throttles =
+        request.getThrottlesList().stream().map(OperatorCodec::decodeThrottle).toList();
+    return new Publication(throttles, request.getTimeMillis(), System.nanoTime());
   }
 }

@@ -14,7 +14,11 @@ public record Annotation(long grewAtMillis, List<Note> notes) {
   public static final Annotation EMPTY = new Annotation(-1, List.of());
 
   /** The text of one acknowledgement. {@code author} is empty if it is unknown. */
-  public record Note(long timeMillis, String author, String text) {}
+  public record Note(long timeMillis, String author, String text) {
+    public boolean hasSameContent(Note other) {
+      return author.equals(other.author) && text.equals(other.text);
+    }
+  }
 
   public Annotation {
     notes = List.copyOf(notes);
@@ -22,10 +26,7 @@ public record Annotation(long grewAtMillis, List<Note> notes) {
 
   /** Ignores a repetition of the newest note, so that a client may retry its request. */
   public Annotation appendNote(Note note) {
-    boolean isRepeated =
-        !notes.isEmpty()
-            && notes.getLast().author().equals(note.author())
-            && notes.getLast().text().equals(note.text());
+    boolean isRepeated = !notes.isEmpty() && notes.getLast().hasSameContent(note);
     return isRepeated
         ? this
         : new Annotation(grewAtMillis, Stream.concat(notes.stream(), Stream.of(note)).toList());

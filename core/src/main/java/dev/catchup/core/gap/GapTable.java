@@ -427,7 +427,7 @@ public final class GapTable {
         });
     confirmationCount += confirmedRows.size();
     long groupLimit = rule.isUnmatched() ? 0 : groupShare.getAllowance();
-    groups.assignGroups(confirmedRows, groupLimit, rows::putRow);
+    groups.assignGroups(confirmedRows, groupLimit, rows);
     keyShare.setUsedCount(rows.getSize());
   }
 
@@ -475,13 +475,16 @@ public final class GapTable {
     boolean hasSeenEveryGap = evaluation.keys().isProven() || overflowGroup.isPresent();
     hasResolvedInitialGaps |=
         rule.isUnmatched() || (hasSeenEveryGap && !scan.hasUndecidedInitialGap());
+    groups.setSavesGrowth(hasResolvedInitialGaps);
     return new GapSummary(
         names.nameGroups(listed, key -> rows.findRow(key) != null),
         groups.listAddedCountsOfEmptyGroups(),
         scan.getAccountedPosition(),
         isComplete,
         hasResolvedInitialGaps,
-        transientGapCount);
+        transientGapCount,
+        groups.listRestoredCounts(),
+        List.of());
   }
 
   private @Nullable GapGroup describeKey(TrackedKey row) {

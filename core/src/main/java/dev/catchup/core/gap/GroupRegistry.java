@@ -17,14 +17,14 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * Assigns confirmed gaps to groups, and counts the keys that have joined each group.
  *
- * <p>Only a group that this registry created, and that has never been empty, can grow. A table from
- * an old disk therefore never reaches the count that a finding has recorded.
+ * <p>A group that has been empty never grows. One that stems from another table is reported with
+ * the count from which it grew, so that a table from an old disk cannot pass for one with all keys
+ * of a finding.
  */
 final class GroupRegistry {
   private static final int MAX_GROUP_COUNT = 1024;
@@ -45,6 +45,7 @@ final class GroupRegistry {
   private record EmptyGroup(long addedCount, long emptySinceNanos) {}
 
   private final Map<Long, Long> addedCounts = new HashMap<>();
+  private final Map<Long, Long> restoredCounts = new HashMap<>();
   private final SequencedMap<Long, EmptyGroup> emptyGroups = new LinkedHashMap<>();
   private final NavigableMap<Long, Run> runsByFromPosition = new TreeMap<>();
 
@@ -52,6 +53,7 @@ final class GroupRegistry {
   private final Run sparseRun = new Run();
 
   private long lastGroupId;
+  private boolean savesGrowth;
 
   /** The sum of the rounds' durations, which serves as a clock across restarts. */
   private long clockNanos;
@@ -67,7 +69,12 @@ final class GroupRegistry {
 
   /** Registers a group of another table; returns false if this one knows {@code groupId}. */
   boolean adoptGroup(long groupId, long addedCount) {
-    return !hasGroup(groupId) && addedCounts.put(groupId, addedCount) == null;
+    if (hasGroup(groupId)) {
+      return false;
+    }
+    addedCounts.put(groupId, addedCount);
+    restoredCounts.put(groupId, addedCount);
+    return true;
   }
 
   boolean hasGroup(long groupId) {
@@ -77,6 +84,7 @@ final class GroupRegistry {
   /** Ends a group without reporting it repaired, so that its finding closes by position. */
   void abandonGroup(long groupId) {
     addedCounts.put(groupId, 0L);
+    restoredCounts.remove(groupId);
   }
 
   int getGroupCount() {
@@ -93,13 +101,30 @@ final class GroupRegistry {
     return Map.copyOf(counts);
   }
 
-  /** Passes each of the newly confirmed {@code rows} to {@code consumer}, with its group ID. */
-  void assignGroups(List<TrackedKey> rows, long groupLimit, Consumer<TrackedKey> consumer) {
+  /** Returns the count that each group of another table had, if it has grown since. */
+  Map<Long, Long> listRestoredCounts() {
+    Map<Long, Long> counts = new HashMap<>();
+    restoredCounts.forEach(
+        (id, count) -> {
+          EmptyGroup empty = emptyGroups.get(id);
+          if (count < (empty == null ? getAddedCount(id) : empty.addedCount())) {
+            counts.put(id, count);
+          }
+        });
+    return Map.copyOf(counts);
+  }
+
+  /** Puts each of the newly confirmed {@code rows} into {@code store}, with its group ID. */
+  void assignGroups(List<TrackedKey> rows, long groupLimit, TrackedKeyStore store) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    RestoredRuns restoredRuns = new RestoredRuns(store, restoredCounts.keySet());
     rows.sort(BY_POSITION);
     boolean isExact = addedCounts.size() + countRuns(rows) <= Math.min(groupLimit, MAX_GROUP_COUNT);
     for (TrackedKey row : rows) {
       Gap gap = Objects.requireNonNull(row.gap());
-      Run run = isExact ? findOrCreateRun(row) : sparseRun;
+      Run run = isExact ? findOrCreateRun(row, restoredRuns) : sparseRun;
       // A record that claims a position above the head belongs to no run.
       boolean isAlone = isExact && row.state().held().position() > gap.position();
       long groupId =
@@ -107,7 +132,7 @@ final class GroupRegistry {
               ? createGroupId()
               : run.groupIds.computeIfAbsent(gap.kind(), _ -> createGroupId());
       addedCounts.merge(groupId, 1L, Long::sum);
-      consumer.accept(row.withGap(gap.withGroupId(groupId)));
+      store.putRow(row.withGap(gap.withGroupId(groupId)));
     }
   }
 
@@ -126,11 +151,19 @@ final class GroupRegistry {
         && (emptyGroups.size() > MAX_EMPTY_GROUP_COUNT
             || clockNanos - emptyGroups.firstEntry().getValue().emptySinceNanos()
                 > EMPTY_GROUP_RETENTION_NANOS)) {
-      emptyGroups.pollFirstEntry();
+      restoredCounts.remove(emptyGroups.pollFirstEntry().getKey());
     }
     sparseRun.groupIds.values().retainAll(groupIds);
     runsByFromPosition.values().forEach(run -> run.groupIds.values().retainAll(groupIds));
     runsByFromPosition.values().removeIf(run -> run.groupIds.isEmpty());
+  }
+
+  /**
+   * Until the initial gaps are resolved, a key that an old disk lacked may be in no group, so a
+   * restored group is saved with its former count.
+   */
+  void setSavesGrowth(boolean hasResolvedInitialGaps) {
+    savesGrowth = hasResolvedInitialGaps;
   }
 
   /** Keeps gaps of another history from extending the runs of this one. */
@@ -143,6 +176,9 @@ final class GroupRegistry {
   void writeGroups(CheckpointOutput output, Predicate<Long> hasRows) throws IOException {
     Map<Long, Long> counts = new TreeMap<>(listAddedCountsOfEmptyGroups());
     addedCounts.keySet().stream().filter(hasRows).forEach(id -> counts.put(id, getAddedCount(id)));
+    if (!savesGrowth) {
+      counts.replaceAll(restoredCounts::getOrDefault);
+    }
     output.writeLong(counts.size());
     for (Map.Entry<Long, Long> entry : counts.entrySet()) {
       output.writeLong(entry.getKey());
@@ -153,6 +189,7 @@ final class GroupRegistry {
   /** The next {@link #retainGroups} tells which of the restored groups are empty. */
   void copyGroups(GroupRegistry saved) {
     addedCounts.putAll(saved.addedCounts);
+    restoredCounts.putAll(saved.addedCounts);
   }
 
   static GroupRegistry readGroups(CheckpointInput input) throws IOException {
@@ -163,12 +200,13 @@ final class GroupRegistry {
     return registry;
   }
 
-  private Run findOrCreateRun(TrackedKey row) {
+  private Run findOrCreateRun(TrackedKey row, RestoredRuns restoredRuns) {
     long position = row.state().position();
     Map.Entry<Long, Run> earlier = runsByFromPosition.floorEntry(position);
     Run run = earlier == null ? null : earlier.getValue();
     if (run == null || row.state().previousPosition() > run.toPosition) {
       run = new Run();
+      run.groupIds.putAll(restoredRuns.findPrecedingGroups(row.state()));
       runsByFromPosition.put(position, run);
     }
     run.toPosition = Math.max(run.toPosition, position);

@@ -63,6 +63,13 @@ public final class RecoveryRule {
    * @param otherNames monitors that may be members although no responding log says so
    */
   public Decision decideFloor(boolean mayUseWitnesses, Set<String> otherNames) {
+    Set<String> foreignNames = selectNames(this::hasForeignLog);
+    if (!foreignNames.isEmpty()) {
+      return new Undecided(
+          "this monitor waits until "
+              + String.join(", ", foreignNames)
+              + " has replaced a log that predates the cluster's");
+    }
     Set<String> awaitedNames = listPossibleMembers(otherNames);
     Membership membership = getMembership();
     Set<String> responders = selectNames(_ -> true);
@@ -76,7 +83,8 @@ public final class RecoveryRule {
     if (mayUseWitnesses
         && membership.isQuorum(responders)
         && hasWitnessMajority
-        && !isBehindWitnesses()) {
+        && !isBehindWitnesses()
+        && !isBehindAnnouncement()) {
       return new RecoveryFloor(term + TERM_MARGIN, newestReplica.lastPosition());
     }
     awaitedNames.removeAll(responders);
@@ -92,11 +100,16 @@ public final class RecoveryRule {
     // A live leader is ahead of its own log at the witnesses while it appends.
     boolean hasCurrentLeader =
         replicas.stream()
-            .anyMatch(replica -> replica.isLeader() && replica.term() >= witnessedTerm);
+            .anyMatch(
+                replica ->
+                    replica.isLeader()
+                        && replica.term()
+                            >= Math.max(witnessedTerm, newestReplica.lastPosition().term()));
     // A leader that was elected after a loss outranks the witnessed entry without holding it.
     boolean holdsWitnessedEntry =
         hasWitnessMajority
             && !isBehindWitnesses()
+            && !isBehindAnnouncement()
             && newestReplica.lastPosition().term() == witnessedTerm;
     return !hasCurrentLeader && !holdsWitnessedEntry && !areRecoveredReplicasSufficient();
   }
@@ -119,6 +132,9 @@ public final class RecoveryRule {
    * majority.
    */
   public boolean isObsoleteLog(ReplicaStatus starting) {
+    if (hasForeignLog(starting)) {
+      return true;
+    }
     List<ReplicaStatus> recovered =
         replicas.stream()
             .filter(replica -> replica.isRecovered() && replica.lastPosition().term() > 0)
@@ -126,6 +142,35 @@ public final class RecoveryRule {
     Set<String> names = recovered.stream().map(ReplicaStatus::name).collect(Collectors.toSet());
     return starting.membership().intersectsEveryQuorum(names)
         && recovered.stream().allMatch(replica -> replica.term() < starting.lastPosition().term());
+  }
+
+  /**
+   * A new log starts only once every member has lost its own, so a member that is still running has
+   * the present one, whatever the terms.
+   */
+  private boolean hasForeignLog(ReplicaStatus starting) {
+    Set<Long> presentIds =
+        replicas.stream()
+            .filter(
+                replica ->
+                    replica.isRecovered()
+                        && replica.membership().listNames().contains(starting.name())
+                        && starting.membership().listNames().contains(replica.name()))
+            .map(replica -> replica.metadata().logId())
+            .filter(logId -> logId != LogMetadata.NO_ID)
+            .collect(Collectors.toSet());
+    long startingId = starting.metadata().logId();
+    return !starting.isRecovered()
+        && startingId != LogMetadata.NO_ID
+        && !presentIds.isEmpty()
+        && !presentIds.contains(startingId);
+  }
+
+  private boolean isBehindAnnouncement() {
+    return replicas.stream()
+        .anyMatch(
+            replica ->
+                newestReplica.lastPosition().isBefore(replica.metadata().announcedPosition()));
   }
 
   /** Only witnesses can show that the newest responding log has the present members. */

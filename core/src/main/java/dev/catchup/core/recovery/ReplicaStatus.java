@@ -13,4 +13,15 @@ public record ReplicaStatus(
     LogPosition lastPosition,
     boolean isRecovered,
     boolean isLeader,
-    Membership membership) {}
+    Membership membership,
+    LogMetadata metadata) {
+  public ReplicaStatus(
+      String name,
+      long term,
+      LogPosition lastPosition,
+      boolean isRecovered,
+      boolean isLeader,
+      Membership membership) {
+    this(name, term, lastPosition, isRecovered, isLeader, membership, LogMetadata.NONE);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.catchup.core.report;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,5 +14,11 @@ public record AuditResult(
     return timeMillis == progress.headTimeMillis()
         ? this
         : new AuditResult(round, progress.withHeadTime(timeMillis), gaps, problem);
+  }
+
+  public AuditResult withMovedKeys(List<MovedKeys> movedKeys) {
+    return movedKeys.equals(gaps.movedKeys())
+        ? this
+        : new AuditResult(round, progress, gaps.withMovedKeys(movedKeys), problem);
   }
 }

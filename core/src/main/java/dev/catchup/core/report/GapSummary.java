@@ -14,6 +14,8 @@ import java.util.Map;
  * @param hasResolvedInitialGaps whether each gap that the table found at first is confirmed or has
  *     ended. Until then, a gap that once was a finding may be unlisted
  * @param transientGapCount the gaps of this table that ended before they were confirmed
+ * @param restoredCounts by group ID, the {@code addedCount} with which this table took over a group
+ *     that has grown since
  */
 public record GapSummary(
     List<GapGroup> groups,
@@ -21,9 +23,29 @@ public record GapSummary(
     long accountedPosition,
     boolean isComplete,
     boolean hasResolvedInitialGaps,
-    long transientGapCount) {
+    long transientGapCount,
+    Map<Long, Long> restoredCounts,
+    List<MovedKeys> movedKeys) {
   /** An unconfirmed gap that is no older than this is taken for an entry in flight. */
   public static final long GRACE_MILLIS = 2_000;
+
+  public GapSummary(
+      List<GapGroup> groups,
+      Map<Long, Long> addedCountsOfEmptyGroups,
+      long accountedPosition,
+      boolean isComplete,
+      boolean hasResolvedInitialGaps,
+      long transientGapCount) {
+    this(
+        groups,
+        addedCountsOfEmptyGroups,
+        accountedPosition,
+        isComplete,
+        hasResolvedInitialGaps,
+        transientGapCount,
+        Map.of(),
+        List.of());
+  }
 
   /** Returns the summary of a table that has found every key correct through {@code position}. */
   public static GapSummary createEmpty(long position) {
@@ -31,12 +53,22 @@ public record GapSummary(
   }
 
   public GapSummary withGroups(List<GapGroup> newGroups) {
+    return copySummary(newGroups, movedKeys);
+  }
+
+  public GapSummary withMovedKeys(List<MovedKeys> newMovedKeys) {
+    return copySummary(groups, newMovedKeys);
+  }
+
+  private GapSummary copySummary(List<GapGroup> newGroups, List<MovedKeys> newMovedKeys) {
     return new GapSummary(
         newGroups,
         addedCountsOfEmptyGroups,
         accountedPosition,
         isComplete,
         hasResolvedInitialGaps,
-        transientGapCount);
+        transientGapCount,
+        restoredCounts,
+        newMovedKeys);
   }
 }

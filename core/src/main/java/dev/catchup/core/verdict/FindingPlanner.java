@@ -122,7 +122,12 @@ final class FindingPlanner {
   private List<Command> reconcileFindings(
       ViewShard viewShard, LongSupplier findingIds, long timeMillis) {
     Evidence evidence = findDecisiveEvidence(viewShard);
-    if (evidence == null) {
+    // An agent that has not heard of a pause reads a copy that may be in the middle of a rebuild.
+    if (evidence == null
+        || replicated
+            .get()
+            .getThrottles()
+            .wasPausedSince(viewShard.view(), evidence.earliestNanos())) {
       return List.of();
     }
     List<Command> commands =
@@ -138,6 +143,10 @@ final class FindingPlanner {
           command ->
               command instanceof Command.CloseFinding closure
                   && closure.resolution() == Resolution.MERGED);
+    } else {
+      commands.addAll(
+          HeirRule.planNotesOfMovedKeys(
+              viewShard, evidence.result().gaps().movedKeys(), replicated.get().getFindings()));
     }
     if (canFinishRebuild(viewShard, evidence) && !mayEnableMerge(viewShard, commands)) {
       commands.add(new Command.FinishRebuild(viewShard));

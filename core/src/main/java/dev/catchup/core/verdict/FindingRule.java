@@ -190,12 +190,22 @@ final class FindingRule {
 
   private @Nullable GapGroup findListedGroup(Finding finding) {
     GapGroup listed = listedGroups.get(finding.group().id());
-    return listed != null && listed.addedCount() >= finding.group().addedCount() ? listed : null;
+    return listed != null && hasAllKeys(finding, listed.addedCount()) ? listed : null;
   }
 
   private boolean isGroupEmpty(Finding finding) {
     Long addedCount = result.gaps().addedCountsOfEmptyGroups().get(finding.group().id());
-    return addedCount != null && addedCount >= finding.group().addedCount();
+    return addedCount != null && hasAllKeys(finding, addedCount);
+  }
+
+  /** The keys that another table has added to the group do not replace those that it never had. */
+  private boolean hasAllKeys(Finding finding, long addedCount) {
+    GapGroup recorded = finding.group();
+    long knownCount =
+        finding.round().tableId() == result.round().tableId()
+            ? addedCount
+            : result.gaps().restoredCounts().getOrDefault(recorded.id(), addedCount);
+    return knownCount >= recorded.addedCount();
   }
 
   private Heirs listHeirs() {
@@ -203,7 +213,9 @@ final class FindingRule {
     long accountedPosition = result.gaps().accountedPosition();
     for (GapGroup group : listedGroups.values()) {
       Finding finding = findingsByGroupId.get(group.id());
-      if (finding != null && finding.group().addedCount() == group.addedCount()) {
+      if (finding != null
+          && finding.group().addedCount() == group.addedCount()
+          && hasAllKeys(finding, group.addedCount())) {
         heirs.put(finding, group);
       } else {
         accountedPosition = Math.min(accountedPosition, group.validUntil());

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -116,6 +117,12 @@ final class FindingTable {
   Collection<Finding> getOpenFindings(ViewShard viewShard) {
     SortedMap<Long, Finding> findings = openFindings.get(viewShard);
     return findings == null ? List.of() : findings.values();
+  }
+
+  Optional<Finding> findByGroupId(ViewShard viewShard, long groupId) {
+    return getOpenFindings(viewShard).stream()
+        .filter(finding -> finding.group().id() == groupId)
+        .findFirst();
   }
 
   List<Finding> listOpenFindings() {

@@ -1,12 +1,18 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.MovedKeys;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -39,6 +45,34 @@ final class HeirRule {
     return narrowGroups(heirs, group -> group.toPosition() >= minPosition).keySet().stream()
         .map(Finding::id)
         .toList();
+  }
+
+  /**
+   * Returns the commands that give the findings of other shards the notes which they still lack.
+   */
+  static Set<Command> planNotesOfMovedKeys(
+      ViewShard viewShard, List<MovedKeys> moves, FindingTable findings) {
+    Set<Command> commands = new LinkedHashSet<>();
+    for (MovedKeys move : moves) {
+      List<Annotation.Note> notes =
+          findings
+              .findByGroupId(viewShard, move.groupId())
+              .map(origin -> findings.getAnnotation(origin.id()).notes())
+              .orElse(List.of());
+      ViewShard heirShard = new ViewShard(viewShard.view(), move.heirShard());
+      Finding heir =
+          notes.isEmpty()
+              ? null
+              : findings.findByGroupId(heirShard, move.heirGroupId()).orElse(null);
+      for (Annotation.Note note : notes) {
+        if (heir != null
+            && findings.getAnnotation(heir.id()).notes().stream().noneMatch(note::hasSameContent)) {
+          commands.add(
+              new Command.AcknowledgeFinding(heirShard, heir.id(), note.author(), note.text()));
+        }
+      }
+    }
+    return commands;
   }
 
   /** A new {@code hash_seed} changes the ID of a key, but not its name. */

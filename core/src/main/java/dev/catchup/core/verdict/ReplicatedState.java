@@ -56,7 +56,7 @@ final class ReplicatedState {
         case Command.AcknowledgeFinding acknowledge ->
             findings.acknowledgeFinding(acknowledge, batch.timeMillis());
         case Command.SetThrottle(Throttle throttle) -> throttles.putThrottle(throttle, nowNanos);
-        case Command.RemoveThrottle(String view) -> throttles.removeThrottle(view);
+        case Command.RemoveThrottle(String view) -> throttles.removeThrottle(view, nowNanos);
         case Command.RecordLoss loss -> rebuilds.recordLoss(loss.position(), nowNanos);
         case Command.FinishRebuild(ViewShard viewShard) -> rebuilds.removeViewShard(viewShard);
         case Command.CloseFinding close ->

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated throttles: at most one for each view, and one for all views. */
@@ -17,14 +18,21 @@ final class ThrottleTable {
   /** When this monitor applied each throttle; not replicated. */
   private final Map<String, Long> appliedNanosByView = new HashMap<>();
 
+  /** When this monitor applied the end of each view's last pause; not replicated. */
+  private final Map<String, Long> resumedNanosByView = new HashMap<>();
+
   void putThrottle(Throttle throttle, long nowNanos) {
+    removeThrottle(throttle.view(), nowNanos);
     throttlesByView.put(throttle.view(), throttle);
     appliedNanosByView.put(throttle.view(), nowNanos);
   }
 
   /** {@link Throttle#ALL_VIEWS} removes only the throttle that was set for all views. */
-  void removeThrottle(String view) {
-    throttlesByView.remove(view);
+  void removeThrottle(String view, long nowNanos) {
+    Throttle removed = throttlesByView.remove(view);
+    if (removed != null && removed.isPause()) {
+      resumedNanosByView.put(view, nowNanos);
+    }
     appliedNanosByView.remove(view);
   }
 
@@ -45,6 +53,14 @@ final class ThrottleTable {
         : new Failure(
             throttle.describePause(),
             Objects.requireNonNull(appliedNanosByView.get(throttle.view())));
+  }
+
+  /** Returns whether {@code view} has been paused at any time from {@code sinceNanos} on. */
+  boolean wasPausedSince(String view, long sinceNanos) {
+    return findPause(view) != null
+        || Stream.of(view, Throttle.ALL_VIEWS)
+            .map(resumedNanosByView::get)
+            .anyMatch(resumedNanos -> resumedNanos != null && resumedNanos - sinceNanos > 0);
   }
 
   boolean hasExpiringThrottle() {

@@ -195,16 +195,18 @@ class GapOwnershipTest {
   }
 
   @Test
-  void neverGrowsARestoredGroup() throws IOException {
+  void growsARestoredGroupOnlyWithTheCountThatItHad() throws IOException {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.skipWrite(500, 1);
     fixture.runRounds(2);
     fixture.restartCopyAgent(fixture.keeper.getBackup());
     fixture.skipWrite(501, 1);
 
-    assertThat(listConfirmed(fixture.runRounds(3)))
-        .extracting(GapGroup::addedCount)
-        .containsExactly(1L, 1L);
+    AuditResult result = fixture.runRounds(3);
+
+    assertThat(listConfirmed(result)).extracting(GapGroup::addedCount).containsExactly(2L);
+    assertThat(result.gaps().restoredCounts())
+        .isEqualTo(Map.of(listConfirmed(result).getFirst().id(), 1L));
   }
 
   @Test

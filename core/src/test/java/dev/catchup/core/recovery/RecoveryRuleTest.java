@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryRuleTest {
   private static final Membership THREE = Membership.of(Set.of("a", "b", "c"));
@@ -112,6 +113,54 @@ class RecoveryRuleTest {
   }
 
   @Test
+  void suspectsALossIfAStartingLogOutranksTheLeader() {
+    ReplicaStatus old = new ReplicaStatus("a", 9, new LogPosition(9, 3), false, false, THREE);
+    ReplicaStatus leader = new ReplicaStatus("b", 1, new LogPosition(1, 5), true, true, THREE);
+    WitnessRecord record = new WitnessRecord(leader.lastPosition(), 0);
+
+    assertThat(isLossSuspected(List.of(old, leader), record, record)).isTrue();
+  }
+
+  @Test
+  void trustsNoWitnessWhoMissedAnEntryThatWasAnnouncedToTheMonitors() {
+    LogPosition last = new LogPosition(1, 5);
+    ReplicaStatus lagging =
+        new ReplicaStatus(
+            "c", 1, last, false, false, THREE, new LogMetadata(7, new LogPosition(1, 6)));
+    List<ReplicaStatus> replicas = List.of(createStatus("b", 2, false, THREE), lagging);
+    WitnessRecord outdated = new WitnessRecord(last, 0);
+
+    assertThat(decideFloor(replicas, outdated, outdated))
+        .isInstanceOf(RecoveryRule.Undecided.class);
+    assertThat(isLossSuspected(replicas, outdated, outdated)).isTrue();
+  }
+
+  @Test
+  void replacesTheOutrankingLogsOfAMajorityWhileOneMonitorRuns() {
+    ReplicaStatus old = createLog("a", 7, 9, false);
+    RecoveryRule rule =
+        new RecoveryRule(
+            List.of(old, createLog("b", 7, 9, false), createLog("c", 8, 1, true)), List.of(), 0);
+
+    assertThat(rule.isObsoleteLog(old)).isTrue();
+    assertThat(rule.decideFloor(true)).isInstanceOf(RecoveryRule.Undecided.class);
+    assertThat(
+            new RecoveryRule(List.of(old, createLog("c", 7, 1, true)), List.of(), 0)
+                .isObsoleteLog(old))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K54", withExceptions = AssertionError.class)
+  void keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode() {
+    ReplicaStatus later = createLog("c", 8, 1, false);
+
+    assertThat(
+            decideFloor(List.of(createLog("a", 7, 9, false), createLog("b", 7, 9, false), later)))
+        .isEqualTo(new RecoveryFloor(9, later.lastPosition()));
+  }
+
+  @Test
   void emptyLogWaitsForTheWitnessedMembersButARestoredOneDoesNot() {
     Membership own = Membership.of(Set.of("b"));
     WitnessRecord record = new WitnessRecord(new LogPosition(1, 5), 0, Map.of("a", "host:1"));
@@ -151,5 +200,16 @@ class RecoveryRuleTest {
       String name, long lastIndex, boolean isRecovered, Membership membership) {
     return new ReplicaStatus(
         name, 1, new LogPosition(1, lastIndex), isRecovered, false, membership);
+  }
+
+  private static ReplicaStatus createLog(String name, long logId, long term, boolean isRecovered) {
+    return new ReplicaStatus(
+        name,
+        term,
+        new LogPosition(term, 5),
+        isRecovered,
+        false,
+        THREE,
+        new LogMetadata(logId, LogPosition.EMPTY));
   }
 }

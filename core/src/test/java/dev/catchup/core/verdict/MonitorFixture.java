@@ -10,6 +10,7 @@ import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
+import dev.catchup.core.report.MovedKeys;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
@@ -128,6 +129,8 @@ final class MonitorFixture {
     private long delayMillis;
     private boolean isComplete = true;
     private Map<Long, Long> emptyGroups = Map.of();
+    private Map<Long, Long> restoredCounts = Map.of();
+    private List<MovedKeys> movedKeys = List.of();
     private long firstPosition;
     private Problem problem;
     private boolean hasResolvedInitialGaps = true;
@@ -167,6 +170,16 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withRestoredCounts(Map<Long, Long> addedCounts) {
+      restoredCounts = addedCounts;
+      return this;
+    }
+
+    ResultBuilder withMovedKeys(MovedKeys value) {
+      movedKeys = List.of(value);
+      return this;
+    }
+
     ResultBuilder withFirstPosition(long value) {
       firstPosition = value;
       return this;
@@ -191,7 +204,14 @@ final class MonitorFixture {
           round,
           new Progress(historyId, firstPosition, HEAD, 0, watermark, verifiedPosition, lag),
           new GapSummary(
-              gaps, emptyGroups, accountedPosition, isComplete, hasResolvedInitialGaps, 0),
+              gaps,
+              emptyGroups,
+              accountedPosition,
+              isComplete,
+              hasResolvedInitialGaps,
+              0,
+              restoredCounts,
+              movedKeys),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }
 

@@ -1,5 +1,7 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.core.recovery.LogMetadata;
+import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.monitor.raft.peer.DiskStallDetector;
@@ -13,7 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 import org.apache.ratis.protocol.RaftPeer;
@@ -40,6 +45,7 @@ final class LeaderTasks {
   private final FollowerConnections connections;
   private final DiskStallDetector stallDetector = new DiskStallDetector();
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(Void.TYPE);
+  private Future<?> pendingLogId = CompletableFuture.completedFuture(Void.TYPE);
   private long lastRunNanos = System.nanoTime() - INTERVAL.toNanos();
   private long lastUpToDateNanos = System.nanoTime();
   private long lastFullReachNanos = System.nanoTime();
@@ -78,12 +84,46 @@ final class LeaderTasks {
     if (!context.recoveryTarget.hasUnrecordedLoss()) {
       context.witnesses.writeRecord(record);
     }
+    distributeLogId(statuses);
     connections.reconnectSilentFollowers(PeerStatuses.selectNames(statuses, _ -> true));
     if (pendingChange.isDone()) {
       followConfig(statuses);
     }
     if (pendingChange.isDone()) {
       yieldToBetterConnectedPeer(statuses);
+    }
+  }
+
+  /** Creates an ID only if no member has one, so that replicas of one log never differ. */
+  private void distributeLogId(List<PeerStatus> statuses) {
+    long term = statuses.getFirst().getReplica().getLastPosition().getTerm();
+    List<PeerStatus> current =
+        statuses.stream()
+            .filter(status -> status.getReplica().getLastPosition().getTerm() == term)
+            .toList();
+    List<Long> logIds =
+        current.stream().map(status -> status.getReplica().getMetadata().getLogId()).toList();
+    boolean hasAllMembers =
+        PeerStatuses.selectNames(current, _ -> true)
+            .containsAll(replica.getMembership().listNames());
+    long logId =
+        logIds.stream()
+            .filter(id -> id != LogMetadata.NO_ID)
+            .findFirst()
+            .orElseGet(
+                () ->
+                    hasAllMembers
+                        ? UUID.randomUUID().getLeastSignificantBits()
+                        : LogMetadata.NO_ID);
+    if (pendingLogId.isDone() && logIds.stream().anyMatch(id -> id != logId)) {
+      // A stalled disk must not block this thread, which has to resign over it.
+      FutureTask<?> task =
+          new FutureTask<>(
+              () ->
+                  context.distributeMetadata(
+                      new LogMetadata(logId, LogPosition.EMPTY), term, STATUS_TIMEOUT));
+      pendingLogId = task;
+      Thread.ofPlatform().name("log-id-writer").daemon().start(task);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.recovery.LogMetadata;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.WitnessRecord;
@@ -24,6 +25,7 @@ import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 /** The replicated log on Apache Ratis. */
 public final class RatisLog implements ReplicatedLog {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
   private final ReplicaSupervisor supervisor;
@@ -141,13 +143,16 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> appendEntry(byte[] entry) {
+  public CompletableFuture<Void> appendEntry(byte[] entry, boolean mustBeRecoverable) {
     int pendingCount = pendingAppendCount.incrementAndGet();
     CompletableFuture<Void> result;
     try {
       RatisReplica replica =
           findLeaderReplica().orElseThrow(() -> new IOException("this monitor is not the leader"));
-      announceEntry(replica, reservePosition(replica.getLastPosition(), pendingCount > 1));
+      LogPosition position = reservePosition(replica.getLastPosition(), pendingCount > 1);
+      if (!announceEntry(replica, position) && mustBeRecoverable) {
+        announceToMembers(replica, position);
+      }
       result = replica.requests.appendEntry(entry);
     } catch (IOException | RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
@@ -182,16 +187,31 @@ public final class RatisLog implements ReplicatedLog {
     return reservedPosition;
   }
 
-  /** Tells the witnesses before the append, so they know of every entry that a client can read. */
-  private void announceEntry(RatisReplica replica, LogPosition position)
+  /** Any member that keeps its disk then stops a recovery from trusting the witnesses. */
+  private void announceToMembers(RatisReplica replica, LogPosition position)
+      throws IOException, InterruptedException {
+    Set<String> absentNames = replica.getMembership().listNames();
+    absentNames.removeAll(
+        context.distributeMetadata(
+            new LogMetadata(LogMetadata.NO_ID, position), position.term(), ANNOUNCEMENT_TIMEOUT));
+    if (!absentNames.isEmpty()) {
+      throw new IOException(
+          "neither half of the witnesses nor the monitors " + absentNames + " respond");
+    }
+  }
+
+  /** Tells the witnesses before the append. Returns whether every majority of them knows of it. */
+  private boolean announceEntry(RatisReplica replica, LogPosition position)
       throws IOException, InterruptedException {
     WitnessRecord announced =
         new WitnessRecord(
             position, context.recoveryTarget.getLastFindingId(), replica.listMemberAddresses());
-    long witnessedId = context.witnesses.writeRecord(announced).lastFindingId();
+    List<WitnessRecord> responses = context.witnesses.writeRecord(announced);
+    long witnessedId = responses.stream().reduce(announced, WitnessRecord::merge).lastFindingId();
     if (witnessedId > announced.lastFindingId()) {
       context.recoveryTarget.reserveFindingIds(witnessedId);
       throw new IOException("finding IDs up to " + witnessedId + " were issued before");
     }
+    return 2 * responses.size() >= context.witnesses.getCount();
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.raft;
 
+import dev.catchup.core.recovery.LogMetadata;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.Membership;
 import dev.catchup.core.recovery.ReplicaStatus;
@@ -9,6 +10,7 @@ import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
+import dev.catchup.protocol.v1.StoreMetadataRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -66,7 +68,10 @@ final class RatisReplica implements AutoCloseable {
             appliedState::getPosition, this::getLastPosition, () -> getInfo().getCurrentTerm());
     PeerService peerService =
         new PeerService(
-            context.createRequest(context.node.name()), this::findStatus, this::readEntries);
+            context.createRequest(context.node.name()),
+            this::findStatus,
+            this::readEntries,
+            this::storeMetadata);
     Parameters parameters = new Parameters();
     RatisTls verifier = new RatisTls(context::getConfig, this::isKnownMonitor);
     context
@@ -112,6 +117,9 @@ final class RatisReplica implements AutoCloseable {
       }
       replica.requests.pauseElections();
       replica.gate.setStartPosition(replica.getLastPosition());
+      if (replica.getLastPosition().term() == 0) {
+        context.metadataFile.clearLogId();
+      }
       replica.isOpen = true;
       return replica;
     } catch (IOException | RuntimeException e) {
@@ -158,7 +166,8 @@ final class RatisReplica implements AutoCloseable {
               getLastPosition(),
               wasRecovered,
               getInfo().isLeader(),
-              getMembership());
+              getMembership(),
+              context.metadataFile.getMetadata());
       commitTracker
           .findCommitBound(replica.lastPosition())
           .map(RecoveryCodec::encodePosition)
@@ -261,6 +270,25 @@ final class RatisReplica implements AutoCloseable {
           : Optional.of(CommittedEntries.readEntries(division.getRaftLog(), after));
     } catch (IOException | IllegalStateException | IllegalArgumentException e) {
       LOG.debug("The log was closed or purged during a read of its entries", e);
+      return Optional.empty();
+    }
+  }
+
+  /** Returns empty unless the announced position is on the disk. */
+  private Optional<PeerStatus> storeMetadata(StoreMetadataRequest request) {
+    LogMetadata update = RecoveryCodec.decodeMetadata(request.getMetadata());
+    boolean hasLeadersLog =
+        findStatus()
+            .filter(
+                status ->
+                    status.getReplica().getLastPosition().getTerm() == request.getLeaderTerm())
+            .isPresent();
+    try {
+      context.metadataFile.mergeMetadata(
+          hasLeadersLog ? update : new LogMetadata(LogMetadata.NO_ID, update.announcedPosition()));
+      return findStatus();
+    } catch (IOException e) {
+      LOG.warn("Cannot store the log's metadata: {}", e.toString());
       return Optional.empty();
     }
   }

@@ -3,14 +3,17 @@ package dev.catchup.monitor.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
+import dev.catchup.core.recovery.LogMetadata;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.monitor.raft.peer.Broadcaster;
 import dev.catchup.monitor.raft.peer.KnownMonitors;
+import dev.catchup.monitor.raft.peer.PeerStatuses;
 import dev.catchup.monitor.raft.peer.ReachedAgents;
 import dev.catchup.monitor.raft.peer.StatusStreams;
 import dev.catchup.monitor.raft.peer.Witnesses;
@@ -22,13 +25,16 @@ import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
 import dev.catchup.protocol.v1.ReadEntriesRequest;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
+import dev.catchup.protocol.v1.StoreMetadataRequest;
 import dev.catchup.protocol.v1.WitnessRecordProto;
 import dev.catchup.protocol.v1.WitnessServiceGrpc;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -42,6 +48,7 @@ public final class ReplicaContext implements AutoCloseable {
   final ReplicatedLog.Applier applier;
   final ReplicatedLog.RecoveryTarget recoveryTarget;
   final Witnesses witnesses;
+  final MetadataFile metadataFile;
   final Transport transport;
   final KnownMonitors knownMonitors = new KnownMonitors();
   public final NodeEndpoint nodeEndpoint;
@@ -49,6 +56,7 @@ public final class ReplicaContext implements AutoCloseable {
 
   private final Broadcaster<PeerStatusRequest, PeerStatus> peers;
   private final Broadcaster<ReadEntriesRequest, ReadEntriesResponse> entrySources;
+  private final Broadcaster<StoreMetadataRequest, PeerStatus> metadataTargets;
   private final Broadcaster<WitnessRecordProto, WitnessRecordProto> joiningMonitors;
   private volatile ClusterConfig config;
   private volatile String inventoryFingerprint;
@@ -71,6 +79,8 @@ public final class ReplicaContext implements AutoCloseable {
     this.transport = transport;
     nodeEndpoint = new NodeEndpoint(node.name(), node.dataDirectory(), transport, _ -> {});
     witnesses = new Witnesses(transport);
+    metadataFile = new MetadataFile(node.dataDirectory());
+    metadataTargets = new Broadcaster<>(transport, PeerServiceGrpc.getStoreMetadataMethod());
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     entrySources = new Broadcaster<>(transport, PeerServiceGrpc.getReadEntriesMethod());
     joiningMonitors = new Broadcaster<>(transport, WitnessServiceGrpc.getMergeRecordMethod());
@@ -141,6 +151,7 @@ public final class ReplicaContext implements AutoCloseable {
     addresses.remove(node.name());
     peers.setTargets(addresses);
     entrySources.setTargets(addresses);
+    metadataTargets.setTargets(addresses);
   }
 
   /**
@@ -173,6 +184,23 @@ public final class ReplicaContext implements AutoCloseable {
     joiningMonitors.close();
   }
 
+  /** Stores {@code update} here and on the peers, and returns the names of those that have it. */
+  Set<String> distributeMetadata(LogMetadata update, long leaderTerm, Duration timeout)
+      throws IOException, InterruptedException {
+    metadataFile.mergeMetadata(update);
+    List<PeerStatus> statuses =
+        metadataTargets.collectResponses(
+            name ->
+                StoreMetadataRequest.newBuilder()
+                    .setIdentity(createRequest(name))
+                    .setMetadata(RecoveryCodec.encodeMetadata(update))
+                    .setLeaderTerm(leaderTerm)
+                    .build(),
+            timeout,
+            _ -> false);
+    return Sets.union(Set.of(node.name()), PeerStatuses.selectNames(statuses, _ -> true));
+  }
+
   StatusStreams createStatusStreams() {
     return new StatusStreams(peers, this::createRequest);
   }
@@ -201,6 +229,7 @@ public final class ReplicaContext implements AutoCloseable {
   public void close() {
     peers.close();
     entrySources.close();
+    metadataTargets.close();
     joiningMonitors.close();
     witnesses.close();
   }

@@ -79,7 +79,17 @@ public interface ReplicatedLog extends AutoCloseable {
   Optional<String> findLeaderName();
 
   /** Completes once this monitor has applied {@code entry}. A failed entry may still commit. */
-  CompletableFuture<Void> appendEntry(byte[] entry);
+  default CompletableFuture<Void> appendEntry(byte[] entry) {
+    return appendEntry(entry, false);
+  }
+
+  /**
+   * As {@link #appendEntry(byte[])}.
+   *
+   * @param mustBeRecoverable whether to fail unless a monitor that starts with an old disk would
+   *     learn that the entry exists
+   */
+  CompletableFuture<Void> appendEntry(byte[] entry, boolean mustBeRecoverable);
 
   /**
    * Completes with an empty value once this monitor has applied every entry that was committed

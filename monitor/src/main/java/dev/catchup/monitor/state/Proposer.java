@@ -8,6 +8,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.BatchProto;
+import dev.catchup.protocol.v1.CommandProto;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,7 +111,9 @@ public final class Proposer implements AutoCloseable {
     try {
       Optional<BatchProto> batch = planner.get();
       if (batch.isPresent()) {
-        log.appendEntry(batch.get().toByteArray())
+        boolean hasFinding =
+            batch.get().getCommandsList().stream().anyMatch(CommandProto::hasPutFinding);
+        log.appendEntry(batch.get().toByteArray(), hasFinding)
             .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }
       return batch.isPresent();

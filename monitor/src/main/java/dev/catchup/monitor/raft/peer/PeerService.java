@@ -10,6 +10,7 @@ import dev.catchup.protocol.v1.PeerStatus;
 import dev.catchup.protocol.v1.PeerStatusRequest;
 import dev.catchup.protocol.v1.ReadEntriesRequest;
 import dev.catchup.protocol.v1.ReadEntriesResponse;
+import dev.catchup.protocol.v1.StoreMetadataRequest;
 import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.io.InputStream;
 import java.util.Optional;
@@ -28,19 +29,22 @@ public final class PeerService {
   private final PeerStatusRequest identity;
   private final Supplier<Optional<PeerStatus>> localStatus;
   private final Function<LogPosition, Optional<ReadEntriesResponse>> localEntries;
+  private final Function<StoreMetadataRequest, Optional<PeerStatus>> metadataWriter;
 
   /**
-   * Creates the service. Both functions return empty while the local log is unavailable.
+   * Creates the service. The functions return empty while the local log is unavailable.
    *
    * @param identity the only one that is answered, so no other node counts toward a majority
    */
   public PeerService(
       PeerStatusRequest identity,
       Supplier<Optional<PeerStatus>> localStatus,
-      Function<LogPosition, Optional<ReadEntriesResponse>> localEntries) {
+      Function<LogPosition, Optional<ReadEntriesResponse>> localEntries,
+      Function<StoreMetadataRequest, Optional<PeerStatus>> metadataWriter) {
     this.identity = identity;
     this.localStatus = localStatus;
     this.localEntries = localEntries;
+    this.metadataWriter = metadataWriter;
   }
 
   public ServerServiceDefinition createDefinition() {
@@ -55,6 +59,12 @@ public final class PeerService {
         .addMethod(
             relocateMethod(PeerServiceGrpc.getReadEntriesMethod()),
             ServerCalls.asyncUnaryCall(this::sendEntries))
+        .addMethod(
+            relocateMethod(PeerServiceGrpc.getStoreMetadataMethod()),
+            ServerCalls.asyncUnaryCall(
+                (request, response) ->
+                    sendResponse(
+                        request.getIdentity(), () -> metadataWriter.apply(request), response)))
         .build();
   }
 

@@ -1,5 +1,7 @@
 package dev.catchup.monitor.raft.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.core.recovery.LogPosition;
@@ -11,17 +13,21 @@ import dev.catchup.protocol.v1.WitnessServiceGrpc;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** The copy agents that hold a {@link WitnessRecord}: the first five by name. Thread-safe. */
+/**
+ * The copy agents that hold a {@link WitnessRecord}. In a large cluster they are chosen by the hash
+ * of their names, so that they do not share a rack or a zone. Thread-safe.
+ */
 public final class Witnesses implements AutoCloseable {
-  private static final int MAX_WITNESS_COUNT = 5;
+  private static final int MAX_WITNESS_COUNT = 25;
 
   /** Allows for opening the connections in a process that has just started. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
-  /** An entry is appended after this time regardless: unreachable agents must not hide damage. */
+  /** After this time the monitors stand in: unreachable agents must not hide damage. */
   private static final Duration WRITE_TIMEOUT = Duration.ofMillis(300);
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
@@ -35,7 +41,8 @@ public final class Witnesses implements AutoCloseable {
   public void applyConfig(ClusterConfig config) {
     broadcaster.setTargets(
         config.listCopyAgents().stream()
-            .sorted(Comparator.comparing(AgentConfig::name))
+            .sorted(
+                Comparator.comparing(agent -> UUID.nameUUIDFromBytes(agent.name().getBytes(UTF_8))))
             .limit(MAX_WITNESS_COUNT)
             .collect(Collectors.toMap(AgentConfig::name, AgentConfig::address)));
   }
@@ -48,9 +55,9 @@ public final class Witnesses implements AutoCloseable {
     return mergeRecord(WitnessRecord.NONE, READ_TIMEOUT);
   }
 
-  /** Returns {@code record} merged with those of the witnesses that responded. */
-  public WitnessRecord writeRecord(WitnessRecord record) throws InterruptedException {
-    return mergeRecord(record, WRITE_TIMEOUT).stream().reduce(record, WitnessRecord::merge);
+  /** Returns the records of the witnesses that have merged {@code record}. */
+  public List<WitnessRecord> writeRecord(WitnessRecord record) throws InterruptedException {
+    return mergeRecord(record, WRITE_TIMEOUT);
   }
 
   /** Returns whether every majority of the witnesses knows of {@code position}. */
