@@ -55,8 +55,12 @@ class CopyWithoutWatermarkTest {
         400, count -> scenario.source.commitWrite(count % 2 == 0 ? 0 : 1 + count / 2 % 255));
     scenario.advanceSeconds(10);
 
-    // Until the first write arrives, the applier cannot be told from one that has skipped it.
-    assertThat(scenario.recordStatuses(65)).containsOnly(Status.LAGGING, Status.UNKNOWN);
+    assertThat(scenario.recordStatuses(35)).containsOnly(Status.LAGGING);
+    // From gap_timeout until the first write arrives at 70 s, that write may be late or lost.
+    assertThat(scenario.recordReasons(3)).isSubsetOf(null, Reason.RECORD_OVERDUE);
+    assertThat(scenario.recordReasons(22)).containsOnly(Reason.RECORD_OVERDUE);
+    assertThat(scenario.recordReasons(5)).isSubsetOf(null, Reason.RECORD_OVERDUE);
+    assertThat(scenario.world.checker.getFindingCount()).isZero();
     assertThat(scenario.recordStatuses(115)).containsOnly(Status.LAGGING);
   }
 

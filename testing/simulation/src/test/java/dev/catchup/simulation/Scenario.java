@@ -16,6 +16,7 @@ import dev.catchup.simulation.store.CopyStore;
 import dev.catchup.simulation.store.Row;
 import dev.catchup.simulation.store.SourceStore;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,11 +64,22 @@ final class Scenario {
   /** Advances the time, and returns the statuses that the client has read meanwhile. */
   Set<Status> recordStatuses(int seconds) {
     Set<Status> statuses = EnumSet.noneOf(Status.class);
+    pollVerdicts(seconds, () -> statuses.add(getVerdict().status()));
+    return statuses;
+  }
+
+  /** Like {@link #recordStatuses}; null stands for a verdict without a reason. */
+  Set<@Nullable Reason> recordReasons(int seconds) {
+    Set<@Nullable Reason> reasons = new HashSet<>();
+    pollVerdicts(seconds, () -> reasons.add(getReason()));
+    return reasons;
+  }
+
+  private void pollVerdicts(int seconds, Runnable recordVerdict) {
     for (int step = 0; step < 2 * seconds; step++) {
       world.advanceTime(500);
-      statuses.add(getVerdict().status());
+      recordVerdict.run();
     }
-    return statuses;
   }
 
   /** Calls {@code write} with 0, 1, 2 and so on, every {@code intervalMillis} from now on. */

@@ -53,16 +53,9 @@ final class ClosingClocks {
                         && isRepairProven(gap.getKey(), gap.getValue()));
   }
 
-  /**
-   * The source may only have passed through the content of a record that is unchanged. A key that
-   * both sides lack after a snapshot may have been renamed.
-   */
+  /** The source may only have passed through the content of a record that is unchanged. */
   private boolean isRepairProven(int key, long position) {
     CopyStore store = cluster.getStore();
-    if (store.getRow(key).isAbsent()
-        && findingChecker.getLastRead().outcome().bounds().snapshotPosition() > position) {
-      return false;
-    }
     return store.getOracle().getValidUntil(key) == Positions.MAX
         || findingChecker
             .findLastIncorrectRead(key, position)

@@ -180,14 +180,17 @@ final class DetectionClocks {
   }
 
   /**
-   * New content may be a version that the history dropped between two reads, if the key was written
-   * there, or is absent and so may have been inserted and deleted.
+   * New content that no retained version explains may be a version that the history dropped between
+   * two reads, if the key was written there, or is absent and so may have been inserted and
+   * deleted. The agent must both be allowed to lack that history and report that it does.
    */
   private boolean mayHoldHiddenVersion(int key, JudgedRead previous, JudgedRead read) {
-    long floor = decidability.findFloor(read.outcome().bounds());
+    long floor =
+        Math.min(read.outcome().historyFloor(), decidability.findFloor(read.outcome().bounds()));
     long from = previous.getJudgedThrough();
     return !read.hasRecordOf(previous, key)
         && floor > from
+        && read.findValidUntil(key) < floor
         && (read.log().isWrittenBetween(key, from, floor)
             || read.log().findEntryAsOf(key, floor).stream()
                 .allMatch(entry -> entry.row().isAbsent()));

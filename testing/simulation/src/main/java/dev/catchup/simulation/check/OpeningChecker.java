@@ -92,6 +92,11 @@ final class OpeningChecker {
         () -> "key=%d, position=%d, validUntil=%d".formatted(key, position, validUntil);
     Invariant.P2_FINDING_NAMES_INCORRECT_KEY.check(validUntil < position, detail);
     Invariant.P2_LAG_IS_NOT_MISSING.check(getEvidence(read).missingKeys().get(key), detail);
+    checkPosition(read, key, position);
+  }
+
+  /** Checks the position at which a gap is confirmed, or to which a confirmed one has moved. */
+  void checkPosition(JudgedRead read, int key, long position) {
     // An unexpected record may have no entry, or one that the history no longer has.
     boolean isUnexpected =
         read.log().findEntryAsOf(key, position).map(LogEntry::row).stream().allMatch(Row::isAbsent);
@@ -99,7 +104,7 @@ final class OpeningChecker {
         isUnexpected
             || snapshotPositions.contains(position)
             || read.log().isWrittenBetween(key, position - 1, position),
-        detail);
+        () -> "key=%d, position=%d".formatted(key, position));
   }
 
   /** Checks a key that {@code finding} has gained, perhaps many rounds after its confirmation. */

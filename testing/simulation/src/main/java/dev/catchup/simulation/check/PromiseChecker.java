@@ -5,7 +5,6 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
-import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.ClusterObserver;
@@ -181,7 +180,8 @@ public final class PromiseChecker implements ClusterObserver {
     lastKnownMillis = verdict.status() == Status.UNKNOWN ? lastKnownMillis : requestMillis;
     Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
         requestMillis - lastKnownMillis < TRANSIENT_UNKNOWN_MILLIS
-            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS,
+            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS
+            || isOverdueInStall(verdict, requestMillis),
         verdict::toString);
     if (verdict.problem() != null && verdict.problem().reason() == Reason.NO_QUORUM) {
       return;
@@ -217,9 +217,10 @@ public final class PromiseChecker implements ClusterObserver {
   }
 
   /** Without a watermark, an entry that stays the oldest pending one may be late or lost. */
-  private boolean isStalledWithoutWatermark() {
-    return stallClock.getPendingMillis() >= Parameters.GAP_TIMEOUT.toMillis()
-        || (!areWallClocksEqual && stallClock.getPendingMillis() > 0);
+  private boolean isOverdueInStall(Verdict verdict, long requestMillis) {
+    return verdict.problem() != null
+        && verdict.problem().reason() == Reason.RECORD_OVERDUE
+        && stallClock.hasTimedOutSince(requestMillis - TRANSIENT_UNKNOWN_MILLIS);
   }
 
   /** Returns whether anything is amiss but lag and the loss of one source agent. */
@@ -229,7 +230,6 @@ public final class PromiseChecker implements ClusterObserver {
     long inFlightSinceMillis = scheduler.getMillis() - 1_000;
     return !isAuditing()
         || !cluster.areMonitorsConnected()
-        || isStalledWithoutWatermark()
         || cluster.getStore().getWatermark() > cluster.source.getLog().getHead()
         || !decidability.hasHistoryAbove(Math.max(Positions.BEFORE_FIRST, watermark))
         || IntStream.range(0, cluster.parameters.keyCount)

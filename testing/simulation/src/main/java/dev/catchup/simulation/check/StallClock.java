@@ -1,5 +1,6 @@
 package dev.catchup.simulation.check;
 
+import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.store.LogEntry;
 import java.util.List;
@@ -12,6 +13,8 @@ final class StallClock {
   private final Cluster cluster;
   private @Nullable LogEntry pendingEntry;
   private long stalledMillis;
+  private long lastChangeMillis;
+  private long lastTimeoutMillis = -1;
 
   StallClock(Cluster cluster) {
     this.cluster = cluster;
@@ -36,12 +39,20 @@ final class StallClock {
         entry != null && !hasUndecidableKey && Objects.equals(entry, pendingEntry)
             ? stalledMillis + millis
             : 0;
+    long nowMillis = cluster.scheduler.getMillis();
+    if (entry == null || !entry.equals(pendingEntry)) {
+      lastChangeMillis = nowMillis;
+    } else if (nowMillis - lastChangeMillis >= Parameters.GAP_TIMEOUT.toMillis()) {
+      lastTimeoutMillis = nowMillis;
+    }
     pendingEntry = entry;
   }
 
-  /** Returns how long ago that entry was committed; 0 if there is none. */
-  long getPendingMillis() {
-    return pendingEntry == null ? 0 : cluster.scheduler.getMillis() - pendingEntry.millis();
+  /**
+   * Returns whether that entry was the same for {@code gap_timeout}, at or after {@code millis}.
+   */
+  boolean hasTimedOutSince(long millis) {
+    return lastTimeoutMillis >= Math.max(0, millis);
   }
 
   /** Returns for how long the auditor could see that it is the oldest. */

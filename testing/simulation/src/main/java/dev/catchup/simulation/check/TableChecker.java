@@ -64,6 +64,10 @@ final class TableChecker {
           if (member.isConfirmed()
               && (previous == null || previous.groupId() != member.groupId())) {
             openingChecker.checkConfirmation(read, key, member.position());
+          } else if (member.isConfirmed()
+              && previous != null
+              && previous.position() != member.position()) {
+            openingChecker.checkPosition(read, key, member.position());
           }
         });
   }

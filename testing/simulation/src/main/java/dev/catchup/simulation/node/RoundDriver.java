@@ -17,6 +17,7 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.simulation.node.SourceAgentNode.Reply;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.StoreRead;
+import dev.catchup.spi.Positions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,7 @@ final class RoundDriver {
       case Evaluation evaluation -> {
         String label = createLabel();
         round.shard.finishRound(evaluation.subtractDelay(round.delayMillis), round.readTime, label);
-        observeRound(round, label, evaluation.keys(), reply.bounds());
+        observeRound(round, label, evaluation, reply.bounds());
       }
       case SourceMessage.Renewal renewal -> {
         String label = createLabel();
@@ -117,9 +118,10 @@ final class RoundDriver {
     return node.getName() + "#" + ++resultCount;
   }
 
-  /** Passes the round to the checkers; a renewal has no {@code keys}. */
+  /** Passes the round to the checkers; a renewal has no {@code evaluation}. */
   private void observeRound(
-      OpenRound round, String label, @Nullable KeyReport keys, HistoryBounds bounds) {
+      OpenRound round, String label, @Nullable Evaluation evaluation, HistoryBounds bounds) {
+    KeyReport keys = evaluation == null ? null : evaluation.keys();
     GapTable table = round.shard.getOutcome().getKeeper().getTable();
     List<KeyState> states = keys == null ? List.of() : keys.states();
     ViewShardReport report = node.createReport(round.shard);
@@ -132,6 +134,7 @@ final class RoundDriver {
             label,
             round.read,
             bounds,
+            evaluation == null ? Positions.BEFORE_FIRST : evaluation.historyFloor(),
             result.progress().head(),
             result.progress().watermark(),
             keys != null && keys.isProven() ? states : List.of(),
