@@ -324,7 +324,7 @@ public final class FollowedShard {
   }
 
   /** The caller must hold this object's lock while it uses the result. */
-  RequiredPositions getRequiredPositions() {
+  public RequiredPositions getRequiredPositions() {
     return sessions.getRequiredPositions();
   }
 

@@ -2,9 +2,11 @@ package dev.catchup.agent.source;
 
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.AuditConfig;
+import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -22,6 +24,7 @@ final class HistoryTrimmer implements AutoCloseable {
   private final PeriodicThread thread = new PeriodicThread("history-trim", this::trimHistory);
   private final long startNanos = System.nanoTime();
   private volatile Set<String> viewNames = Set.of();
+  private volatile Map<FollowedShard, Set<String>> copiedViewsByShard = Map.of();
 
   HistoryTrimmer(
       Collection<FollowedShard> shards,
@@ -35,6 +38,11 @@ final class HistoryTrimmer implements AutoCloseable {
   /** Names the views whose copies may hold history back. */
   void setViewNames(Set<String> names) {
     viewNames = names;
+  }
+
+  /** See {@link RequiredPositions#setExpectedViews}. */
+  void setCopiedViews(Map<FollowedShard, Set<String>> viewsByShard) {
+    copiedViewsByShard = viewsByShard;
   }
 
   void start() {
@@ -54,6 +62,9 @@ final class HistoryTrimmer implements AutoCloseable {
       for (FollowedShard shard : shards) {
         synchronized (shard) {
           shard.getRequiredPositions().retainViews(viewNames);
+          shard
+              .getRequiredPositions()
+              .setExpectedViews(copiedViewsByShard.getOrDefault(shard, Set.of()));
           // A restored report is dated before the start, so its true age is not known until then.
           if ((nowNanos - startNanos) / EXPIRY_RETENTION_COUNT > retentionNanos) {
             shard

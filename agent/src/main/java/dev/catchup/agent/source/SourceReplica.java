@@ -35,6 +35,7 @@ import dev.catchup.spi.TransferResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -196,9 +197,25 @@ final class SourceReplica implements AutoCloseable {
       layout = createLayout(projections);
     }
     trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
+    trimmer.setCopiedViews(listCopiedViews(cluster));
     SourceAssignment assignment = new SourceAssignment(cluster);
     exchange.setPeers(assignment.listSharedShards(agent));
     standby.setPeers(assignment.listStandbyShards(agent));
+  }
+
+  private Map<FollowedShard, Set<String>> listCopiedViews(ClusterConfig cluster) {
+    Map<FollowedShard, Set<String>> viewsByShard = new HashMap<>();
+    for (AgentConfig agent : cluster.agents()) {
+      for (CopyConfig copy : agent.copies()) {
+        for (int number : copy.shards()) {
+          FollowedShard shard = shards.get(number);
+          if (shard != null) {
+            viewsByShard.computeIfAbsent(shard, _ -> new HashSet<>()).add(copy.view());
+          }
+        }
+      }
+    }
+    return viewsByShard;
   }
 
   /** Requires {@link #applyConfig}. */

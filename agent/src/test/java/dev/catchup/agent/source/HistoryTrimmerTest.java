@@ -10,9 +10,11 @@ import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,29 @@ class HistoryTrimmerTest {
   private final AtomicLong maxByteCount = new AtomicLong(MAX_BYTE_COUNT);
   private final FollowedShard shard =
       new FollowedShard(AuditSession.createKeyLimit(1L << 30), Environment.SYSTEM);
+
+  @Test
+  void keepsHistoryForCopyWithoutReportUntilSizeLimit(@TempDir Path directory) {
+    ProjectionLayout layout =
+        ProjectionLayout.createLayout(
+            List.of(Projection.WHOLE_DOCUMENT), 1, directory, () -> MAX_BYTE_COUNT);
+    shard.beginHistory(new SourceShard("history", 0, 1, layout.pool()));
+    appendEntries(0, 9);
+
+    try (HistoryTrimmer trimmer =
+        new HistoryTrimmer(List.of(shard), () -> layout, this::createAudit)) {
+      trimmer.setCopiedViews(Map.of(shard, Set.of("view")));
+      trimmer.start();
+      await().atMost(TIMEOUT).until(() -> shard.getRequiredPosition() == Positions.BEFORE_FIRST);
+      waitForFloor(Positions.BEFORE_FIRST);
+
+      maxByteCount.set(1);
+      waitForFloor(9);
+      maxByteCount.set(MAX_BYTE_COUNT);
+      appendEntries(10, 19);
+      waitForFloor(19);
+    }
+  }
 
   @Test
   void releasesHistoryOfSilentCopyOnlyAfterSizeLimitHasPassedIt(@TempDir Path directory) {

@@ -29,6 +29,7 @@ public final class RequiredPositions {
   private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private final Map<String, Report> reportsByView = new TreeMap<>();
+  private Set<String> expectedViews = Set.of();
   private long forcedFloor = Long.MIN_VALUE;
   private @Nullable Long expiryNanos;
 
@@ -41,8 +42,19 @@ public final class RequiredPositions {
     return Collections.unmodifiableMap(reportsByView);
   }
 
-  /** Returns {@link Positions#MAX} if no copy has reported. */
+  /**
+   * Names the views that have a copy of this shard. One without a report needs the whole history,
+   * until the size limit drops some: its report may have been lost with another source agent.
+   */
+  public void setExpectedViews(Set<String> views) {
+    expectedViews = views;
+  }
+
+  /** Returns {@link Positions#MAX} if no copy needs the history. */
   public long getLowestPosition() {
+    if (forcedFloor == Long.MIN_VALUE && !reportsByView.keySet().containsAll(expectedViews)) {
+      return Positions.BEFORE_FIRST;
+    }
     return reportsByView.values().stream()
         .filter(report -> !isExpired(report))
         .mapToLong(Report::position)

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -207,12 +208,12 @@ public final class SourceAgentNode extends Node {
     process.peerLink.start();
     schedule(
         Parameters.HISTORY_RETENTION.toMillis(),
-        () ->
-            scheduleRepeatedly(
-                TRIM_INTERVAL_MILLIS,
-                () ->
-                    process.shard.trimHistory(
-                        readNanos() - Parameters.HISTORY_RETENTION.toNanos(), true)));
+        () -> scheduleRepeatedly(TRIM_INTERVAL_MILLIS, this::trimHistory));
+  }
+
+  private void trimHistory() {
+    process.shard.getRequiredPositions().setExpectedViews(Set.of(Cluster.VIEW_SHARD.view()));
+    process.shard.trimHistory(readNanos() - Parameters.HISTORY_RETENTION.toNanos(), true);
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
