@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,6 +36,8 @@ final class PlacedRecords extends IndexingSink {
 
   private static final int FLAG_BIT_COUNT = 2;
 
+  private static final int MAX_REMOVED_COUNT = 1 << 16;
+
   private static final int ROW_KEY_HIGH = 0;
   private static final int ROW_KEY_LOW = 1;
   private static final int ROW_TERM = 2;
@@ -47,6 +50,12 @@ final class PlacedRecords extends IndexingSink {
   private final KeyTable rows = new KeyTable(3);
   private final Map<KeyId, List<Integer>> severalShardsByKey = new HashMap<>();
   private final Map<Integer, Long> watermarksByShard = new HashMap<>();
+
+  /**
+   * The last fingerprint, in each shard's form, of the records that were removed while unplaced.
+   */
+  private final Map<KeyId, IntToLongFunction> removedVersionsByKey = new HashMap<>();
+
   private List<KeyId> pendingKeys = new ArrayList<>();
   private Map<Integer, Integer> formsByShard = Map.of();
   private List<FormOffsets> forms = List.of();
@@ -70,6 +79,7 @@ final class PlacedRecords extends IndexingSink {
       records.clear();
       rows.clear();
       severalShardsByKey.clear();
+      removedVersionsByKey.clear();
       setShardForms(Map.of());
       pendingKeys = new ArrayList<>();
     }
@@ -113,6 +123,7 @@ final class PlacedRecords extends IndexingSink {
   @Override
   public void deleteRecord(int shard, KeyId key) {
     if (records.findSlot(key.high(), key.low()) != NO_SLOT) {
+      retainUnplacedVersion(key);
       forms.forEach(form -> form.putRecord(key, 0));
       writeRecord(key, ABSENT);
     }
@@ -137,8 +148,12 @@ final class PlacedRecords extends IndexingSink {
     long slot = rows.findSlot(rowId.high(), rowId.low());
     if (slot != NO_SLOT) {
       KeyId key = new KeyId(rows.getColumn(slot, ROW_KEY_HIGH), rows.getColumn(slot, ROW_KEY_LOW));
+      long fingerprint = getFingerprint(key) - rows.getColumn(slot, ROW_TERM);
+      if (fingerprint == ABSENT) {
+        retainUnplacedVersion(key);
+      }
       forms.forEach(form -> form.putRow(rowId, key, 0));
-      writeRecord(key, getFingerprint(key) - rows.getColumn(slot, ROW_TERM));
+      writeRecord(key, fingerprint);
       rows.removeSlot(slot);
     }
   }
@@ -213,7 +228,7 @@ final class PlacedRecords extends IndexingSink {
     }
     newShards.stream()
         .filter(shard -> !oldShards.contains(shard))
-        .forEach(shard -> showRecord(shard, key, getFingerprint(key, shard)));
+        .forEach(shard -> introduceRecord(shard, key));
     long shardCode = newShards.size() == 1 ? newShards.getFirst() + 1L : 0;
     records.setColumn(
         slot,
@@ -225,6 +240,7 @@ final class PlacedRecords extends IndexingSink {
   }
 
   void settleRecord(KeyId key) {
+    removedVersionsByKey.remove(key);
     long slot = records.findSlot(key.high(), key.low());
     if (slot != NO_SLOT && records.getColumn(slot, FINGERPRINT) == ABSENT) {
       records.removeSlot(slot);
@@ -239,6 +255,31 @@ final class PlacedRecords extends IndexingSink {
     synchronized (target) {
       target.getIndex().putFingerprint(key, fingerprint);
     }
+  }
+
+  /** Without a watermark, only the removed version shows that an absent record is not just late. */
+  private void retainUnplacedVersion(KeyId key) {
+    long fingerprint = getFingerprint(key);
+    if (fingerprint != ABSENT
+        && listShards(key).isEmpty()
+        && removedVersionsByKey.size() < MAX_REMOVED_COUNT) {
+      Map<Integer, Integer> formNumbers = formsByShard;
+      long[] offsets = forms.stream().mapToLong(form -> form.getOffset(key)).toArray();
+      removedVersionsByKey.put(
+          key,
+          shard -> {
+            Integer form = formNumbers.get(shard);
+            return fingerprint + (form == null ? 0 : offsets[form]);
+          });
+    }
+  }
+
+  private void introduceRecord(int shard, KeyId key) {
+    IntToLongFunction removed = removedVersionsByKey.get(key);
+    if (removed != null && getFingerprint(key) == ABSENT) {
+      showRecord(shard, key, removed.applyAsLong(shard));
+    }
+    showRecord(shard, key, getFingerprint(key, shard));
   }
 
   private long computeNextTerm(int form) {

@@ -58,7 +58,7 @@ class AuditedShardTest {
     assertThat(TestShards.openRound(shard).sourceAgent()).isEqualTo(PREFERRED);
   }
 
-  private static AgentConfig createAgent(String name) {
+  static AgentConfig createAgent(String name) {
     Address address = Address.parse("127.0.0.1:1");
     return new AgentConfig(name, address, address, Path.of(""), true, 1, List.of());
   }

@@ -142,6 +142,8 @@ public final class CopySession {
     boolean isStarting = isNewState || !isEvaluated;
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
+    // The first record of a copy changes isPositionless, even if it is gone again.
+    boolean sendsLosses = hasSeenEveryWrite && !hasStoredWatermark;
     round =
         new Round(
             table,
@@ -155,7 +157,8 @@ public final class CopySession {
     selectionProblem = null;
     isEvaluated = false;
     isPositionless = index.isPositionless();
-    ChangeCollector changes = new ChangeCollector(table, sendsWrites, hasStoredWatermark);
+    ChangeCollector changes =
+        new ChangeCollector(table, sendsWrites, sendsLosses, hasStoredWatermark);
     if (sendsWrites) {
       changes.overrides.addAll(unevaluatedWrites);
     }
@@ -288,11 +291,13 @@ public final class CopySession {
     private final boolean hasStoredWatermark;
     private final Map<KeyId, StoredRecord> removedRecords;
 
-    ChangeCollector(GapTable table, boolean sendsWrites, boolean hasStoredWatermark) {
+    ChangeCollector(
+        GapTable table, boolean sendsWrites, boolean sendsLosses, boolean hasStoredWatermark) {
       this.table = table;
       this.sendsWrites = sendsWrites;
       this.hasStoredWatermark = hasStoredWatermark;
-      removedRecords = index.drainRemovedRecords(!hasStoredWatermark);
+      Map<KeyId, StoredRecord> drained = index.drainRemovedRecords(!hasStoredWatermark);
+      removedRecords = sendsLosses ? drained : Map.of();
     }
 
     List<StoredRecord> listLastOverrides() {
@@ -314,6 +319,15 @@ public final class CopySession {
         long fingerprint) {
       boolean isRemoval = fingerprint == ABSENT && oldFingerprint != ABSENT;
       table.markWritten(keyHigh, keyLow, isRemoval && !hasStoredWatermark);
+      // Only the source can tell whether a record that came and went within a round was lost.
+      if (fingerprint == ABSENT && oldFingerprint == ABSENT) {
+        StoredRecord removed = removedRecords.get(new KeyId(keyHigh, keyLow));
+        if (removed != null) {
+          overrides.add(removed);
+          overrides.add(new StoredRecord(removed.key(), position, ABSENT));
+          return;
+        }
+      }
       // The inference would take a key that was inserted and deleted again for a skipped one.
       // Other unchanged records may only have been read again.
       boolean isWrite =
@@ -329,12 +343,7 @@ public final class CopySession {
           && position > Math.max(oldPosition, historyFloor)) {
         frontier.addPosition(position);
       } else {
-        KeyId key = new KeyId(keyHigh, keyLow);
-        // Only the source can tell whether a record that came and went within a round was lost.
-        if (fingerprint == ABSENT && oldFingerprint == ABSENT && removedRecords.containsKey(key)) {
-          overrides.add(removedRecords.get(key));
-        }
-        overrides.add(new StoredRecord(key, position, fingerprint));
+        overrides.add(new StoredRecord(new KeyId(keyHigh, keyLow), position, fingerprint));
       }
     }
   }
