@@ -15,6 +15,7 @@ import java.io.IOException;
  * @param verifiedPosition each of them has been correct through this position
  * @param accountedPosition the same, but proven since the table was created or restored, and since
  *     its last overflow
+ * @param passedFloor the highest history floor that a round's watermark has reached; not saved
  * @param hasMatched whether a record of the copy has ever matched the source
  */
 record Coverage(
@@ -22,9 +23,11 @@ record Coverage(
     long watermark,
     long verifiedPosition,
     long accountedPosition,
+    long passedFloor,
     boolean hasMatched) {
   static final Coverage NONE =
-      new Coverage("", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, false);
+      new Coverage(
+          "", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, Positions.NONE, false);
 
   /** Returns whether the copy may be applying entries again that it was verified to hold. */
   boolean isRewoundBy(Progress progress) {
@@ -32,7 +35,8 @@ record Coverage(
   }
 
   Coverage forgetPositions() {
-    return new Coverage(historyId, watermark, Positions.NONE, Positions.NONE, hasMatched);
+    return new Coverage(
+        historyId, watermark, Positions.NONE, Positions.NONE, passedFloor, hasMatched);
   }
 
   /** An applier that moves its stored watermark may write any entry above the previous one. */
@@ -40,7 +44,7 @@ record Coverage(
     long limit = Math.min(watermark, storedWatermark);
     return storedWatermark == watermark || verifiedPosition <= limit
         ? this
-        : new Coverage(historyId, watermark, limit, accountedPosition, hasMatched);
+        : new Coverage(historyId, watermark, limit, accountedPosition, passedFloor, hasMatched);
   }
 
   Coverage advance(Evaluation evaluation, boolean hasStoredWatermark) {
@@ -60,6 +64,9 @@ record Coverage(
         progress.getEvaluatedPosition(),
         Math.max(verifiedPosition, covered),
         keys.overflow() != null ? Positions.NONE : Math.max(accountedPosition, covered),
+        Math.max(
+            historyId.equals(progress.historyId()) ? passedFloor : Positions.NONE,
+            Math.min(evaluation.historyFloor(), progress.watermark())),
         hasMatched || keys.hasMatch());
   }
 
@@ -75,6 +82,7 @@ record Coverage(
         input.readUTF(),
         input.readPosition(),
         input.readPosition(),
+        Positions.NONE,
         Positions.NONE,
         input.readBoolean());
   }

@@ -3,6 +3,7 @@ package dev.catchup.core.gap;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.Gap.Stage;
+import dev.catchup.core.gap.RestoreRule.Origin;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
@@ -55,7 +56,7 @@ public final class GapTable {
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
   private boolean hasResolvedInitialGaps;
-  private boolean isPartlyRestored;
+  private Origin origin = Origin.EMPTY;
   private boolean needsSecondRead;
   private long transientGapCount;
   private long confirmationCount;
@@ -220,7 +221,7 @@ public final class GapTable {
       recordState(state, isHeld.test(state), read);
     }
     if (isNewHistory || keys.states().stream().anyMatch(PositionReset::isUnknownKey)) {
-      PositionReset.abandonUnknownKeys(rows, groups, isNewHistory, mayHaveMoved);
+      PositionReset.abandonUnknownKeys(rows, groups, coverage, isNewHistory, mayHaveMoved);
     }
     if (isNewHistory) {
       PositionReset.moveGaps(rows, progress.head());
@@ -335,15 +336,8 @@ public final class GapTable {
         .writeTable(output);
   }
 
-  /**
-   * Returns whether {@code saved} knows more than this table. A part of a table does not replace
-   * keys, and before its first round it yields to a whole one.
-   */
-  boolean isOlderThan(SavedTable saved) {
-    return saved.isWhole()
-        ? saved.roundNumber() > roundNumber
-            || (isPartlyRestored && lastRead == null && saved.rows().getSize() > rows.getSize())
-        : saved.roundNumber() > roundNumber && rows.getSize() == 0;
+  boolean isReplacedBy(SavedTable saved) {
+    return new RestoreRule(origin, roundNumber, lastRead != null, rows).isReplacedBy(saved);
   }
 
   /**
@@ -353,7 +347,7 @@ public final class GapTable {
   GapTable restoreTable(SavedTable saved, long newId, GapLimits limits) {
     GapTable table = new GapTable(newId, limits);
     table.roundNumber = Math.max(roundNumber, saved.roundNumber());
-    table.isPartlyRestored = !saved.isWhole();
+    table.origin = saved.isWhole() ? Origin.WHOLE_TABLE : Origin.PARTIAL_TABLE;
     table.coverage = saved.coverage();
     table.groups.copyGroups(saved.groups());
     table.overflow.restoreSample(saved.sample());

@@ -1,6 +1,7 @@
 package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -37,6 +38,7 @@ final class PositionReset {
   static void abandonUnknownKeys(
       TrackedKeyStore rows,
       GroupRegistry groups,
+      Coverage previous,
       boolean isNewHistory,
       Predicate<KeyId> mayHaveMoved) {
     Map<Long, Boolean> isUnknownByGroupId = new HashMap<>();
@@ -48,7 +50,7 @@ final class PositionReset {
                 row.isStateCurrent()
                     && isUnknownKey(row.state())
                     && (isNewHistory || !mayHaveMoved.test(row.state().getKey()))
-                    && (isNewHistory || row.state().position() > gap.position());
+                    && (isNewHistory || mayBeRenamed(gap, row.state().position(), previous));
             isUnknownByGroupId.merge(gap.groupId(), isUnknown, Boolean::logicalAnd);
           }
         });
@@ -58,6 +60,12 @@ final class PositionReset {
       rows.updateRows(
           row -> isUnknownByGroupId.containsKey(row.getGroupId()) ? row.withGap(null) : row);
     }
+  }
+
+  /** A snapshot has not renamed a record that the copy still held when it was past it. */
+  private static boolean mayBeRenamed(Gap gap, long snapshotPosition, Coverage previous) {
+    return snapshotPosition > gap.position()
+        && (gap.kind() != GapKind.UNEXPECTED || snapshotPosition > previous.passedFloor());
   }
 
   /** Gives each gap the position of its key in a new history. */

@@ -105,7 +105,7 @@ public final class TableKeeper {
   /** Reads what {@link #writeTable} wrote, and continues with it if it is newer. */
   public void readTable(CheckpointInput input, long nowNanos) throws IOException {
     SavedTable saved = SavedTable.readTable(input);
-    if (mayRestore(nowNanos) && table.isOlderThan(saved)) {
+    if (mayRestore(nowNanos) && table.isReplacedBy(saved)) {
       restoreTable(saved);
     }
   }
@@ -138,7 +138,7 @@ public final class TableKeeper {
       CheckpointInput.checkValue(
           checksum == computeChecksum(bytes, bodyLength), "checksum", checksum);
       SavedTable saved = SavedTable.readTable(input);
-      if (isThisStore && mayRestore(nowNanos) && table.isOlderThan(saved)) {
+      if (isThisStore && mayRestore(nowNanos) && table.isReplacedBy(saved)) {
         restoreTable(saved);
       } else {
         table.offerGroups(saved);

@@ -79,6 +79,9 @@ public final class MonitorState {
       ViewShard viewShard = new ViewShard(report.view(), report.shard());
       Assignment assignment = replicated.getInventory().getAssignment(viewShard);
       if (assignment == null || !assignment.owner().equals(agent)) {
+        if (agent.equals(settings.owners().get(viewShard))) {
+          agentsWithMissingBackup.add(agent); // The assignment is about to be committed.
+        }
         continue;
       }
       // Reports that came before the assignment were dropped, and with them the backup.

@@ -275,6 +275,25 @@ class GapOwnershipTest {
   }
 
   @Test
+  void keepsAKeyInItsListedGroupWhenANewerBackupArrivesLate() throws IOException {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.deleteRecord(7);
+    long groupId = fixture.runRounds(3).gaps().groups().getFirst().id();
+    TableBackup older = fixture.keeper.getBackup();
+    fixture.putRecord(7, 7, 7);
+    fixture.runRounds(3);
+    fixture.deleteRecord(7);
+    fixture.runRounds(10);
+    TableBackup newer = fixture.keeper.getBackup();
+    fixture.restartCopyAgent(older);
+    fixture.runRounds(2);
+
+    fixture.keeper.restoreBackup(newer, fixture.nowNanos);
+
+    assertThat(listConfirmed(fixture.runRound())).extracting(GapGroup::id).containsExactly(groupId);
+  }
+
+  @Test
   void namesAnUndecidableKeyAndKeepsTheAnswersOfTheOthers() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.commitFingerprint(100, 5, Fingerprints.UNDECODABLE);

@@ -148,6 +148,29 @@ class RepairProofTest {
     assertGroup(fixture.runRound(), groupId, GapKind.ABSENT, 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesARemovalAfterASnapshotForARepairOnlyIfTheRecordOutlastedIt(
+      boolean isReadAfterSnapshot) {
+    fixture.putRecord(500, 7, 1);
+    long groupId = confirmGap();
+    fixture.replaceSource(AuditFixture.HISTORY_ID, 0);
+    fixture.source.beginSnapshot(120, null);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(120, key, key);
+    }
+    fixture.source.markCompacted(120);
+    fixture.copy.setWatermark(120);
+    if (isReadAfterSnapshot) {
+      fixture.runRound();
+    }
+
+    fixture.deleteRecord(500);
+
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsEntry(groupId, isReadAfterSnapshot ? 1L : 0L);
+  }
+
   @Test
   void keepsARemovedKeyUntilNoOtherShardLacksIt() {
     fixture.deleteRecord(7);

@@ -14,15 +14,20 @@ import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.Round;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VerdictTest {
   private final MonitorFixture monitor = new MonitorFixture();
@@ -222,6 +227,30 @@ class VerdictTest {
   private void assertUnknown(Reason expectedReason) {
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.UNKNOWN);
     assertThat(monitor.getVerdict().problem().reason()).isEqualTo(expectedReason);
+  }
+
+  @Test
+  void asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment() {
+    MonitorFixture starting = new MonitorFixture(Map.of(VIEW_SHARD, OWNER));
+    starting.recordResult(buildResult(1, 1));
+
+    assertThat(starting.state.recordRenewals(OWNER, List.of(), 0, 0)).isFalse();
+  }
+
+  /** The result is the same if the overdue key is an unrepaired key of the range. */
+  @Test
+  @ExpectedToFail(value = "K40", withExceptions = AssertionError.class)
+  void closesARepairedRangeOfALostTableBesideAnOverdueKey() {
+    monitor.commitResult(buildResult(1, 1, createGroup(7, 10, 20, true, 0)));
+    GapKey key = new GapKey(new KeyId(0, 500), null, GapKind.ABSENT, 500, Positions.NONE);
+
+    monitor.commitResult(
+        buildResult(
+            2,
+            1,
+            GapGroup.createForKey(GapGroup.NO_ID, GapStatus.OVERDUE, key, Positions.NONE, 60_000)));
+
+    assertThat(monitor.state.listOpenFindings()).isEmpty();
   }
 
   @Test
