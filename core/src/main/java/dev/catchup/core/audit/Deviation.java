@@ -33,6 +33,9 @@ final class Deviation {
   /** Whether an entry wrote that content, as opposed to the key not existing yet. */
   boolean isWrittenVersion;
 
+  /** Whether that entry is a delete, which the held record matches only because it has expired. */
+  boolean isExpiredMatch;
+
   /** Whether the log has lost that version, so that any content matches it. */
   boolean isTrimmedVersion;
 
@@ -166,6 +169,8 @@ final class Deviation {
   private void recordMatch(SourceVersion version) {
     isTrimmedVersion = scope.isTrimmed(version);
     isWrittenVersion = version.isWritten() && !isTrimmedVersion;
+    isExpiredMatch =
+        heldFingerprint != Fingerprints.ABSENT && version.fingerprint() == Fingerprints.ABSENT;
   }
 
   private boolean matchesContent(SourceVersion version) {

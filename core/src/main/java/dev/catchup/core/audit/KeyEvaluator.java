@@ -63,8 +63,12 @@ record KeyEvaluator(
     }
     SourceVersion due = findVersionAsOf(key, threshold);
     if (due.position() > threshold || (!due.isWritten() && source.getHistoryFloor() > threshold)) {
+      SourceVersion named =
+          !due.isWritten() && isUnexplainedContent(key)
+              ? findIntendedVersion(key, source.getLatestVersion(key.key, policy.projection()))
+              : due;
       return createState(
-          key, KeyState.Type.UNDECIDABLE, due, traits | Trait.BEFORE_HISTORY.getMaskIf(true));
+          key, KeyState.Type.UNDECIDABLE, named, traits | Trait.BEFORE_HISTORY.getMaskIf(true));
     }
     if (due.isUndecodable() || key.undecodableUntil >= threshold) {
       return createState(key, KeyState.Type.UNDECIDABLE, due, traits);
@@ -238,13 +242,29 @@ record KeyEvaluator(
 
   private boolean isOlderVersion(Deviation key) {
     if (key.validUntil != Positions.NONE && !key.isAssumed()) {
-      return key.isWrittenVersion;
+      return key.isWrittenVersion && (!key.isExpiredMatch || mayBeCommittedContent(key));
     }
     // Content from before the history cannot be compared, so its position decides.
     return key.heldFingerprint != ABSENT
         && (key.isAssumed()
             ? key.heldPosition <= key.validUntil && !isAssumptionRefuted(key)
             : key.heldPosition >= 0 && key.heldPosition < key.oldestVersion.position());
+  }
+
+  /** Returns whether a version has the held content, or one that cannot be compared may have it. */
+  private boolean mayBeCommittedContent(Deviation key) {
+    long unknownThrough = Math.max(source.getHistoryFloor(), source.getScopePosition() - 1);
+    if (unknownThrough >= Math.max(key.heldPosition, 0)) {
+      return true;
+    }
+    SourceVersion version = findVersionAsOf(key, key.validUntil);
+    while (version.fingerprint() != key.heldFingerprint && !version.isUndecodable()) {
+      if (!source.hasPreviousVersion(version)) {
+        return false;
+      }
+      version = source.getReplacedVersion(version.entryIndex(), policy.projection());
+    }
+    return true;
   }
 
   private GapKind classifyGap(Deviation key, SourceVersion expected, boolean isOlderVersion) {

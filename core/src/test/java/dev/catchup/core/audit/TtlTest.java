@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a view whose records expire, with and without stored positions. */
 @ParameterizedClass
@@ -124,7 +123,6 @@ class TtlTest {
   }
 
   @Test
-  @ExpectedToFail("K53")
   void callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept() {
     fixture.skipWrite(2, null);
     replicateRow(1, createRow(1, PAST_SECONDS));
