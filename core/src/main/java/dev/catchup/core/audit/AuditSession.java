@@ -265,8 +265,7 @@ public final class AuditSession {
       return evaluateRound(current, false);
     }
     long capacity = getKeyLimit(current) - differingCount - narrowing.getCorrectionCount();
-    long recordBudget =
-        Math.min(capacity + KeyReporter.OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
+    long recordBudget = Math.min(capacity + GapLimits.OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
     return recordBudget > 0
         ? narrowing.createQuery(recordBudget)
         : evaluateRound(current, capacity <= 0);
@@ -305,7 +304,12 @@ public final class AuditSession {
     }
     for (StoredRecord write : snapshot.overrides()) {
       long position = write.position() < 0 ? Positions.NONE : write.position();
-      inference.observeWrite(write.key(), position, write.fingerprint());
+      SentState sent = sentStates.get(write.key());
+      if (sent != null && sent.isDamaged()) {
+        inference.observeRepair(write.key(), position, write.fingerprint());
+      } else {
+        inference.observeWrite(write.key(), position, write.fingerprint());
+      }
     }
     long previous = isThisHistory ? snapshot.watermark() : Positions.BEFORE_FIRST;
     return inference.inferWatermark(

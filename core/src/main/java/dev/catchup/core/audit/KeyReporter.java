@@ -3,6 +3,7 @@ package dev.catchup.core.audit;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyReport.KeyName;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +34,25 @@ final class KeyReporter {
     @Nullable KeyState state;
     boolean wasRemoved;
     long roundNumber;
+
+    /** Returns whether the key was incorrect in a way that no lag explains. */
+    boolean isDamaged() {
+      return state != null
+          && state.type() == KeyState.Type.INCORRECT
+          && (state.validUntil() == Positions.NONE || wasRemoved);
+    }
   }
 
   /** More new keys than this are named only when the copy agent asks. */
   private static final int MAX_NEW_NAME_COUNT = 1024;
 
-  /** Of the keys beyond the limit, this many stay in the model, to tell a flood from lag. */
-  static final int OVERFLOW_SAMPLE_SIZE = 64;
+  /** Orders the keys beyond the limit; the first is the least likely to be only late. */
+  private static final Comparator<KeyState> SAMPLING_ORDER =
+      Comparator.comparing(
+              (KeyState state) ->
+                  state.hasTrait(KeyState.Trait.LOG_UNCHECKED)
+                      || state.hasTrait(KeyState.Trait.LOG_REMOVED))
+          .thenComparingLong(KeyState::validUntil);
 
   private final CopyModel model;
   private final KeyEvaluator evaluator;
@@ -51,7 +66,7 @@ final class KeyReporter {
   private final List<KeyId> newKeys = new ArrayList<>();
   private final List<StoredRecord> adoptions = new ArrayList<>();
   private final Map<KeyId, KeyState> overflowSample = new LinkedHashMap<>();
-  private int newSampledCount;
+  private final Queue<KeyState> sampleCandidates = new PriorityQueue<>(SAMPLING_ORDER.reversed());
   private long visitedCount;
   private long lowestValidUntil = Positions.MAX;
   private long lowestOmittedValidUntil = Positions.MAX;
@@ -99,9 +114,7 @@ final class KeyReporter {
       yieldPoint.run();
       KeyState.Type type = reportKey(key);
       countKey(key, type);
-      if (type == null
-          ? !overflowSample.containsKey(key.key)
-          : type == KeyState.Type.CORRECT && adoptPosition(key)) {
+      if (type == null || (type == KeyState.Type.CORRECT && adoptPosition(key))) {
         removed.add(key);
       } else if (type == KeyState.Type.CORRECT && key.isEquivalentToCursorVersion()) {
         offloaded.add(key);
@@ -113,6 +126,8 @@ final class KeyReporter {
         reportKey(model.getState(key));
       }
     }
+    sampleCandidates.forEach(state -> overflowSample.put(state.getKey(), state));
+    removed.removeIf(key -> overflowSample.containsKey(key.key));
     offloaded.forEach(model::offloadDeviation);
     removed.forEach(model::removeDeviation);
   }
@@ -271,9 +286,13 @@ final class KeyReporter {
   }
 
   private void addOverflow(KeyState state) {
-    if (lastSampledKeys.contains(state.getKey())
-        || lastSampledKeys.size() + newSampledCount++ < OVERFLOW_SAMPLE_SIZE) {
+    if (lastSampledKeys.contains(state.getKey())) {
       overflowSample.put(state.getKey(), state);
+    } else {
+      sampleCandidates.add(state);
+      if (lastSampledKeys.size() + sampleCandidates.size() > GapLimits.OVERFLOW_SAMPLE_SIZE) {
+        sampleCandidates.remove();
+      }
     }
     Overflow single = new Overflow(state.position(), state.position(), 1);
     overflow = overflow == null ? single : overflow.addOverflow(single);

@@ -10,6 +10,9 @@ public record GapLimits(SharedLimit keyLimit, SharedLimit groupLimit) {
   /** What each view-shard may track, on both agents, however much the others use. */
   public static final long GUARANTEED_KEY_COUNT = 256;
 
+  /** Of the keys beyond the limit, this many are aged, to tell a flood from lag. */
+  public static final int OVERFLOW_SAMPLE_SIZE = 64;
+
   private static final long GUARANTEED_GROUP_COUNT = 16;
   private static final long SHARED_GROUP_COUNT = 8192;
 

@@ -49,12 +49,17 @@ final class OverflowSample {
       List<KeyState> states, Predicate<KeyState> isHeld, KeyFacts newFacts, GapRule rule) {
     TrackedKeyStore advanced = new TrackedKeyStore();
     boolean hasTimedOut = false;
+    boolean isFull = states.size() >= GapLimits.OVERFLOW_SAMPLE_SIZE;
     for (KeyState state : states) {
       TrackedKey row = findRow(state.getKey());
       if (isHeld.test(state)) {
         // The sample is not told of writes, so each of its keys counts as written.
         KeyFacts facts = (row == null ? newFacts : row.facts()).withWrite(true, false);
-        Gap gap = rule.advanceGap(row == null ? null : row.gap(), state, facts);
+        Gap previous = row == null ? null : row.gap();
+        Gap gap = rule.advanceGap(previous, state, facts);
+        if (isFull && row != null && isOnlyLate(state, previous, gap)) {
+          continue;
+        }
         boolean isConfirmed = gap != null && gap.stage() == Stage.CONFIRMED;
         hasTimedOut |= gap != null && isConfirmed && rule.hasTimedOut(gap);
         row = new TrackedKey(state, true, gap, facts).withGapStage(Stage.OPEN);
@@ -65,6 +70,12 @@ final class OverflowSample {
     }
     rows = advanced;
     return hasTimedOut;
+  }
+
+  /** A key that has moved forward, or that compaction excuses, would never leave the sample. */
+  private static boolean isOnlyLate(KeyState state, @Nullable Gap previous, @Nullable Gap gap) {
+    return state.type() == KeyState.Type.INCORRECT
+        && (gap == null || (previous != null && gap.ageNanos() <= 0));
   }
 
   void clear() {

@@ -40,7 +40,7 @@ public final class WatermarkInference {
   /** Bounds the entries that {@link #observeStoredVersions} examines. */
   private static final int MAX_STORED_COUNT = 4096;
 
-  private record Write(KeyId key, long storedPosition, long fingerprint) {}
+  private record Write(KeyId key, long storedPosition, long fingerprint, boolean mayBeRepair) {}
 
   private final SourceShard source;
   private final int projection;
@@ -73,7 +73,12 @@ public final class WatermarkInference {
    * @param fingerprint what the copy now holds, which may be {@code Fingerprints.ABSENT}
    */
   public void observeWrite(KeyId key, long storedPosition, long fingerprint) {
-    roundWrites.add(new Write(key, storedPosition, fingerprint));
+    roundWrites.add(new Write(key, storedPosition, fingerprint, false));
+  }
+
+  /** Like {@link #observeWrite}, for a write over damage: it does not locate the applier. */
+  public void observeRepair(KeyId key, long storedPosition, long fingerprint) {
+    roundWrites.add(new Write(key, storedPosition, fingerprint, true));
   }
 
   /**
@@ -95,7 +100,7 @@ public final class WatermarkInference {
         .distinct()
         .map(recordFinder)
         .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
-        .map(record -> new Write(record.key(), record.position(), record.fingerprint()))
+        .map(record -> new Write(record.key(), record.position(), record.fingerprint(), false))
         .filter(write -> findWrittenVersion(write, watermark) != null)
         .forEach(roundWrites::add);
   }
@@ -149,7 +154,7 @@ public final class WatermarkInference {
       recentApplierPositions.removeFirst();
     }
     for (Write write : roundWrites) {
-      accountForWrite(write.key(), findWrittenVersion(write, watermark));
+      accountForWrite(write, findWrittenVersion(write, watermark));
     }
     roundWrites = new ArrayList<>();
     applierPosition =
@@ -159,7 +164,8 @@ public final class WatermarkInference {
         Math.max(watermark, applierPosition), Math.min(newestWrittenPosition, verifiedPosition));
   }
 
-  private void accountForWrite(KeyId key, @Nullable SourceVersion version) {
+  private void accountForWrite(Write write, @Nullable SourceVersion version) {
+    KeyId key = write.key();
     if (version == null) {
       aligner.addWrite(key, null);
       return;
@@ -168,7 +174,7 @@ public final class WatermarkInference {
     long passedPosition = source.findVersionAsOf(version, projection, applierPosition).position();
     boolean wasJustPassed =
         passedPosition <= applierPosition && passedPosition > recentApplierPositions.getFirst();
-    if (wasJustPassed) {
+    if (wasJustPassed || write.mayBeRepair()) {
       aligner.addAmbiguousWrite(key);
     } else {
       aligner.addWrite(key, version);

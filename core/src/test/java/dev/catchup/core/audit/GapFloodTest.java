@@ -12,6 +12,8 @@ import dev.catchup.core.report.GapKind;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapFloodTest {
   private static final int RECORD_COUNT = 40_000;
@@ -203,6 +206,65 @@ class GapFloodTest {
         .filteredOn(group -> group.addedCount() == 0)
         .extracting(GapGroup::fromPosition, GapGroup::toPosition)
         .containsExactly(tuple(1000L, 8999L));
+  }
+
+  @Test
+  void confirmsALossWhileTrailingKeysFillTheTableAndItsSample() {
+    AuditFixture fixture = new AuditFixture(false, 0);
+    int hotKeyCount = 600;
+    fixture.replicateWrite(hotKeyCount, 0);
+    List<GapGroup> confirmed = List.of();
+    for (int round = 0; round < 65; round++) {
+      for (int key = 0; key < hotKeyCount; key++) {
+        fixture.skipWrite(key, round);
+        if (round > 0) {
+          fixture.putRecord(key, fixture.head - hotKeyCount, round - 1);
+        }
+      }
+      if (round == 10) {
+        fixture.deleteRecord(hotKeyCount);
+      }
+      confirmed = listConfirmed(fixture.runRound());
+      assertThat(confirmed).hasSizeLessThanOrEqualTo(round < 55 ? 0 : 1);
+    }
+
+    assertThat(confirmed).extracting(GapGroup::fromPosition).containsExactly(0L);
+  }
+
+  @Test
+  void confirmsALossAboveMoreCompactedEntriesThanTheTableAndItsSampleHold() {
+    assertLossAboveCompactedEntriesIsConfirmed(false);
+  }
+
+  /** A new session is not told of the removal, and narrowing stops at the first differences. */
+  @Test
+  @ExpectedToFail(value = "K48", withExceptions = AssertionError.class)
+  void confirmsALossAboveCompactedEntriesThatOnlyNarrowingShows() {
+    assertLossAboveCompactedEntriesIsConfirmed(true);
+  }
+
+  private static void assertLossAboveCompactedEntriesIsConfirmed(boolean hasFailover) {
+    AuditFixture fixture = new AuditFixture(false, 0);
+    fixture.compactionAge = Duration.ZERO;
+    int compactedCount = 2_000;
+    for (int key = 0; key < compactedCount; key++) {
+      fixture.skipWrite(key, 0);
+      fixture.removedPositions.add(fixture.head);
+    }
+    IntStream.range(compactedCount, 2 * compactedCount)
+        .forEach(key -> fixture.replicateWrite(key, 0));
+    IntStream.range(0, compactedCount)
+        .forEach(key -> fixture.commitEntry(fixture.head + 1, key, 1));
+    assertThat(listConfirmed(fixture.runRounds(50))).isEmpty();
+
+    fixture.deleteRecord(2 * compactedCount - 1);
+    if (hasFailover) {
+      fixture.replaceSession();
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(60)))
+        .extracting(gap -> gap.firstKey().id())
+        .containsExactly(AuditFixture.hashKey(2 * compactedCount - 1));
   }
 
   @Test

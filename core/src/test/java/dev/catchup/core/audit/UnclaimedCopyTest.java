@@ -11,6 +11,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
@@ -356,6 +357,59 @@ class UnclaimedCopyTest {
     assertThat(fixture.runRounds(40).gaps().groups())
         .extracting(GapGroup::status, GapGroup::fromPosition)
         .containsExactly(tuple(value == 1 ? GapStatus.CONFIRMED : GapStatus.OVERDUE, 1_001L));
+  }
+
+  @Test
+  void confirmsALossFromABackupWithFewerRoundsThanTheNewTable() throws IOException {
+    fixture.runRounds(2);
+    replicateWrites(500, 501);
+    fixture.runRounds(5);
+    TableBackup backup = fixture.keeper.getBackup();
+    fixture.deleteRecord(500);
+    fixture.runRound();
+    fixture.restartCopyAgent(null);
+    fixture.runRounds(8);
+
+    fixture.keeper.restoreBackup(backup, fixture.nowNanos);
+
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .extracting(GapGroup::status, GapGroup::fromPosition)
+        .containsExactly(tuple(GapStatus.CONFIRMED, 1_001L));
+  }
+
+  @Test
+  void infersNoProgressFromTheRepairOfDamagedRecords() {
+    fixture.claimInference();
+    fixture.runRounds(2);
+    fixture.commitEntry(1_001, 500, 1);
+    for (int key = 10; key < 60; key++) {
+      fixture.commitEntry(fixture.head + 1, key, -key);
+      fixture.putRecord(key, Positions.NONE, 777);
+    }
+    fixture.runRounds(2);
+
+    for (int key = 10; key < 60; key++) {
+      fixture.putRecord(key, Positions.NONE, -key);
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(50))).isEmpty();
+  }
+
+  @Test
+  void movesAFindingToTheEntryOfItsKeyInANewHistoryThatTheCopyIsBehind() {
+    fixture.runRounds(2);
+    fixture.putRecord(50, Positions.NONE, -1);
+    fixture.runRounds(50);
+
+    fixture.replaceSource("next", 0);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(key, key, key);
+    }
+    fixture.source.trimHistory(fixture.nowNanos + 1, 10);
+
+    assertThat(listConfirmed(fixture.runRound()))
+        .extracting(GapGroup::fromPosition)
+        .containsExactly(50L);
   }
 
   @Test
