@@ -27,22 +27,11 @@ class SimulationTest {
   @ValueSource(
       longs = {
         6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
-        439640
+        439640, 201187, 206424, 414860, 501374, 502784, 507721, 516556, 517373, 520757, 526158,
+        527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-1", withExceptions = AssertionError.class)
-  void keepsKeyInFindingAfterLateBackup() {
-    Simulation.runSeed(201187, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-2", withExceptions = AssertionError.class)
-  void keepsHistoryThatCopyOfPeerNeeds() {
-    Simulation.runSeed(206424, null);
   }
 
   @Test
@@ -52,9 +41,15 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+  void infersNoWatermarkFromBacklogThatIsCopiedByHand() {
+    Simulation.runSeed(547188, null);
+  }
+
+  @Test
   @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
-  void reportsLossOfFormerlyHeldRecord() {
-    Simulation.runSeed(414860, null);
+  void reportsRemovalsBeyondTheKeyLimit() {
+    Simulation.runSeed(543761, null);
   }
 
   @Test

@@ -153,7 +153,9 @@ final class DetectionClocks {
     if (isRestarted || watermark < previous.getJudgedThrough()) {
       clock.verifiedThrough = Positions.NONE;
     }
-    if (!previous.log().equals(read.log())) {
+    // After a move, the old owner reads its own store until it has loaded the configuration.
+    if (!previous.log().equals(read.log())
+        || !previous.outcome().agentName().equals(read.outcome().agentName())) {
       clock.heldSinceMillis = -1;
     }
     Row row = read.getRead().rows().get(key);
@@ -187,7 +189,7 @@ final class DetectionClocks {
   private boolean mayHoldHiddenVersion(int key, JudgedRead previous, JudgedRead read) {
     long floor =
         Math.min(read.outcome().historyFloor(), decidability.findFloor(read.outcome().bounds()));
-    long from = previous.getJudgedThrough();
+    long from = Math.min(previous.getJudgedThrough(), read.getJudgedThrough());
     return !read.hasRecordOf(previous, key)
         && floor > from
         && read.findValidUntil(key) < floor

@@ -194,13 +194,20 @@ final class FindingChecker {
   private boolean isRepaired(Obligation obligation) {
     JudgedRead origin = obligation.origin();
     int key = obligation.key();
-    return reads.stream()
-        .filter(read -> read.getRead().millis() >= origin.getRead().millis())
-        .anyMatch(
-            read ->
-                read.log().equals(origin.log())
-                    ? read.isCorrectThrough(key, obligation.position())
-                    : read.isRepairedInNewHistory(origin, key));
+    JudgedRead previous = origin;
+    for (JudgedRead read : reads) {
+      if (read.getRead().millis() < origin.getRead().millis()) {
+        continue;
+      }
+      if (read.log().equals(origin.log())
+          ? read.isCorrectThrough(key, obligation.position())
+          : read.isRepairedInNewHistory(origin, key)
+              || read.isRepairedInNewHistory(previous, key)) {
+        return true;
+      }
+      previous = read;
+    }
+    return false;
   }
 
   private static String describe(Obligation obligation) {

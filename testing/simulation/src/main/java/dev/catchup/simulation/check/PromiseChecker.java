@@ -135,6 +135,7 @@ public final class PromiseChecker implements ClusterObserver {
             nowMillis,
             !outcome.hasLostTable() && clocks.hasLastingGap(nowMillis - outcome.read().millis()));
     clocks.recordRead(read);
+    stallClock.recordRound(outcome);
     findingChecker.recordRead(read);
     tableChecker.checkRound(read);
   }

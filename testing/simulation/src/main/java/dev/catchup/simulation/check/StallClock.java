@@ -2,7 +2,9 @@ package dev.catchup.simulation.check;
 
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.node.RoundOutcome;
 import dev.catchup.simulation.store.LogEntry;
+import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -12,12 +14,27 @@ import org.jspecify.annotations.Nullable;
 final class StallClock {
   private final Cluster cluster;
   private @Nullable LogEntry pendingEntry;
+  private @Nullable LogEntry latestPendingEntry;
   private long stalledMillis;
   private long lastChangeMillis;
   private long lastTimeoutMillis = -1;
+  private @Nullable RoundOutcome lastVerifiedRound;
+
+  /** Until a gap table sees that entry change, it cannot tell since when it is the oldest. */
+  private boolean hasTableSeenChange;
 
   StallClock(Cluster cluster) {
     this.cluster = cluster;
+  }
+
+  void recordRound(RoundOutcome round) {
+    RoundOutcome last = lastVerifiedRound;
+    hasTableSeenChange =
+        last != null
+            && last.table().tableId() == round.table().tableId()
+            && last.bounds().historyId().equals(round.bounds().historyId())
+            && (hasTableSeenChange || round.verifiedPosition() > last.verifiedPosition());
+    lastVerifiedRound = round.verifiedPosition() == Positions.NONE ? last : round;
   }
 
   /**
@@ -40,9 +57,17 @@ final class StallClock {
             ? stalledMillis + millis
             : 0;
     long nowMillis = cluster.scheduler.getMillis();
-    if (entry == null || !entry.equals(pendingEntry)) {
+    // Damage makes an earlier entry the oldest, and its repair is no progress.
+    if (entry == null
+        || latestPendingEntry == null
+        || entry.position() > latestPendingEntry.position()
+        || entry.millis() > latestPendingEntry.millis()) {
       lastChangeMillis = nowMillis;
-    } else if (nowMillis - lastChangeMillis >= Parameters.GAP_TIMEOUT.toMillis()) {
+      latestPendingEntry = entry;
+    }
+    if (entry != null
+        && nowMillis - (hasTableSeenChange ? lastChangeMillis : entry.millis())
+            >= Parameters.GAP_TIMEOUT.toMillis()) {
       lastTimeoutMillis = nowMillis;
     }
     pendingEntry = entry;

@@ -132,11 +132,13 @@ final class RoundDriver {
     RoundOutcome outcome =
         new RoundOutcome(
             label,
+            node.getName(),
             round.read,
             bounds,
             evaluation == null ? Positions.BEFORE_FIRST : evaluation.historyFloor(),
             result.progress().head(),
             result.progress().watermark(),
+            result.progress().verifiedPosition(),
             keys != null && keys.isProven() ? states : List.of(),
             TableContent.readTable(table),
             keys != null && keys.overflow() != null,

@@ -19,11 +19,13 @@ import java.util.List;
  */
 public record RoundOutcome(
     String label,
+    String agentName,
     StoreRead read,
     HistoryBounds bounds,
     long historyFloor,
     long head,
     long watermark,
+    long verifiedPosition,
     List<KeyState> states,
     TableContent table,
     boolean hasOverflow,
