@@ -1,13 +1,16 @@
-# simulation-1: four simulation seeds still fail
+# simulation-1: a late backup removes an unrepaired key from its finding
 
-- IDs: simulation-1, simulation-2, K22, K36
-- Status: open, reproduced
-- Test: SimulationTest, one test for each ID (expected to fail)
+- IDs: simulation-1
+- Status: fixed
+- Test: GapOwnershipTest.keepsAKeyInItsListedGroupWhenANewerBackupArrivesLate
 
-Found by the simulation. Seed 201187 (simulation-1), 206424 (simulation-2), 227156 (K22) and 414860 (probably K36) break an invariant. Whether the first two also fail at 73584b5f is unknown.
+Found by the simulation, seed 201187. A key was repaired and damaged again between a copy agent's last checkpoint and
+its crash.
 
-**Cause.** In 201187 a backup arrives late, and a key is absent from its finding for one round. In 206424 a peer trims history that a copy needs.
+**Cause.** The restarted agent listed the key in its old group, so the monitors merged the newer finding into the older
+one. Then a backup replaced the table, and that group lost the key.
 
-**Fix.** None yet.
+**Fix.** A table that has a result does not yield to one that would take a key out of a listed group (`RestoreRule`). It
+adopts that backup's other groups and ages instead.
 
 **Cost.** None.

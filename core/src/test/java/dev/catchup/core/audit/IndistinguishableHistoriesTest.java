@@ -1,0 +1,162 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Each test demands the right answer for one history. Its comment names another history with the
+ * same observations, for which that answer is wrong.
+ */
+class IndistinguishableHistoriesTest {
+  /** The source never had that content, and somebody wrote it by hand. */
+  @Test
+  @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
+  void confirmsNoReplayOfAVersionFromBeforeTheHistory() {
+    AuditFixture fixture = createCopyWithoutWatermark();
+    fixture.commitEntry(1_001, 5, 55);
+    fixture.putRecord(5, Positions.NONE, 55);
+    fixture.runRounds(60);
+    fixture.source.trimHistory(fixture.nowNanos, 1_001);
+
+    fixture.putRecord(5, Positions.NONE, 5);
+
+    assertThat(listConfirmed(fixture.runRounds(5))).isEmpty();
+  }
+
+  /** The worker has dropped the entry. */
+  @Test
+  @ExpectedToFail(value = "K27", withExceptions = AssertionError.class)
+  void confirmsNoEntryThatAWorkerStillHolds() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.commitEntry(100, 500, 1);
+    fixture.replicateWrite(501, 1);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
+  }
+
+  /** The copy was current at the snapshot, and somebody wrote 77 by hand. */
+  @Test
+  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+  void confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot() {
+    AuditFixture fixture = createCopyWithoutWatermark();
+
+    fixture.putRecord(5, Positions.NONE, 77);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
+  }
+
+  /** The applier stored its last applied position, and crashed before it wrote that entry. */
+  @Test
+  @ExpectedToFail(value = "K29", withExceptions = AssertionError.class)
+  void confirmsNoEntryAtAnUndeclaredNextToReadCursor() {
+    AuditFixture fixture = new AuditFixture(false);
+    fixture.commitEntry(0, 0, 0);
+    for (int key = 0; key < 10; key++) {
+      fixture.commitEntry(key + 1, key + 1, key + 1);
+      fixture.putRecord(key, key, key);
+      fixture.copy.setWatermark(key + 1);
+      fixture.runRound();
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(60))).isEmpty();
+  }
+
+  /** The applier has stalled before the insert. */
+  @Test
+  @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
+  void confirmsALossAfterEveryGapTableWasLost() throws IOException {
+    AuditFixture fixture = createCopyWithoutWatermark();
+    fixture.commitEntry(1_001, 500, 1);
+    fixture.putRecord(500, Positions.NONE, 1);
+    fixture.runRounds(2);
+    fixture.restartCopyAgent(null);
+
+    fixture.copy.reset();
+    putSnapshotRecords(fixture);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
+  }
+
+  /** The record is in the writer's buffer, which no file shows. */
+  @Test
+  @ExpectedToFail(value = "K47", withExceptions = AssertionError.class)
+  void confirmsASkipInAnIdleStoreThatMayHideWrites() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.commitEntry(100, 500, 1);
+    fixture.copy.setTentativeWatermark(100, true);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
+  }
+
+  /** The content is the key's version at the watermark, which no source agent has read. */
+  @Test
+  @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
+  void confirmsDamageInACopyThatIsBehindTheSnapshot() {
+    AuditFixture fixture = createSnapshot();
+    fixture.copy.setWatermark(900);
+    fixture.putRecord(5, Positions.NONE, -1);
+
+    assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
+  }
+
+  /** The view names another table, or a wrong field. */
+  /** The applier has stalled before both inserts. */
+  @Test
+  @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
+  void explainsNoLostRecordAsLateWithANewGapTable() {
+    AuditFixture fixture = createSnapshot();
+    for (int key = 500; key < 502; key++) {
+      fixture.commitEntry(fixture.head + 1, key, 1);
+      fixture.putRecord(key, Positions.NONE, 1);
+      fixture.deleteRecord(key);
+    }
+    fixture.advanceTime(AuditFixture.GAP_TIMEOUT);
+    fixture.runRounds(2);
+
+    assertThat(fixture.keeper.getTable().findGap(AuditFixture.hashKey(501))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K95", withExceptions = AssertionError.class)
+  void callsTotalDamageAtTheInstallationCorrupt() {
+    AuditFixture fixture = new AuditFixture(false);
+    for (int key = 0; key < 100; key++) {
+      fixture.skipWrite(key, key);
+      fixture.putRecord(key, key, -1);
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(60)))
+        .extracting(GapGroup::kind)
+        .containsOnly(GapKind.CORRUPT);
+  }
+
+  private static AuditFixture createCopyWithoutWatermark() {
+    AuditFixture fixture = createSnapshot();
+    fixture.runRounds(3);
+    return fixture;
+  }
+
+  private static AuditFixture createSnapshot() {
+    AuditFixture fixture = new AuditFixture(false);
+    for (int key = 0; key < 100; key++) {
+      fixture.commitEntry(1_000, key, key);
+    }
+    fixture.source.markCompacted(1_000);
+    putSnapshotRecords(fixture);
+    return fixture;
+  }
+
+  private static void putSnapshotRecords(AuditFixture fixture) {
+    for (int key = 0; key < 100; key++) {
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+# K22: an inferred watermark can pass entries that are only late
+
+- IDs: K22
+- Status: impossible to fix
+- Test: UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.infersNoWatermarkAheadOfWorkers and infersNoWatermarkFromBacklogThatIsCopiedByHand (expected to fail)
+
+Found by the simulation, seeds 227156, 547188 and 562982. Under `watermark: inferred`, late records became findings.
+
+**Cause.** The inference took writes by hand for the applier's.
+
+**Fix.** A write over content that no version explains, or over a lost record, no longer locates the applier (562982).
+The rest has no fix while the option exists. History A: the applier is slow, and a person or faster workers write some
+pending keys. History B: the applier writes those keys and skips the others. The copy's writes are the same, and the
+option demands `MISSING` in B.
+
+**Cost.** After damage to most keys, the inference needs one more write of each to pass a skip.

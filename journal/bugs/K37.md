@@ -1,0 +1,14 @@
+# K37: without a watermark, a loss after every auditor disk was lost is only overdue
+
+- IDs: K37
+- Status: impossible to fix
+- Test: IndistinguishableHistoriesTest.confirmsALossAfterEveryGapTableWasLost (expected to fail)
+
+Known from a model-run test. The review's proof was checked again.
+
+**Cause.** Only a gap table or its backup knows that the copy held the record.
+
+**Fix.** None. History A: the record was applied and lost. History B: a slow worker has yet to apply it. Source and copy
+hold the same bytes, so `UNKNOWN` is the only answer that is right for both.
+
+**Cost.** None.
