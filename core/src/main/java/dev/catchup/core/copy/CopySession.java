@@ -142,8 +142,6 @@ public final class CopySession {
     boolean isStarting = isNewState || !isEvaluated;
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
-    // The first record of a copy changes isPositionless, even if it is gone again.
-    boolean sendsLosses = hasSeenEveryWrite && !hasStoredWatermark;
     round =
         new Round(
             table,
@@ -158,7 +156,7 @@ public final class CopySession {
     isEvaluated = false;
     isPositionless = index.isPositionless();
     ChangeCollector changes =
-        new ChangeCollector(table, sendsWrites, sendsLosses, hasStoredWatermark);
+        new ChangeCollector(table, sendsWrites, hasSeenEveryWrite, hasStoredWatermark);
     if (sendsWrites) {
       changes.overrides.addAll(unevaluatedWrites);
     }
@@ -292,12 +290,16 @@ public final class CopySession {
     private final Map<KeyId, StoredRecord> removedRecords;
 
     ChangeCollector(
-        GapTable table, boolean sendsWrites, boolean sendsLosses, boolean hasStoredWatermark) {
+        GapTable table,
+        boolean sendsWrites,
+        boolean hasSeenEveryWrite,
+        boolean hasStoredWatermark) {
       this.table = table;
       this.sendsWrites = sendsWrites;
       this.hasStoredWatermark = hasStoredWatermark;
       Map<KeyId, StoredRecord> drained = index.drainRemovedRecords(!hasStoredWatermark);
-      removedRecords = sendsLosses ? drained : Map.of();
+      // Sent even without sendsWrites: the first record of a copy starts a new session.
+      removedRecords = hasSeenEveryWrite && !hasStoredWatermark ? drained : Map.of();
     }
 
     List<StoredRecord> listLastOverrides() {

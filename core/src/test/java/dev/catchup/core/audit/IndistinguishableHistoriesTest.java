@@ -107,7 +107,6 @@ class IndistinguishableHistoriesTest {
     assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
   }
 
-  /** The view names another table, or a wrong field. */
   /** The applier has stalled before both inserts. */
   @Test
   @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
@@ -124,6 +123,7 @@ class IndistinguishableHistoriesTest {
     assertThat(fixture.keeper.getTable().findGap(AuditFixture.hashKey(501))).isPresent();
   }
 
+  /** The view names another table, or a wrong field. */
   @Test
   @ExpectedToFail(value = "K95", withExceptions = AssertionError.class)
   void callsTotalDamageAtTheInstallationCorrupt() {
