@@ -335,5 +335,41 @@ def check_renamed_column(case, column="heading", has_index=True):
     case.assert_caught_up(after_repair=True)
 
 
+@register_case(control={"has_finding": False}, finding_hides_loss_no_restart_control={"restarts_agent": False},
+               finding_hides_loss_applied_write_control={"applies_write": True}, finding_hides_loss_idle={"is_idle": True})
+def check_finding_hides_loss(case, has_finding=True, restarts_agent=True, applies_write=False, is_idle=False):
+    """operations-6: after the copy agent restarts, a further loss in a subscriber whose subscription is disabled is found."""
+    cluster = build_subscriber_cluster(case, monitor_names=("m0",))
+    cluster.start_cluster()
+    if applies_write:
+        case.source.execute_sql(build_insert(101, 101))
+    if has_finding:
+        case.copy.execute_sql("DELETE FROM items WHERE id = 7")
+        cluster.add_notes({7})
+    case.copy.execute_sql("ALTER SUBSCRIPTION items DISABLE")
+    sleep_seconds(2)
+    if not is_idle:
+        case.source.execute_sql("UPDATE items SET title = 'new' WHERE id >= 80")
+    sleep_seconds(7)
+    if restarts_agent:
+        cluster.upgrade_nodes(["c0"])
+    sleep_seconds(12)
+    case.copy.execute_sql("DELETE FROM items WHERE id = 60")
+    if not poll_until(lambda: cluster.call_api("m0", "explain?key=60")[1].get("status") == "MISSING", 70):
+        raise VerdictError(f"expected MISSING for row 60, got {cluster.run_client('explain', '--key', '60').stdout}; "
+                           f"the export has {cluster.export_keys()}; {cluster.describe_verdicts()}")
+
+
+@register_case(control={"definition": "DEFAULT 5"})
+def check_repair_generated_column(case, definition="GENERATED ALWAYS AS (length(title)) STORED"):
+    """operations-7: the runbook's script repairs two tables with the same columns, of which one is generated."""
+    cluster = build_subscriber_cluster(case, f"{SCHEMA} ALTER TABLE items ADD size int {definition};", monitor_names=("m0",))
+    cluster.start_cluster()
+    case.copy.execute_sql("DELETE FROM items WHERE id = 7")
+    cluster.add_notes({7})
+    cluster.run_repair_script(case.source, case.copy)
+    cluster.assert_repaired()
+
+
 if __name__ == "__main__":
     sys.exit(main(sys.argv[1:]))
