@@ -4,9 +4,10 @@
 - Status: impossible to fix
 - Test: UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.infersNoWatermarkAheadOfWorkers and infersNoWatermarkFromBacklogThatIsCopiedByHand (expected to fail)
 
-Found by the simulation, seeds 227156, 547188 and 562982. Under `watermark: inferred`, late records became findings.
+Found by the simulation, seeds 227156, 547188, 562982, 755639 and 769146.
+Under `watermark: inferred`, late records became findings.
 
-**Cause.** The inference took writes by hand for the applier's.
+**Cause.** The inference took writes by hand for the applier's, and a current row for the entry that wrote it.
 
 **Fix.** A write over content that no version explains, or over a lost record, no longer locates the applier (562982).
 The rest has no fix while the option exists. History A: the applier is slow, and a person or faster workers write some

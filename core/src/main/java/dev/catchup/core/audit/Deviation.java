@@ -116,6 +116,7 @@ final class Deviation {
     boolean endsValidity = matchesContent(cursorVersion) && !matchesContent(version);
     if (endsValidity && searchedThrough < version.position()) {
       validUntil = version.position() - 1;
+      undecodableUntil = Positions.NONE;
       recordMatch(cursorVersion);
       searchedThrough = version.position();
     }

@@ -132,12 +132,25 @@ record GapRule(
     long stepNanos =
         facts.wasWritten() ? Math.min(elapsedNanos, policy.getMaxStepNanos()) : elapsedNanos;
     Gap aged = updateGap(gap, state, isProvisional ? Stage.PROVISIONAL : Stage.OPEN, stepNanos);
-    boolean isSecondRead = !isProvisional && gap.stage() != Stage.RESTORED;
+    boolean isSecondRead = !isProvisional && !isFirstRead(gap, state, facts);
     boolean isConfirmed =
         isSecondRead
             && isClaimed(aged, facts)
             && (hasTimedOut(aged) || cannotBeInFlight(state, facts));
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
+  }
+
+  private boolean isFirstRead(Gap gap, KeyState state, KeyFacts facts) {
+    // A provisional gap keeps its stage in a restoration, which marks every key as written.
+    boolean mayBeRestored =
+        gap.stage() == Stage.RESTORED || (gap.stage() == Stage.PROVISIONAL && facts.wasWritten());
+    // A worker that resumes may be passing a delete which the history has dropped.
+    boolean mayBeDroppedDelete =
+        !gap.hasRecordOf(state)
+            && state.isAbsent()
+            && state.validUntil() == Positions.NONE
+            && gap.position() <= historyFloor;
+    return mayBeRestored || mayBeDroppedDelete;
   }
 
   private Gap updateGap(Gap gap, KeyState state, Stage stage, long stepNanos) {

@@ -28,7 +28,8 @@ class SimulationTest {
       longs = {
         6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
         439640, 201187, 206424, 414860, 501374, 502784, 507721, 516556, 517373, 520757, 526158,
-        527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866
+        527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866, 729951,
+        735781, 789902, 790235
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
@@ -50,6 +51,42 @@ class SimulationTest {
   @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
   void reportsRemovalsBeyondTheKeyLimit() {
     Simulation.runSeed(543761, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+  void infersNoWatermarkAheadOfApplierThatReadsCurrentRows() {
+    Simulation.runSeed(755639, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+  void infersNoWatermarkAheadOfWorkersThatReadCurrentRows() {
+    Simulation.runSeed(769146, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
+  void closesFindingOfKeyThatBothSidesDeletedBeforeSnapshot() {
+    Simulation.runSeed(717926, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
+  void closesFindingOfExtraRecordThatIsRemovedAtSnapshot() {
+    Simulation.runSeed(763431, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-5", withExceptions = AssertionError.class)
+  void namesNoEntryThatUnseenVersionOverwrote() {
+    Simulation.runSeed(772644, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-5", withExceptions = AssertionError.class)
+  void namesNoEntryThatUnseenDeleteOverwrote() {
+    Simulation.runSeed(722879, null);
   }
 
   @Test

@@ -127,7 +127,10 @@ final class FindingChecker {
     CommittedFinding version = finding.version;
     JudgedRead read = getRead(version.label());
     if (version.positionsByKey().isEmpty()) {
-      addUnnamedKeys(finding, read, isOpening);
+      // An orphan of one key stands for that key, which is already its obligation.
+      if (isOpening || version.recordCount() > 1) {
+        addUnnamedKeys(finding, read, isOpening);
+      }
       return;
     }
     Invariant.P2_FINDING_NAMES_TRUE_POSITION.check(
