@@ -8,7 +8,9 @@ set -euo pipefail
 # The export fails if it is incomplete, which ends the script before it changes anything.
 # Base64 makes any key safe in an SQL literal, and standard input has no limit on its size.
 ids=$(catchup findings export --view subscriber | jq --slurp --raw-output 'map(.key_columns.id) | @base64')
-selection="id IN (SELECT json_array_elements_text(convert_from(decode('$ids', 'base64'), 'UTF8')::json)::bigint)"
+# COPY cannot return a row to a table that inherits from orders, so such rows are excluded.
+selection="id IN (SELECT json_array_elements_text(convert_from(decode('$ids', 'base64'), 'UTF8')::json)::bigint)
+  AND tableoid IN (SELECT 'orders'::regclass UNION SELECT relid FROM pg_partition_tree('orders'))"
 
 {
   # As in the subscription's worker, foreign-key actions and ordinary triggers do not run.

@@ -45,17 +45,10 @@ class RepairScriptTest extends SinkTestBase {
         INSERT INTO subscriber.orders VALUES (0, 4), (1, 0), (3, 0);
         INSERT INTO subscriber.lines VALUES (1)
         """);
-    String script = Files.readString(PROJECT_DIRECTORY.resolve(path));
-    if (path.endsWith(".md")) {
-      script = script.replaceFirst("(?s).*### A worked repair.*?```sh\n(.*?)```.*", "$1");
-    }
 
     for (int keyCount : List.of(3, KEY_COUNT, 0)) {
       writeExport(keyCount);
-      runScript(
-          "PRIMARY=$1 SUBSCRIBER=$2\n" + script,
-          formatConnection("shard_0"),
-          formatConnection("subscriber"));
+      repairSubscriber(path);
 
       assertThat(
               postgres.queryText(
@@ -103,6 +96,62 @@ class RepairScriptTest extends SinkTestBase {
                       .formatted(table, insertTransaction)))
           .isEqualTo("{1}");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"docs/runbook.md", "examples/postgres-replica/repair.sh"})
+  void movesNoRowOfChildTableToParent(String path) throws Exception {
+    for (String schema : List.of("shard_0", "subscriber")) {
+      postgres.executeSql(
+          """
+          CREATE TABLE %1$s.orders (id bigint PRIMARY KEY, amount int);
+          CREATE TABLE %1$s.child (note text, PRIMARY KEY (id)) INHERITS (%1$s.orders);
+          INSERT INTO %1$s.child VALUES (1, 5, 'note')
+          """
+              .formatted(schema));
+    }
+    postgres.executeSql("INSERT INTO shard_0.orders VALUES (2, 5)");
+    writeExport(2);
+
+    repairSubscriber(path);
+
+    assertThat(postgres.queryText("SELECT array_agg(id) FROM ONLY subscriber.orders"))
+        .isEqualTo("{2}");
+    assertThat(postgres.queryText("SELECT c::text FROM subscriber.child c"))
+        .isEqualTo("(1,5,note)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"docs/runbook.md", "examples/postgres-replica/repair.sh"})
+  void replacesRowsOfPartition(String path) throws Exception {
+    for (String schema : List.of("shard_0", "subscriber")) {
+      postgres.executeSql(
+          """
+          CREATE TABLE %1$s.orders (id bigint PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+          CREATE TABLE %1$s.part PARTITION OF %1$s.orders DEFAULT
+          """
+              .formatted(schema));
+    }
+    postgres.executeSql(
+        "INSERT INTO shard_0.orders VALUES (1, 5)",
+        "INSERT INTO subscriber.orders VALUES (1, 0), (2, 0)");
+    writeExport(2);
+
+    repairSubscriber(path);
+
+    assertThat(postgres.queryText("SELECT string_agg(p::text, '') FROM subscriber.part p"))
+        .isEqualTo("(1,5)");
+  }
+
+  private void repairSubscriber(String path) throws Exception {
+    String script = Files.readString(PROJECT_DIRECTORY.resolve(path));
+    if (path.endsWith(".md")) {
+      script = script.replaceFirst("(?s).*### A worked repair.*?```sh\n(.*?)```.*", "$1");
+    }
+    runScript(
+        "PRIMARY=$1 SUBSCRIBER=$2\n" + script,
+        formatConnection("shard_0"),
+        formatConnection("subscriber"));
   }
 
   private List<String> listDocumentIds() throws Exception {
