@@ -20,12 +20,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** A log per shard, in which the position of an entry is its index. */
 public final class InMemorySource implements Source {
+  /** The reader names for which {@link #dropDurableReader} has failed. */
+  final List<String> dropRequests = new CopyOnWriteArrayList<>();
+
   private record Entry(String key, String document, long timeMillis) {}
 
   private final Map<Integer, List<Entry>> logs = new ConcurrentHashMap<>();
@@ -148,5 +152,11 @@ public final class InMemorySource implements Source {
 
   private List<Entry> getLog(int shard) {
     return logs.computeIfAbsent(shard, _ -> Collections.synchronizedList(new ArrayList<>()));
+  }
+
+  @Override
+  public Optional<String> dropDurableReader(String readerName) throws IOException {
+    dropRequests.add(readerName);
+    throw new IOException("the reader " + readerName + " is in use");
   }
 }

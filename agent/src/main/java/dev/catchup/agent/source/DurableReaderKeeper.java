@@ -31,8 +31,8 @@ public final class DurableReaderKeeper implements AutoCloseable {
   /** A reload may remove the server of a resource. */
   private final Map<Resource, Source> sourcesByResource = new HashMap<>();
 
-  /** The readers of the agents that a reload has removed, by name. */
-  private final Map<String, Source> removedReaders = new HashMap<>();
+  /** The readers of the agents that a reload has removed. Each ID is the name of the agent. */
+  private final DurableResourceLog removedReaders;
 
   private volatile ClusterConfig cluster;
   private ClusterConfig previousCluster;
@@ -42,6 +42,7 @@ public final class DurableReaderKeeper implements AutoCloseable {
     previousCluster = cluster;
     agentName = agent.name();
     log = new DurableResourceLog(cluster, agent);
+    removedReaders = new DurableResourceLog(cluster, agent, "removed-readers");
   }
 
   public void start() {
@@ -73,10 +74,11 @@ public final class DurableReaderKeeper implements AutoCloseable {
           dropResource(resource, present.source().source());
         }
       }
+      recordRemovedReaders(present);
+      dropRemovedReaders(present);
     } catch (IOException e) {
-      LOGGER.warn("Cannot list what the source keeps for this agent: {}", e.toString());
+      LOGGER.warn("Cannot update the record of what the source keeps: {}", e.toString());
     }
-    dropRemovedReaders(present);
     return INTERVAL;
   }
 
@@ -113,22 +115,36 @@ public final class DurableReaderKeeper implements AutoCloseable {
   }
 
   /** An agent that was stopped before its removal cannot do this itself. */
-  private void dropRemovedReaders(ClusterConfig present) {
-    if (present.findAgent(agentName).filter(AgentConfig::isSource).isPresent()) {
-      previousCluster.listSourceAgents().stream()
-          .filter(agent -> present.findAgent(agent.name()).isEmpty())
-          .forEach(agent -> removedReaders.putAll(listReaders(previousCluster, agent.name())));
+  private void recordRemovedReaders(ClusterConfig present) throws IOException {
+    boolean isSourceAgent = present.findAgent(agentName).filter(AgentConfig::isSource).isPresent();
+    for (AgentConfig agent : previousCluster.listSourceAgents()) {
+      if (isSourceAgent && present.findAgent(agent.name()).isEmpty()) {
+        for (Map.Entry<String, Source> reader :
+            listReaders(previousCluster, agent.name()).entrySet()) {
+          Resource resource = new Resource(reader.getKey(), agent.name());
+          sourcesByResource.put(resource, reader.getValue());
+          removedReaders.addResource(resource);
+        }
+      }
     }
     previousCluster = present;
-    if (!removedReaders.isEmpty()) {
-      present
-          .listSourceAgents()
-          .forEach(
-              agent ->
-                  removedReaders.keySet().removeAll(listReaders(present, agent.name()).keySet()));
-      removedReaders
-          .entrySet()
-          .removeIf(reader -> tryDropReader(reader.getKey(), reader.getValue()));
+  }
+
+  private void dropRemovedReaders(ClusterConfig present) throws IOException {
+    for (Resource resource : removedReaders.listResources()) {
+      String name = resource.readerName();
+      for (SourceServer server : present.source().listParts()) {
+        if (server.qualifyReaderName(present.formatReaderName(resource.id())).equals(name)) {
+          sourcesByResource.putIfAbsent(resource, server.source());
+        }
+      }
+      Source source = sourcesByResource.get(resource);
+      if (source == null
+          || listReaders(present, resource.id()).containsKey(name)
+          || tryDropReader(name, source)) {
+        sourcesByResource.remove(resource);
+        removedReaders.removeResource(resource);
+      }
     }
   }
 

@@ -26,7 +26,11 @@ public final class DurableResourceLog {
   private final String owner;
 
   public DurableResourceLog(ClusterConfig cluster, AgentConfig agent) {
-    directory = agent.dataDirectory().resolve("source-resources");
+    this(cluster, agent, "source-resources");
+  }
+
+  DurableResourceLog(ClusterConfig cluster, AgentConfig agent, String directoryName) {
+    directory = agent.dataDirectory().resolve(directoryName);
     owner = cluster.formatReaderName(agent.name());
   }
 
