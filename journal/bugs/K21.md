@@ -5,6 +5,7 @@
 - Test: IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory (expected to fail)
 
 Known from a model-run test, and reproduced. A record with an old stored position already waits for `gap_timeout`.
+With a watermark, seed 808789 shows the same for a worker that resumes below `history_max_size` as its gap times out.
 
 **Cause.** A version that the history has dropped looks like content that the source never had.
 

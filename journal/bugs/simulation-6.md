@@ -12,5 +12,6 @@ version was not updated when the cursor passed a later match (790235).
 
 **Fix.** Both gaps need one more read, and such a match ends the undecodable version. Seed 735781 was a fault of the
 checker, which took an orphan of one key for a range.
+In 814919 it counted a gap as seen by a read that preceded it.
 
 **Cost.** One more round for those two kinds of gap.

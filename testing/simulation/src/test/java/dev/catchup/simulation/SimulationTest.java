@@ -29,7 +29,7 @@ class SimulationTest {
         6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
         439640, 201187, 206424, 414860, 501374, 502784, 507721, 516556, 517373, 520757, 526158,
         527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866, 729951,
-        735781, 789902, 790235
+        735781, 789902, 790235, 814919
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
@@ -87,6 +87,30 @@ class SimulationTest {
   @ExpectedToFail(value = "simulation-5", withExceptions = AssertionError.class)
   void namesNoEntryThatUnseenDeleteOverwrote() {
     Simulation.runSeed(722879, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+  void confirmsNoLateDeleteOfRecordThatWasCopiedByHand() {
+    Simulation.runSeed(813528, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+  void confirmsNoLateDeleteFromBeforeSnapshot() {
+    Simulation.runSeed(836589, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
+  void reportsRemovalWhileTableIsHalfFull() {
+    Simulation.runSeed(818188, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
+  void confirmsNoLateVersionThatSizeLimitDropped() {
+    Simulation.runSeed(808789, null);
   }
 
   @Test

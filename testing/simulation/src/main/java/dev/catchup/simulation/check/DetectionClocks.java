@@ -172,7 +172,9 @@ final class DetectionClocks {
     }
     long missingMillis = getMissingMillis(key);
     clock.unseenMillis =
-        missingMillis == 0 ? Long.MAX_VALUE : Math.min(clock.unseenMillis, missingMillis);
+        missingMillis == 0 || isCorrect
+            ? Long.MAX_VALUE
+            : Math.min(clock.unseenMillis, missingMillis);
     if (isCorrect && decidability.isDecidable(key, watermark)) {
       clock.verifiedThrough = watermark;
       if (row.isAbsent() || clock.heldSinceMillis < 0) {
