@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Cases for Kafka partitions, broker logs and OpenSearch replicas; see FINDS.md. Run from the project's root: cases.py CASE... | all | controls | list."""
+import itertools
 import shutil
 import sys
 from pathlib import Path
@@ -224,6 +225,77 @@ def check_toast_update_in_added_partition(case, partition=2):
         "before": None, "after": {**row, "note": "__debezium_unavailable_value"}, "source": {"lsn": 101}, "op": "u"}, partition=partition)
     case.assert_status_absent("MISSING", DETECTION_SECONDS)
     case.assert_intact()
+
+
+@register_case(control={"partition": 0})
+def check_truncate_after_move(case, partition=1):
+    """engines-10: a Debezium table with moved keys is truncated and loaded again. The copy applies every event."""
+    def build_event(row, operation="c"):
+        return {"before": None, "after": row, "source": {"lsn": next(lsns)}, "op": operation}
+
+    lsns = itertools.count(1)
+    case.create_topic(2)
+    case.create_sink()
+    for index in case.offsets:
+        case.replicate_rows(build_rows(50 * index + 1, 50 * index + 50), build_event, partition=index)
+    case.audit_sink({"format": "debezium"}, watermark="contiguous")
+    case.assert_baseline()
+    sleep_seconds(ORDERING_SECONDS)
+    case.replicate_rows(build_rows(1, 10, "second"), build_event, partition=partition)
+    case.assert_intact()
+    case.produce_records([(None, build_event(None, "t"))], partition=1)
+    case.copy.execute_sql("TRUNCATE items")
+    case.commit_offsets()
+    sleep_seconds(8)
+    case.observations.append(case.describe_positions())
+    case.replicate_rows(build_rows(1, 10), build_event, partition=partition)
+    case.replicate_rows(build_rows(11, 20), build_event, partition=0)
+    sleep_seconds(30)
+    case.observations.append(str([(finding["shard"], finding["kind"], finding["from_position"]) for finding in case.list_findings()]))
+    case.assert_intact()
+
+
+@register_case(control={"partition": 0})
+def check_sample_after_move(case, partition=1):
+    """engines-11: check-config --sample compares an intact table after ten keys moved."""
+    start_audit(case)
+    case.replicate_rows(build_rows(1, 10, "second"), partition=partition)
+    case.assert_intact()
+    result = case.run_cli("check-config", "--config", "catchup.yaml", "--sample")
+    if result.returncode:
+        raise VerdictError(f"expected exit code 0, got {result.returncode}: {result.stdout[-120:]}")
+
+
+@register_case(control={"partition": 0})
+def check_pending_delete_in_added_partition(case, partition=2):
+    """engines-12: the tombstone of a row goes to an added partition while the applier is stopped."""
+    start_audit(case)
+    add_partition(case)
+    case.produce_records({7: None}, partition=partition)
+    sleep_seconds(20)
+    url = case.config["monitors"][0]["http_address"]
+    explanation = case.run_cli("explain", "--key", "7", "--url", url)
+    case.observations.append(f"explain exits with {explanation.returncode}: {explanation.stdout.splitlines()[-1]}")
+    if case.copy.execute_sql("SELECT count(*) FROM items WHERE id = 7") != "1":
+        raise RuntimeError("expected the table to hold row 7")
+    if case.get_verdicts()[partition]["status"] != "LAGGING":
+        raise VerdictError(f"expected LAGGING while the table serves the deleted row 7, got {case.describe_positions()}")
+
+
+@register_case(control={"key": 30})
+def check_pending_delete_of_trimmed_key(case, key=7):
+    """engines-12: under scope: retained, a row whose insert has left the topic is deleted while the applier is stopped."""
+    case.create_topic(2)
+    case.create_sink()
+    for partition, rows in enumerate([build_rows(51, 100), build_rows(1, 50)]):
+        case.replicate_rows(rows, partition=partition)
+        case.run_kafka("delete-records", partition=partition, offset=20)
+    case.audit_sink(source={"scope": "retained"})
+    case.assert_baseline()
+    case.produce_records({key: None}, partition=1)
+    sleep_seconds(20)
+    if case.get_verdicts()[1]["status"] == "CAUGHT_UP":
+        raise VerdictError(f"expected LAGGING while the table serves the deleted row {key}, got {case.describe_positions()}")
 
 
 if __name__ == "__main__":
