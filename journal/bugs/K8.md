@@ -1,10 +1,17 @@
-# K8: `kafka-log` reports no flipped bit in an overwritten record
+# K8: `kafka-log` reported no flipped bit in an overwritten record
 
 - IDs: K8
-- Status: open, no fix tried
-- Test: KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord
+- Status: fixed
+- Test: KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord, KafkaLogFilesTest.reportsLostBatchWithoutLiveRecordUntilRepair
 
-A model-run scenario found it. No consumer or follower can read that batch, but the copy is defined by the latest record of each key.
+A model-run scenario found it. No consumer or follower could read a batch, and the replica was `CAUGHT_UP`.
 
-An `UNKNOWN` shard would report it. That would also keep the finding of a damaged record open after its key is written again, which the
-manual, two tests and the testbed's checker treat as a repair. The damaged commit marker of live records is kafka-7, and fixed.
+**Cause.** Damage reached the verdict only through the latest record of a key. An overwritten or aborted batch has none.
+
+**Fix.** `LogCursor` keeps the offset of the first damage, and the reader passes it to `CopySink.markStorageDamaged`. Unlike an unavailable
+shard, such a shard is still audited, so findings open and close as before. While it has no finding, it is `UNKNOWN` (`copy_unreadable`) with
+that offset. It is not `MISSING`, because every key's latest version is intact, and a batch with several flipped bits has no known key.
+The fault case is `flipped-overwritten-record`.
+
+**Cost.** Writing a key again closes its finding, but the shard is `CAUGHT_UP` only once the batch is replaced. The reader's checkpoint has
+version 3, so each log is decoded once after the upgrade.

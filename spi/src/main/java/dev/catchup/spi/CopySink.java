@@ -79,6 +79,15 @@ public interface CopySink {
    */
   default void markRowsUnreadable(int shard) {}
 
+  /**
+   * States that the store's own readers fail on a part of the shard, which may hold no live row.
+   * Its rows are still audited, but it is UNKNOWN unless it has a finding. The statement lapses
+   * with {@link #resetShard}, and a resumed reader repeats it.
+   *
+   * @param detail the damaged part and the remedy
+   */
+  default void markStorageDamaged(int shard, String detail) {}
+
   /** Replaces a record, in a store that cannot hold two rows for one key. */
   void putRecord(int shard, KeyId key, long position, long rowHash);
 

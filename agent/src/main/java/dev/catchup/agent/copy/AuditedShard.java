@@ -69,6 +69,11 @@ public final class AuditedShard {
   private int failedReturnCount;
   private @Nullable Problem lastRefusal;
   private @Nullable Problem readProblem;
+  private @Nullable Problem storageDamage;
+
+  /** The {@code storageDamage} of the snapshot of the last round. */
+  private @Nullable Problem roundStorageDamage;
+
   private boolean isRestored;
   private boolean isClosed;
   private boolean isInRound;
@@ -118,6 +123,7 @@ public final class AuditedShard {
   public synchronized void reset() {
     session.reset();
     isRestored = false;
+    storageDamage = null;
   }
 
   public synchronized void setWatermark(long position) {
@@ -144,6 +150,10 @@ public final class AuditedShard {
 
   synchronized void markRowsUnreadable() {
     session.markRowsUnreadable();
+  }
+
+  synchronized void markStorageDamaged(Problem problem) {
+    storageDamage = problem;
   }
 
   /** Reports {@code problem} instead of auditing what the present read delivers. */
@@ -301,6 +311,7 @@ public final class AuditedShard {
         outcome.callTable(
             table -> session.takeSnapshot(table, readTime.startNanos(), environment.readNanos()));
     isInRound = true;
+    roundStorageDamage = storageDamage;
     needsSecondRead = false;
     return Optional.of(
         new Round(
@@ -331,7 +342,9 @@ public final class AuditedShard {
               ? Optional.empty()
               : session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
       result.ifPresent(
-          present -> outcome.recordResult(present.withMovedKeys(movedKeys), readTime, sourceAgent));
+          present ->
+              outcome.recordResult(
+                  present.withMovedKeys(movedKeys), readTime, sourceAgent, roundStorageDamage));
       hasViewMatched.compareAndSet(false, table.hasMatched());
       needsSecondRead = table.needsSecondRead();
       isFlooded = table.getKeyCount() > FLOOD_GAP_COUNT;
@@ -352,7 +365,7 @@ public final class AuditedShard {
   public synchronized void renewRound(Renewal renewal, ReadTime readTime, String sourceAgent) {
     synchronized (outcome.getKeeper()) {
       if (!isClosed && session.acceptRenewal(outcome.getKeeper().getTable())) {
-        outcome.recordRenewal(renewal.headTimeMillis(), readTime, sourceAgent);
+        outcome.recordRenewal(renewal.headTimeMillis(), readTime, sourceAgent, roundStorageDamage);
       }
     }
     isInRound = false;

@@ -93,6 +93,11 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   }
 
   @Override
+  public void markStorageDamaged(int shard, String detail) {
+    shardsByNumber[shard].markStorageDamaged(new Problem(Reason.COPY_UNREADABLE, detail));
+  }
+
+  @Override
   public void putRecord(int shard, KeyId key, long position, long rowHash) {
     addChange(shard, Operation.PUT_RECORD, NO_ID, key, position, rowHash);
   }

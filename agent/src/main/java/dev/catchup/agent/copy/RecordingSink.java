@@ -47,6 +47,11 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
+  public void markStorageDamaged(int shard, String detail) {
+    sink.markStorageDamaged(shard, detail);
+  }
+
+  @Override
   public void resetShard(int shard) {
     passChange(new RowChange(Kind.RESET_SHARD, shard, NO_ID, NO_ID, 0, 0));
   }

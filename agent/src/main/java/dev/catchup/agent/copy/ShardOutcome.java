@@ -41,6 +41,7 @@ public final class ShardOutcome {
     long renewalNanos;
     @Nullable TableBackup backup;
     long backupNanos;
+    @Nullable Problem storageDamage;
 
     Latest(AuditResult result, ReadTime readTime, String sourceAgent, long nowNanos) {
       this.result = result;
@@ -50,6 +51,13 @@ public final class ShardOutcome {
       resultNanos = nowNanos;
       headTimeMillis = result.progress().headTimeMillis();
       renewalNanos = nowNanos;
+    }
+
+    /** Beside a finding, damage is omitted, so that the other keys keep their answers. */
+    @Nullable Problem findScrubProblem(ScrubSchedule schedule) {
+      return storageDamage != null && listGroupSizes(result).isEmpty()
+          ? storageDamage
+          : schedule.findProblem(readTime);
     }
   }
 
@@ -89,12 +97,14 @@ public final class ShardOutcome {
   }
 
   /** Records a result of the present table. The caller holds the keeper's lock. */
-  synchronized void recordResult(AuditResult result, ReadTime readTime, String sourceAgent) {
+  synchronized void recordResult(
+      AuditResult result, ReadTime readTime, String sourceAgent, @Nullable Problem storageDamage) {
     long nowNanos = environment.readNanos();
     keeper.recordResult(nowNanos);
     boolean hasChanged =
         !listGroupSizes(result).equals(latest == null ? Map.of() : listGroupSizes(latest.result));
     latest = new Latest(result, readTime, sourceAgent, nowNanos);
+    latest.storageDamage = storageDamage;
     latest.backup = keeper.getBackup();
     latest.backupNanos = keeper.getBackupNanos();
     failure = null;
@@ -104,10 +114,12 @@ public final class ShardOutcome {
   }
 
   /** Records a round that has confirmed the last result. */
-  synchronized void recordRenewal(long headTimeMillis, ReadTime readTime, String sourceAgent) {
+  synchronized void recordRenewal(
+      long headTimeMillis, ReadTime readTime, String sourceAgent, @Nullable Problem storageDamage) {
     if (latest != null) {
       latest.headTimeMillis = headTimeMillis;
       latest.readTime = readTime;
+      latest.storageDamage = storageDamage;
       latest.sourceAgent = sourceAgent;
       latest.renewalNanos = environment.readNanos();
       failure = null;
@@ -166,7 +178,7 @@ public final class ShardOutcome {
     if (present == null || shown != null || collection.isNew(present.resultNanos)) {
       collection.addReport(createReport(collection, shown, schedule));
     } else if (collection.isNew(present.renewalNanos)) {
-      if (schedule.findProblem(present.readTime) != null) {
+      if (present.findScrubProblem(schedule) != null) {
         collection.addReport(createReport(collection, null, schedule));
       } else {
         collection.addRenewal(
@@ -194,7 +206,7 @@ public final class ShardOutcome {
         problem,
         failureAgeMillis,
         computeCheckedAgeMillis(latest.readTime),
-        schedule.findProblem(latest.readTime),
+        latest.findScrubProblem(schedule),
         collection.isNew(latest.backupNanos) ? latest.backup : null);
   }
 

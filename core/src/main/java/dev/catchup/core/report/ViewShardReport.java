@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param failureAgeMillis how long the failure has lasted
  * @param storageCheckedAgeMillis every stored byte was verified at most this long ago, and {@code
  *     result} reflects that; -1 if never
- * @param scrubProblem set while the scrub is overdue; a finding takes precedence
+ * @param scrubProblem set while the scrub is overdue or has found damage; a finding takes
+ *     precedence
  * @param backup null if the monitor already has the latest one
  */
 public record ViewShardReport(

@@ -90,6 +90,13 @@ public final class RecordingCopySink implements CopySink {
   }
 
   @Override
+  public void markStorageDamaged(int shard, String detail) {
+    if (unavailableShardConsumer != null) {
+      unavailableShardConsumer.accept(shard);
+    }
+  }
+
+  @Override
   public void putRecord(int shard, KeyId key, long position, long rowHash) {
     putRow(shard, key, key, position, rowHash);
   }

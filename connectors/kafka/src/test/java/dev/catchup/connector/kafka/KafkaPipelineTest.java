@@ -176,6 +176,14 @@ class KafkaPipelineTest {
     auditor.waitForFinding("replica", "corrupt", "1");
     auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
     writeRow(producer, "1", "newer title");
+    auditor.waitForStatus(
+        "replica",
+        0,
+        "UNKNOWN",
+        verdict ->
+            verdict.get("findings").isEmpty()
+                && verdict.toString().contains("damaged at offset 0"));
+    LogDirectory.flipBit(cluster.getFirstSegment(0, topic, 0), "damagee title");
     auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the replicas in one log directory. It keeps no file open between calls. */
 final class BrokerLogReader implements CopyReader {
-  private static final int CHECKPOINT_VERSION = 2;
+  private static final int CHECKPOINT_VERSION = 3;
 
   private final BrokerLog log;
   private final RowHasher hasher;
@@ -86,6 +86,13 @@ final class BrokerLogReader implements CopyReader {
                 replica.readChanges(checkpoint, heads.get(replica.getShard()), writer, mustYield));
     for (ReplicaFollower replica : replicas.values()) {
       int shard = replica.getShard();
+      long damagedOffset = replica.getDamagedOffset();
+      if (damagedOffset != LogCursor.NO_DAMAGE) {
+        sink.markStorageDamaged(
+            shard,
+            "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
+                .formatted(damagedOffset));
+      }
       if (failures.containsKey(shard)) {
         sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
       } else if (replica.hasBacklog()) {

@@ -31,6 +31,8 @@ final class LogCursor {
     boolean visitBatch(StoredBatch batch) throws IOException;
   }
 
+  static final long NO_DAMAGE = Long.MAX_VALUE;
+
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final SegmentFiles files;
@@ -40,6 +42,7 @@ final class LogCursor {
   private long baseOffset = NO_SEGMENT;
   private long filePosition;
   private long nextOffset;
+  private long damagedOffset = NO_DAMAGE;
 
   /**
    * Where {@code checksum} begins. A CRC32C cannot be restored, so a resumed cursor starts anew.
@@ -65,6 +68,7 @@ final class LogCursor {
     filePosition = input.readLong();
     checksumPosition = filePosition;
     nextOffset = input.readLong();
+    damagedOffset = input.readLong();
     version = Version.readFrom(input);
     lastBatchPosition = input.readLong();
     input.readFully(lastBatchIdentity.array());
@@ -79,6 +83,7 @@ final class LogCursor {
     output.writeLong(baseOffset);
     output.writeLong(filePosition);
     output.writeLong(nextOffset);
+    output.writeLong(damagedOffset);
     requireNonNull(version).writeTo(output);
     output.writeLong(lastBatchPosition);
     output.write(lastBatchIdentity.array());
@@ -110,6 +115,11 @@ final class LogCursor {
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns the offset of the first damage that the cursor has passed, or {@link #NO_DAMAGE}. */
+  long getDamagedOffset() {
+    return damagedOffset;
   }
 
   List<SegmentChecksum> listChecksums() {
@@ -196,7 +206,12 @@ final class LogCursor {
           if (batch != null && !visitor.visitBatch(batch)) {
             return false;
           }
+          if (batch == null || batch.isDamaged()) {
+            recordDamage(batchOffset);
+          }
           nextOffset = batch == null ? batchOffset + 1 : batch.getNextOffset();
+        } else {
+          recordDamage(nextOffset);
         }
         lastBatchIdentity.put(0, bytes, 0, SegmentReader.IDENTITY_SIZE);
         lastBatchPosition = filePosition;
@@ -204,11 +219,16 @@ final class LogCursor {
       }
       // Bytes that form no batch are lost too, but their repair must change the checksum.
       while (isComplete && filePosition < size) {
+        recordDamage(nextOffset);
         int length = (int) Math.min(size - filePosition, SegmentReader.BUFFER_SIZE);
         passBytes(reader.readBytes(filePosition, length));
       }
     }
     return isComplete;
+  }
+
+  private void recordDamage(long offset) {
+    damagedOffset = Math.min(damagedOffset, offset);
   }
 
   private void checkLastBatch() throws IOException {

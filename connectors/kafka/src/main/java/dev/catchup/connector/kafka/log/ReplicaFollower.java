@@ -93,6 +93,11 @@ final class ReplicaFollower {
     return current == null ? 0 : current.getCursor().getStartOffset();
   }
 
+  long getDamagedOffset() {
+    CommittedLog current = log;
+    return current == null ? LogCursor.NO_DAMAGE : current.getCursor().getDamagedOffset();
+  }
+
   /** Returns whether the last read left committed records for the next one. */
   boolean hasBacklog() {
     CommittedLog current = log;

@@ -49,6 +49,10 @@ final class StoredBatch {
     return batch.nextOffset();
   }
 
+  boolean isDamaged() {
+    return damagedIndex != INTACT;
+  }
+
   long getProducerId() {
     return batch.producerId();
   }

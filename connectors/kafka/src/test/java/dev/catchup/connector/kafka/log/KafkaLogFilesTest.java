@@ -38,7 +38,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each record's title equals its key. */
 class KafkaLogFilesTest {
@@ -195,7 +196,6 @@ class KafkaLogFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
   void reportsFlippedBitInOverwrittenRecord() throws IOException {
     logs.appendBatches(0, 0, createBatch(0, "key"), createBatch(1, "key"));
     logs.setHighWatermark(0, 2);
@@ -206,6 +206,29 @@ class KafkaLogFilesTest {
     follower.readChanges();
 
     assertThat(unavailableShards).containsExactly(0);
+  }
+
+  /** The indexes are those of the base offset, the length, and two bytes under the CRC. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "8, 9", "30, 70"})
+  void reportsLostBatchWithoutLiveRecordUntilRepair(int firstIndex, int secondIndex)
+      throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "key"));
+    logs.appendBatches(0, 1, createBatch(1, "key"));
+    logs.setHighWatermark(0, 2);
+    Path segment = logs.getSegment(0, 0);
+    byte[] intactBytes = Files.readAllBytes(segment);
+    assertThat(listDamagedShards()).isEmpty();
+
+    LogDirectory.flipBit(segment, firstIndex, 0);
+    LogDirectory.flipBit(segment, secondIndex, 0);
+    assertThat(listDamagedShards()).containsExactly(0);
+    follower.resumeReader(follower.suspendReader());
+    assertThat(listDamagedShards()).containsExactly(0);
+    assertState(1, createRow("key", 1));
+
+    Files.write(segment, intactBytes);
+    assertThat(listDamagedShards()).isEmpty();
   }
 
   @Test
@@ -304,6 +327,15 @@ class KafkaLogFilesTest {
     follower.readChanges();
     assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(expectedRows);
     assertThat(follower.getSink().getWatermark(0)).isEqualTo(expectedWatermark);
+  }
+
+  private List<Integer> listDamagedShards() throws IOException {
+    follower.readChanges();
+    follower.completeScrubPass();
+    List<Integer> shards = new ArrayList<>();
+    follower.getSink().setUnavailableShardConsumer(shards::add);
+    follower.readChanges();
+    return List.copyOf(shards);
   }
 
   private List<Row> findDamagedRows(List<Row> expectedRows) throws IOException {
