@@ -5,6 +5,7 @@ import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.log.BrokerLog;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
+import dev.catchup.spi.DirectIo;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ShardStorage;
@@ -24,7 +25,8 @@ public final class KafkaLogConnector implements CopyConnector {
         options.getPath("path"),
         KafkaSettings.parseTopic(options),
         RecordFormat.parseOptions(options),
-        new KafkaSettings(options));
+        new KafkaSettings(options),
+        DirectIo::openChannel);
   }
 
   @Override

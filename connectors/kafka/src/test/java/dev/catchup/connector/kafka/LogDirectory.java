@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.log.BrokerLog;
+import dev.catchup.connector.kafka.log.ChannelOpener;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.Copy;
+import dev.catchup.spi.DirectIo;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -64,8 +66,12 @@ public final class LogDirectory {
   }
 
   public Copy configureCopy() {
+    return configureCopy(DirectIo::openChannel);
+  }
+
+  public Copy configureCopy(ChannelOpener disk) {
     return new BrokerLog(
-        directory, TOPIC, RecordFormat.parseOptions(new MapOptions(Map.of())), null);
+        directory, TOPIC, RecordFormat.parseOptions(new MapOptions(Map.of())), null, disk);
   }
 
   public Copy configureCopy(String bootstrapServers) {

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of {@code topic} in {@code directory}; {@code cluster} supplies fresher heads. */
 public record BrokerLog(
-    Path directory, String topic, RecordFormat format, @Nullable KafkaSettings cluster)
+    Path directory,
+    String topic,
+    RecordFormat format,
+    @Nullable KafkaSettings cluster,
+    ChannelOpener disk)
     implements Copy {
   @Override
   public boolean needsLivenessSignal() {

@@ -40,7 +40,7 @@ final class BrokerLogReader implements CopyReader {
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
     shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, fetcher)));
     leaderHeads = log.cluster() == null ? null : new LeaderHeads(log.cluster());
-    scrubber = new LogScrubber(List.copyOf(replicas.values()));
+    scrubber = new LogScrubber(List.copyOf(replicas.values()), log.disk());
   }
 
   /** Bytes that changed since the checkpoint are found as in a running reader, or by the scrub. */

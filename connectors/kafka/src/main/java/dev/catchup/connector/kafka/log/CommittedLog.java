@@ -42,8 +42,8 @@ final class CommittedLog {
   private volatile List<SegmentChecksum> checksums = List.of();
   private volatile boolean isOutdated;
 
-  CommittedLog(Path directory) {
-    cursor = new LogCursor(directory);
+  CommittedLog(Path directory, ChannelOpener disk) {
+    cursor = new LogCursor(directory, disk);
   }
 
   /** Continues the pass whose cursor was saved. Markers above the cursor are read again. */

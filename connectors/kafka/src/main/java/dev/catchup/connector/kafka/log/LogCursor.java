@@ -36,18 +36,24 @@ final class LogCursor {
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final SegmentFiles files;
+  private final ChannelOpener disk;
   private final List<SegmentChecksum> passedRanges = new ArrayList<>();
-  private final CRC32C checksum = new CRC32C();
+  private final CRC32C cacheChecksum = new CRC32C();
+  private final CRC32C diskChecksum = new CRC32C();
   private long startOffset;
   private long baseOffset = NO_SEGMENT;
   private long filePosition;
   private long nextOffset;
   private long damagedOffset = NO_DAMAGE;
 
-  /**
-   * Where {@code checksum} begins. A CRC32C cannot be restored, so a resumed cursor starts anew.
-   */
+  /** Where the checksums begin. A CRC32C cannot be restored, so a resumed cursor starts anew. */
   private long checksumPosition;
+
+  /**
+   * The end of the first read, below which the disk is read too. For later batches that is left to
+   * the scrub, because a direct read would make the kernel flush each append.
+   */
+  private long scanEndOffset;
 
   /** The version of the present segment before its last read. */
   private @Nullable Version version;
@@ -57,7 +63,8 @@ final class LogCursor {
 
   private long lastBatchPosition = -1;
 
-  LogCursor(Path directory) {
+  LogCursor(Path directory, ChannelOpener disk) {
+    this.disk = disk;
     files = new SegmentFiles(directory);
   }
 
@@ -69,6 +76,7 @@ final class LogCursor {
     checksumPosition = filePosition;
     nextOffset = input.readLong();
     damagedOffset = input.readLong();
+    scanEndOffset = input.readLong();
     version = Version.readFrom(input);
     lastBatchPosition = input.readLong();
     input.readFully(lastBatchIdentity.array());
@@ -84,6 +92,7 @@ final class LogCursor {
     output.writeLong(filePosition);
     output.writeLong(nextOffset);
     output.writeLong(damagedOffset);
+    output.writeLong(scanEndOffset);
     requireNonNull(version).writeTo(output);
     output.writeLong(lastBatchPosition);
     output.write(lastBatchIdentity.array());
@@ -97,10 +106,11 @@ final class LogCursor {
 
   /** Returns a cursor at the same position, without valid checksums. */
   LogCursor copyPosition() {
-    LogCursor copy = new LogCursor(files.directory());
+    LogCursor copy = new LogCursor(files.directory(), disk);
     copy.enterSegment(baseOffset);
     copy.filePosition = filePosition;
     copy.nextOffset = nextOffset;
+    copy.scanEndOffset = scanEndOffset;
     copy.version = version;
     return copy;
   }
@@ -149,6 +159,7 @@ final class LogCursor {
       startOffset = baseOffsets.first();
       enterSegment(startOffset);
     }
+    scanEndOffset = scanEndOffset > 0 ? scanEndOffset : endOffset;
     long firstBaseOffset = isFirstRead ? 0 : baseOffset;
     Map<Long, String> readFileKeys = new HashMap<>();
     while (true) {
@@ -194,8 +205,11 @@ final class LogCursor {
       long size, long endOffset, long segmentEndOffset, BatchVisitor visitor) throws IOException {
     boolean isComplete = segmentEndOffset != NO_SEGMENT;
     checkLastBatch();
-    try (SegmentReader reader = new SegmentReader(files.getFile(baseOffset), size)) {
-      for (ByteBuffer bytes; (bytes = reader.readBatch(filePosition)) != null; ) {
+    Path file = files.getFile(baseOffset);
+    try (var cacheReader = SegmentReader.openCache(file, size);
+        var diskReader =
+            nextOffset < scanEndOffset ? SegmentReader.openDisk(file, size, disk) : cacheReader) {
+      for (ByteBuffer bytes; (bytes = selectBatch(cacheReader, diskReader)) != null; ) {
         long batchOffset = bytes.getLong(0);
         if (batchOffset >= endOffset && !isComplete) {
           return false;
@@ -213,18 +227,39 @@ final class LogCursor {
         } else {
           recordDamage(nextOffset);
         }
-        lastBatchIdentity.put(0, bytes, 0, SegmentReader.IDENTITY_SIZE);
+        lastBatchIdentity.put(
+            0,
+            cacheReader.readBytes(filePosition, SegmentReader.IDENTITY_SIZE),
+            0,
+            SegmentReader.IDENTITY_SIZE);
         lastBatchPosition = filePosition;
-        passBytes(bytes);
+        passBytes(cacheReader, diskReader, bytes.remaining());
       }
       // Bytes that form no batch are lost too, but their repair must change the checksum.
       while (isComplete && filePosition < size) {
         recordDamage(nextOffset);
         int length = (int) Math.min(size - filePosition, SegmentReader.BUFFER_SIZE);
-        passBytes(reader.readBytes(filePosition, length));
+        passBytes(cacheReader, diskReader, length);
       }
     }
     return isComplete;
+  }
+
+  /** If the page cache and the disk differ in the next batch, returns the damaged version. */
+  private @Nullable ByteBuffer selectBatch(SegmentReader cacheReader, SegmentReader diskReader)
+      throws IOException {
+    ByteBuffer cacheBytes = cacheReader.readBatch(filePosition);
+    ByteBuffer diskBytes = diskReader.readBatch(filePosition);
+    if (cacheBytes == null || cacheBytes.equals(diskBytes)) {
+      return cacheBytes;
+    }
+    StoredBatch batch = StoredBatch.parseBatch(cacheBytes);
+    // The CRC does not cover the base offset.
+    boolean hasWrongOffset =
+        diskBytes != null
+            && diskBytes.getLong(0) == nextOffset
+            && cacheBytes.getLong(0) != nextOffset;
+    return batch == null || batch.isDamaged() || hasWrongOffset ? cacheBytes : diskBytes;
   }
 
   private void recordDamage(long offset) {
@@ -234,7 +269,8 @@ final class LogCursor {
   private void checkLastBatch() throws IOException {
     if (lastBatchPosition >= 0) {
       int length = SegmentReader.IDENTITY_SIZE;
-      try (var reader = new SegmentReader(files.getFile(baseOffset), lastBatchPosition + length)) {
+      try (var reader =
+          SegmentReader.openCache(files.getFile(baseOffset), lastBatchPosition + length)) {
         if (!reader.readBytes(lastBatchPosition, length).equals(lastBatchIdentity)) {
           throw createReplacedException();
         }
@@ -242,9 +278,11 @@ final class LogCursor {
     }
   }
 
-  private void passBytes(ByteBuffer bytes) {
-    filePosition += bytes.remaining();
-    checksum.update(bytes);
+  private void passBytes(SegmentReader cacheReader, SegmentReader diskReader, int length)
+      throws IOException {
+    cacheChecksum.update(cacheReader.readBytes(filePosition, length));
+    diskChecksum.update(diskReader.readBytes(filePosition, length));
+    filePosition += length;
   }
 
   private void enterSegment(long newBaseOffset) {
@@ -254,12 +292,17 @@ final class LogCursor {
     checksumPosition = 0;
     lastBatchPosition = -1;
     version = null;
-    checksum.reset();
+    cacheChecksum.reset();
+    diskChecksum.reset();
   }
 
   private SegmentChecksum getSegmentChecksum() {
     return new SegmentChecksum(
-        baseOffset, checksumPosition, filePosition - checksumPosition, checksum.getValue());
+        baseOffset,
+        checksumPosition,
+        filePosition - checksumPosition,
+        cacheChecksum.getValue(),
+        diskChecksum.getValue());
   }
 
   private LogReplacedException createReplacedException() {

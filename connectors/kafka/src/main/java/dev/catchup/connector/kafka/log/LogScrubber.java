@@ -2,8 +2,6 @@ package dev.catchup.connector.kafka.log;
 
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,20 +9,23 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Checks that the segment files still hold the bytes that were decoded. Any difference, be it
- * damage, repair or compaction, makes the reader scan that partition again.
+ * Checks that the segment files still hold the bytes that were decoded, both in the page cache and
+ * on disk. Any difference, be it damage, repair or compaction, makes the reader scan that partition
+ * again.
  */
 final class LogScrubber {
   private record Task(CommittedLog log, SegmentChecksum segment) {}
 
   private final List<ReplicaFollower> replicas;
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(SegmentReader.BUFFER_SIZE);
+  private final ChannelOpener disk;
   private final Deque<Task> tasks = new ArrayDeque<>();
-  private final CRC32C checksum = new CRC32C();
+  private final CRC32C cacheChecksum = new CRC32C();
+  private final CRC32C diskChecksum = new CRC32C();
   private long taskByteCount;
   private long passByteCount;
 
-  LogScrubber(List<ReplicaFollower> replicas) {
+  LogScrubber(List<ReplicaFollower> replicas, ChannelOpener disk) {
+    this.disk = disk;
     this.replicas = replicas;
   }
 
@@ -40,11 +41,14 @@ final class LogScrubber {
       boolean isReadable = !task.log().isOutdated() && readRange(task, taskByteCount + length);
       readByteCount += length;
       if (!isReadable || taskByteCount == segment.byteCount()) {
-        if (!isReadable || checksum.getValue() != segment.checksum()) {
+        if (!isReadable
+            || cacheChecksum.getValue() != segment.cacheChecksum()
+            || diskChecksum.getValue() != segment.diskChecksum()) {
           task.log().markOutdated();
         }
         tasks.removeFirst();
-        checksum.reset();
+        cacheChecksum.reset();
+        diskChecksum.reset();
         taskByteCount = 0;
       }
     }
@@ -64,14 +68,14 @@ final class LogScrubber {
 
   private boolean readRange(Task task, long endByteCount) {
     Path file = task.log().getCursor().getFiles().getFile(task.segment().baseOffset());
-    try (FileChannel channel = FileChannel.open(file)) {
+    long startPosition = task.segment().startPosition();
+    try (var cacheReader = SegmentReader.openCache(file, startPosition + endByteCount);
+        var diskReader = SegmentReader.openDisk(file, startPosition + endByteCount, disk)) {
       while (taskByteCount < endByteCount) {
-        buffer.clear().limit((int) Math.min(buffer.capacity(), endByteCount - taskByteCount));
-        if (channel.read(buffer, task.segment().startPosition() + taskByteCount) < 0) {
-          return false;
-        }
-        taskByteCount += buffer.position();
-        checksum.update(buffer.flip());
+        int length = (int) Math.min(SegmentReader.BUFFER_SIZE, endByteCount - taskByteCount);
+        cacheChecksum.update(cacheReader.readBytes(startPosition + taskByteCount, length));
+        diskChecksum.update(diskReader.readBytes(startPosition + taskByteCount, length));
+        taskByteCount += length;
       }
       return true;
     } catch (IOException _) {

@@ -6,6 +6,7 @@ import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.log.LogCursor.LogReplacedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,14 +22,16 @@ final class LogSearch {
   private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(4);
 
   private final Path directory;
+  private final ChannelOpener disk;
   private final RecordFormat format;
   private final long endOffset;
 
   /** The latest document of the key that is searched; null if the key has none. */
   private byte @Nullable [] document;
 
-  LogSearch(Path directory, RecordFormat format, long endOffset) {
+  LogSearch(Path directory, ChannelOpener disk, RecordFormat format, long endOffset) {
     this.directory = directory;
+    this.disk = disk;
     this.format = format;
     this.endOffset = endOffset;
   }
@@ -48,7 +51,7 @@ final class LogSearch {
           }
         };
     try {
-      new CommittedLog(directory).readChanges(endOffset, collector, () -> false);
+      new CommittedLog(directory, FileChannel::open).readChanges(endOffset, collector, () -> false);
     } catch (LogReplacedException | NoSuchFileException _) {
       return;
     }
@@ -58,7 +61,7 @@ final class LogSearch {
   /** The document of a damaged or undecodable record is empty. */
   byte @Nullable [] findDocument(byte[] searchedKey, PartitionDecoder decoder) throws IOException {
     long deadlineNanos = System.nanoTime() + RECORD_TIMEOUT.toNanos();
-    CommittedLog log = new CommittedLog(directory);
+    CommittedLog log = new CommittedLog(directory, disk);
     log.readChanges(
         endOffset,
         (offset, key, value, isDamaged) -> {

@@ -36,6 +36,7 @@ final class ReplicaFollower {
 
   private final int shard;
   private final Path directory;
+  private final ChannelOpener disk;
   private final RecordFormat format;
   private final PartitionDecoder decoder;
 
@@ -59,13 +60,14 @@ final class ReplicaFollower {
   ReplicaFollower(BrokerLog brokerLog, int shard, @Nullable RecordFetcher fetcher) {
     this.shard = shard;
     directory = brokerLog.directory().resolve(brokerLog.topic() + "-" + shard);
+    disk = brokerLog.disk();
     format = brokerLog.format();
     decoder = new PartitionDecoder(format, fetcher, shard);
   }
 
   void readCheckpoint(DataInput input) throws IOException {
     if (input.readBoolean()) {
-      CommittedLog restored = new CommittedLog(directory);
+      CommittedLog restored = new CommittedLog(directory, disk);
       restored.readCheckpoint(input);
       log = restored;
     }
@@ -162,7 +164,7 @@ final class ReplicaFollower {
   /** Returns a search of the records that have been delivered. */
   LogSearch createSearch() {
     CommittedLog current = log;
-    return new LogSearch(directory, format, current == null ? 0 : current.getEndOffset());
+    return new LogSearch(directory, disk, format, current == null ? 0 : current.getEndOffset());
   }
 
   private Change decodeRecord(
@@ -194,7 +196,7 @@ final class ReplicaFollower {
       replicaEpoch = Head.NO_EPOCH;
       shortfallTime = null;
       hasChanged = true;
-      current = new CommittedLog(directory);
+      current = new CommittedLog(directory, disk);
     }
     long readOffset = current.getCursor().getNextOffset();
     long checkpointOffset = checkpoint.findOffsetAbove(shard, readOffset, directory);

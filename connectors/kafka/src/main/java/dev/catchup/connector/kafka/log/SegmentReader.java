@@ -4,8 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Buffered reads of the bytes that a segment file had when it was opened. */
@@ -22,13 +22,26 @@ final class SegmentReader implements Closeable {
   static final int BUFFER_SIZE = 256 << 10;
 
   private final FileChannel channel;
+  private final int blockSize;
   private final long size;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferPosition;
 
-  SegmentReader(Path file, long size) throws IOException {
-    channel = FileChannel.open(file);
+  private SegmentReader(FileChannel channel, int blockSize, long size) {
+    this.channel = channel;
+    this.blockSize = blockSize;
     this.size = size;
+  }
+
+  /** Reads what the broker serves now. */
+  static SegmentReader openCache(Path file, long size) throws IOException {
+    return new SegmentReader(FileChannel.open(file), 1, size);
+  }
+
+  /** Reads what the broker serves once the file has left the page cache. */
+  static SegmentReader openDisk(Path file, long size, ChannelOpener disk) throws IOException {
+    int blockSize = Math.toIntExact(Files.getFileStore(file).getBlockSize());
+    return new SegmentReader(disk.openChannel(file), blockSize, size);
   }
 
   /** Returns null unless a plausible and complete batch starts at {@code position}. */
@@ -45,12 +58,13 @@ final class SegmentReader implements Closeable {
   /** Returns a slice that is valid until the next read. */
   ByteBuffer readBytes(long position, int length) throws IOException {
     if (position < bufferPosition || position + length > bufferPosition + buffer.limit()) {
-      int readSize = Math.max(length, Math.clamp(size - position, 0, BUFFER_SIZE));
+      int blockOffset = (int) (position % blockSize);
+      int minSize = blockOffset + Math.max(length, Math.clamp(size - position, 0, BUFFER_SIZE));
+      int readSize = Math.ceilDiv(minSize, blockSize) * blockSize;
       buffer = readSize > buffer.capacity() ? ByteBuffer.allocate(readSize) : buffer;
-      Utils.readFully(channel, buffer.clear().limit(readSize), position);
-      buffer.flip();
-      bufferPosition = position;
-      if (buffer.limit() < length) {
+      bufferPosition = position - blockOffset;
+      fillBuffer(readSize);
+      if (buffer.limit() < blockOffset + length) {
         throw new LogCursor.LogReplacedException("a segment was truncated");
       }
     }
@@ -60,5 +74,17 @@ final class SegmentReader implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  /** A partial block is the end of the file, and direct I/O refuses to read from there. */
+  private void fillBuffer(int readSize) throws IOException {
+    buffer.clear().limit(readSize);
+    boolean isAtEnd = false;
+    while (buffer.hasRemaining() && !isAtEnd) {
+      isAtEnd =
+          channel.read(buffer, bufferPosition + buffer.position()) < 0
+              || buffer.position() % blockSize != 0;
+    }
+    buffer.flip();
   }
 }

@@ -20,6 +20,7 @@ import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -229,6 +230,39 @@ class KafkaLogFilesTest {
 
     Files.write(segment, intactBytes);
     assertThat(listDamagedShards()).isEmpty();
+  }
+
+  /** A second file stands for the disk, since only a privileged process can write below a cache. */
+  @ParameterizedTest
+  @CsvSource({"true, 8", "true, 70", "false, 8", "false, 70"})
+  void findsDamageInEitherDiskOrCache(boolean isOnDisk, int byteIndex, @TempDir Path diskDirectory)
+      throws IOException {
+    for (int offset = 0; offset < 2; offset++) {
+      logs.appendBatches(0, offset, createBatch(offset, "key-" + offset));
+      Path segment = logs.getSegment(0, offset);
+      Files.copy(segment, diskDirectory.resolve(segment.getFileName()));
+    }
+    logs.setHighWatermark(0, 2);
+    Copy copy =
+        logs.configureCopy(file -> FileChannel.open(diskDirectory.resolve(file.getFileName())));
+    follower = new CopyFollower(copy, Set.of(0), hasher);
+    List<Row> rows = List.of(createRow("key-0", 0), createRow("key-1", 1));
+    assertThat(findDamagedRows(rows)).isEmpty();
+    Path segment = logs.getSegment(0, 0);
+    Path damagedFile = isOnDisk ? diskDirectory.resolve(segment.getFileName()) : segment;
+
+    LogDirectory.flipBit(damagedFile, byteIndex, 0);
+    for (int passCount = 0; passCount < 2; passCount++) {
+      assertThat(findDamagedRows(rows)).containsExactly(rows.getFirst());
+      assertThat(follower.getSink().getResetCount()).isEqualTo(2);
+    }
+    // A new reader must not show the record as repaired before its first scrub pass.
+    follower.close();
+    follower.readChanges();
+    assertThat(follower.getSink().getRows(0)).doesNotContain(rows.getFirst());
+
+    LogDirectory.flipBit(damagedFile, byteIndex, 0);
+    assertThat(findDamagedRows(rows)).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.catchup.connector.lucene.file;
 
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.DirectIo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -8,13 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of the last pinned commit sequentially, and records their checksums. */
@@ -25,7 +23,7 @@ public final class Scrubber implements Closeable {
   private record Cursor(PinnedFile file, FileChannel channel, FileChecksums.Builder checksums) {}
 
   private final Path directoryPath;
-  private final Set<OpenOption> openOptions;
+  private final boolean usesDirectIo;
 
   /** Direct I/O requires alignment to the block size of the file system. */
   private final ByteBuffer buffer =
@@ -38,10 +36,7 @@ public final class Scrubber implements Closeable {
 
   public Scrubber(Path directoryPath, boolean usesDirectIo) {
     this.directoryPath = directoryPath;
-    this.openOptions =
-        usesDirectIo
-            ? Set.of(StandardOpenOption.READ, loadDirectOption())
-            : Set.of(StandardOpenOption.READ);
+    this.usesDirectIo = usesDirectIo;
   }
 
   /** Sets the files of the next pass. Called by the reader's thread. */
@@ -78,16 +73,6 @@ public final class Scrubber implements Closeable {
     }
   }
 
-  /** A direct reference to this JDK-specific constant causes an unsuppressible javac warning. */
-  private static OpenOption loadDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("scrub_direct_io requires the module jdk.unsupported", e);
-    }
-  }
-
   private boolean isPassComplete() {
     return cursor == null && pendingFiles.isEmpty();
   }
@@ -108,13 +93,8 @@ public final class Scrubber implements Closeable {
     pendingFiles.remove();
   }
 
-  /** Java has no query for the support of direct I/O. Any other failure occurs again without it. */
   FileChannel openChannel(Path path) throws IOException {
-    try {
-      return FileChannel.open(path, openOptions);
-    } catch (IOException | UnsupportedOperationException _) {
-      return FileChannel.open(path);
-    }
+    return usesDirectIo ? DirectIo.openChannel(path) : FileChannel.open(path);
   }
 
   private int readBlocks(Cursor current, long maxByteCount) throws IOException {
