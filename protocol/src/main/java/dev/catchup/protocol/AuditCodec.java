@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
@@ -16,10 +17,12 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.protocol.v1.EvaluationProto;
 import dev.catchup.protocol.v1.QueryProto;
+import dev.catchup.protocol.v1.RecordsProto;
 import dev.catchup.protocol.v1.SessionStartProto;
 import dev.catchup.protocol.v1.SourceMessageProto;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the messages of an audit round. Decoding throws IllegalArgumentException if malformed.
@@ -85,7 +88,8 @@ public final class AuditCodec {
               .setIsWatermarkInferred(start.isWatermarkInferred())
               .setHistoryId(start.historyId())
               .setIsPositionless(start.isPositionless())
-              .setHasMissedWrites(start.hasMissedWrites()));
+              .setHasMissedWrites(start.hasMissedWrites())
+              .setAnchor(encodeAnchor(start.anchor())));
     }
     proto.setRequest(KeyStateCodec.encodeRequest(snapshot.request()));
     return proto.build();
@@ -102,7 +106,8 @@ public final class AuditCodec {
                 start.getIsWatermarkInferred(),
                 start.getHistoryId(),
                 start.getIsPositionless(),
-                start.getHasMissedWrites())
+                start.getHasMissedWrites(),
+                decodeAnchor(start.getAnchor()))
             : null,
         proto.getWatermark(),
         decodeFrontier(proto),
@@ -170,7 +175,9 @@ public final class AuditCodec {
         EvaluationProto.newBuilder()
             .setProgress(ReportCodec.encodeProgress(evaluation.progress()))
             .setKeys(KeyStateCodec.encodeReport(evaluation.keys()))
-            .setHistoryFloor(evaluation.historyFloor());
+            .setHistoryFloor(evaluation.historyFloor())
+            .setAnchor(encodeAnchor(evaluation.anchor()))
+            .setIsLogTruncated(evaluation.isLogTruncated());
     if (evaluation.problem() != null) {
       proto.setProblem(ReportCodec.encodeProblem(evaluation.problem()));
     }
@@ -186,7 +193,18 @@ public final class AuditCodec {
         KeyStateCodec.decodeReport(proto.getKeys()),
         proto.hasProblem() ? ReportCodec.decodeProblem(proto.getProblem()) : null,
         DigestCodec.decodeRecords(proto.getAdoptions()),
-        proto.getHistoryFloor());
+        proto.getHistoryFloor(),
+        decodeAnchor(proto.getAnchor()),
+        proto.getIsLogTruncated());
+  }
+
+  private static RecordsProto encodeAnchor(@Nullable StoredRecord anchor) {
+    return DigestCodec.encodeRecords(anchor == null ? List.of() : List.of(anchor));
+  }
+
+  private static @Nullable StoredRecord decodeAnchor(RecordsProto proto) {
+    List<StoredRecord> records = DigestCodec.decodeRecords(proto);
+    return records.isEmpty() ? null : records.getFirst();
   }
 
   private static QueryProto encodeQuery(Query query) {

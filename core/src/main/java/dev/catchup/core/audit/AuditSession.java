@@ -48,6 +48,7 @@ public final class AuditSession {
       RoundContext context,
       long watermark,
       long heldPosition,
+      boolean isLogTruncated,
       CopyModel model,
       Narrowing narrowing) {
     boolean isModelProven() {
@@ -72,6 +73,7 @@ public final class AuditSession {
   private final LagMeter applierLagMeter;
   private final ExpiryRule expiry;
   private ProblemFinder problems;
+  private final LogAnchors anchors;
   private final LogChecks logChecks = new LogChecks();
   private final WatermarkHistory watermarks = new WatermarkHistory();
   private Map<KeyId, SentState> sentStates = new HashMap<>();
@@ -110,6 +112,7 @@ public final class AuditSession {
     keyShare = keyLimit.new Share();
     expiry = new ExpiryRule(policy.ttlClockTolerance());
     problems = new ProblemFinder(source, policy);
+    anchors = new LogAnchors(source, policy.projection());
     lagMeter = new LagMeter(source);
     applierLagMeter = new LagMeter(source);
   }
@@ -219,6 +222,8 @@ public final class AuditSession {
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
     boolean isThisHistory = newStart == null || newStart.historyId().equals(source.getHistoryId());
+    boolean isLogTruncated = newStart != null && anchors.isTruncated(newStart.anchor());
+    isThisHistory &= !isLogTruncated;
     long watermark = findWatermark(snapshot, context, isThisHistory);
     long heldPosition =
         inference != null && isThisHistory ? snapshot.request().verifiedPosition() : Positions.NONE;
@@ -245,7 +250,8 @@ public final class AuditSession {
       }
     }
     Narrowing narrowing = new Narrowing(current, this::yieldLock);
-    Round opened = new Round(snapshot, context, watermark, heldPosition, current, narrowing);
+    Round opened =
+        new Round(snapshot, context, watermark, heldPosition, isLogTruncated, current, narrowing);
     if (opened.isModelProven()) {
       return evaluateRound(opened, false);
     }
@@ -438,8 +444,10 @@ public final class AuditSession {
             && problem == null
             && context.transaction() == null
             && !expiry.hasTtl();
+    long floor = source.getHistoryFloor();
+    StoredRecord anchor = anchors.findAnchor(context.head());
     return new Evaluation(
-        progress, keys, problem, reporter.getAdoptions(), source.getHistoryFloor());
+        progress, keys, problem, reporter.getAdoptions(), floor, anchor, current.isLogTruncated());
   }
 
   /** Looks for a skip among the pending entries of a copy without a watermark. */

@@ -170,7 +170,8 @@ public final class CopySession {
               !hasStoredWatermark,
               table.getHistoryId(),
               isPositionless,
-              hasMissedWrites);
+              hasMissedWrites,
+              table.getAnchor());
       table.beginSession(!hasSeenEveryWrite);
       if (hasStoredWatermark && index.getPositionBound() > watermark) {
         index.scanSnapshot(new FrontierCollector(watermark, changes.frontier));

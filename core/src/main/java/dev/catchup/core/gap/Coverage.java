@@ -2,11 +2,14 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.SourceMessage.Evaluation;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gap table knows about the keys that it does not hold.
@@ -17,6 +20,7 @@ import java.io.IOException;
  *     its last overflow
  * @param passedFloor the highest history floor that a round's watermark has reached; not saved
  * @param hasMatched whether a record of the copy has ever matched the source
+ * @param anchor an entry of the log to which the positions refer
  */
 record Coverage(
     String historyId,
@@ -24,10 +28,11 @@ record Coverage(
     long verifiedPosition,
     long accountedPosition,
     long passedFloor,
-    boolean hasMatched) {
+    boolean hasMatched,
+    @Nullable StoredRecord anchor) {
   static final Coverage NONE =
       new Coverage(
-          "", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, Positions.NONE, false);
+          "", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, Positions.NONE, false, null);
 
   /** Returns whether the copy may be applying entries again that it was verified to hold. */
   boolean isRewoundBy(Progress progress) {
@@ -36,7 +41,7 @@ record Coverage(
 
   Coverage forgetPositions() {
     return new Coverage(
-        historyId, watermark, Positions.NONE, Positions.NONE, passedFloor, hasMatched);
+        historyId, watermark, Positions.NONE, Positions.NONE, passedFloor, hasMatched, anchor);
   }
 
   /** An applier that moves its stored watermark may write any entry above the previous one. */
@@ -44,7 +49,8 @@ record Coverage(
     long limit = Math.min(watermark, storedWatermark);
     return storedWatermark == watermark || verifiedPosition <= limit
         ? this
-        : new Coverage(historyId, watermark, limit, accountedPosition, passedFloor, hasMatched);
+        : new Coverage(
+            historyId, watermark, limit, accountedPosition, passedFloor, hasMatched, anchor);
   }
 
   Coverage advance(Evaluation evaluation, boolean hasStoredWatermark) {
@@ -59,15 +65,17 @@ record Coverage(
         hasStoredWatermark && !isPastFloor
             ? keys.coveredPosition()
             : Math.max(keys.coveredPosition(), progress.verifiedPosition());
+    boolean isSameLog = progress.historyId().equals(historyId) && !evaluation.isLogTruncated();
     return new Coverage(
         progress.historyId(),
         progress.getEvaluatedPosition(),
         Math.max(verifiedPosition, covered),
         keys.overflow() != null ? Positions.NONE : Math.max(accountedPosition, covered),
         Math.max(
-            historyId.equals(progress.historyId()) ? passedFloor : Positions.NONE,
+            isSameLog ? passedFloor : Positions.NONE,
             Math.min(evaluation.historyFloor(), progress.watermark())),
-        hasMatched || keys.hasMatch());
+        hasMatched || keys.hasMatch(),
+        evaluation.anchor() == null && isSameLog ? anchor : evaluation.anchor());
   }
 
   void writeCoverage(CheckpointOutput output) throws IOException {
@@ -75,15 +83,27 @@ record Coverage(
     output.writeLong(watermark);
     output.writeLong(verifiedPosition);
     output.writeBoolean(hasMatched);
+    if (anchor != null) {
+      output.writeLong(anchor.key().high());
+      output.writeLong(anchor.key().low());
+      output.writeLong(anchor.position());
+      output.writeLong(anchor.fingerprint());
+    }
   }
 
-  static Coverage readCoverage(CheckpointInput input) throws IOException {
+  static Coverage readCoverage(CheckpointInput input, boolean hasAnchor) throws IOException {
     return new Coverage(
         input.readUTF(),
         input.readPosition(),
         input.readPosition(),
         Positions.NONE,
         Positions.NONE,
-        input.readBoolean());
+        input.readBoolean(),
+        hasAnchor
+            ? new StoredRecord(
+                new KeyId(input.readLong(), input.readLong()),
+                input.readPosition(),
+                input.readLong())
+            : null);
   }
 }

@@ -93,6 +93,10 @@ public final class GapTable {
     return coverage.historyId();
   }
 
+  public @Nullable StoredRecord getAnchor() {
+    return coverage.anchor();
+  }
+
   /** Returns the watermark of the last round, from which an inference continues. */
   public long getWatermark() {
     return coverage.watermark();
@@ -209,7 +213,7 @@ public final class GapTable {
     Progress progress = evaluation.progress();
     KeyReport keys = evaluation.keys();
     boolean isNewHistory = !coverage.historyId().equals(progress.historyId());
-    if (coverage.isRewoundBy(progress)) {
+    if (coverage.isRewoundBy(progress) || evaluation.isLogTruncated()) {
       forgetPositions(isNewHistory);
     }
     if (pendingOrphans.adoptGroups(

@@ -23,13 +23,16 @@ record SavedTable(
   private static final int WHOLE = 2;
   private static final int PARTIAL = 3;
 
+  /** Added to the format if the coverage has an anchor. */
+  private static final int ANCHOR_FLAG = 4;
+
   void writeTable(CheckpointOutput output) throws IOException {
     Set<Long> groupIds = new HashSet<>();
     if (!isWhole) {
       rows.forEachRow(row -> groupIds.add(row.getGroupId()));
     }
     output.writeLong(roundNumber);
-    output.writeByte(isWhole ? WHOLE : PARTIAL);
+    output.writeByte((isWhole ? WHOLE : PARTIAL) | (coverage.anchor() == null ? 0 : ANCHOR_FLAG));
     coverage.writeCoverage(output);
     groups.writeGroups(output, id -> isWhole || groupIds.contains(id));
     sample.writeSample(output);
@@ -38,9 +41,10 @@ record SavedTable(
 
   static SavedTable readTable(CheckpointInput input) throws IOException {
     long roundNumber = input.readLong();
-    int format = input.readUnsignedByte();
+    int flaggedFormat = input.readUnsignedByte();
+    int format = flaggedFormat & ~ANCHOR_FLAG;
     CheckpointInput.checkValue(format <= PARTIAL, "row format", format);
-    Coverage coverage = Coverage.readCoverage(input);
+    Coverage coverage = Coverage.readCoverage(input, format != flaggedFormat);
     GroupRegistry groups = GroupRegistry.readGroups(input);
     OverflowSample sample = new OverflowSample();
     sample.readSample(input);

@@ -58,11 +58,13 @@ public sealed interface CopyMessage {
    * @param historyId of the inferred watermark and of {@link TableRequest#verifiedPosition}
    * @param isPositionless no record claims a position, so the digests are computed without them
    * @param hasMissedWrites no session has seen some writes of the copy, as after a rescan
+   * @param anchor an entry of that history; if the log lacks it, the positions are of another log
    */
   record SessionStart(
       long instanceId,
       boolean isWatermarkInferred,
       String historyId,
       boolean isPositionless,
-      boolean hasMissedWrites) {}
+      boolean hasMissedWrites,
+      @Nullable StoredRecord anchor) {}
 }

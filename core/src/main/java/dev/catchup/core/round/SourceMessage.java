@@ -16,16 +16,21 @@ public sealed interface SourceMessage {
    * @param problem what prevents a healthy status even without a gap
    * @param adoptions records with the right content, and the position that the source has for it
    * @param historyFloor the source cannot interpret a frontier position at or below this one
+   * @param anchor a recent entry, for {@link CopyMessage.SessionStart#anchor}
+   * @param isLogTruncated the log has lost the anchor with which this round started a session
    */
   record Evaluation(
       Progress progress,
       KeyReport keys,
       @Nullable Problem problem,
       List<StoredRecord> adoptions,
-      long historyFloor)
+      long historyFloor,
+      @Nullable StoredRecord anchor,
+      boolean isLogTruncated)
       implements SourceMessage {
     public Evaluation withKeys(KeyReport newKeys, Problem newProblem) {
-      return new Evaluation(progress, newKeys, newProblem, adoptions, historyFloor);
+      return new Evaluation(
+          progress, newKeys, newProblem, adoptions, historyFloor, anchor, isLogTruncated);
     }
 
     /** See {@link Progress.Lag#subtractDelay}. */
@@ -33,7 +38,8 @@ public sealed interface SourceMessage {
       Progress corrected =
           progress.withVerifiedPosition(
               progress.verifiedPosition(), progress.lag().subtractDelay(delayMillis));
-      return new Evaluation(corrected, keys, problem, adoptions, historyFloor);
+      return new Evaluation(
+          corrected, keys, problem, adoptions, historyFloor, anchor, isLogTruncated);
     }
   }
 

@@ -33,7 +33,9 @@ final class IndexBenchmark {
           new KeyReport(List.of(), List.of(), true, 0, null, List.of(), false, true),
           null,
           List.of(),
-          -1);
+          -1,
+          null,
+          false);
 
   private final Workload workload;
   private final CopyShard[] sessions;
