@@ -12,16 +12,22 @@ final class HiddenBatchSearch {
   enum Outcome {
     NOT_FOUND,
     FOUND,
-    /** An earlier batch has a higher timestamp; the search continues above that. */
+    /** The search continues at another timestamp. */
     UNDECIDED
   }
 
-  /** Bounds the requests for a log whose producers' clocks disagree. */
-  private static final int MAX_ATTEMPT_COUNT = 8;
+  /** After this many lookups the steps grow, which bounds the requests after a step of a clock. */
+  private static final int LINEAR_ATTEMPT_COUNT = 4;
 
   private final long endOffset;
   private long timestamp;
   private int attemptCount;
+
+  /** The highest known timestamp of a visible batch before the hole. */
+  private long visibleTimestamp;
+
+  /** No batch before the end of the hole has a higher timestamp. */
+  private long maxTimestamp = Long.MAX_VALUE;
 
   /**
    * Creates a search.
@@ -31,6 +37,7 @@ final class HiddenBatchSearch {
    */
   HiddenBatchSearch(long previousTimestamp, long endOffset) {
     this.endOffset = endOffset;
+    visibleTimestamp = previousTimestamp;
     timestamp = previousTimestamp + 1;
   }
 
@@ -50,10 +57,26 @@ final class HiddenBatchSearch {
       if (batch.baseOffset() <= offset
           && offset <= batch.lastOffset()
           && batch.maxTimestamp() >= timestamp) {
-        timestamp = batch.maxTimestamp() + 1;
-        return ++attemptCount < MAX_ATTEMPT_COUNT ? Outcome.UNDECIDED : Outcome.NOT_FOUND;
+        visibleTimestamp = batch.maxTimestamp();
+        return selectTimestamp();
       }
     }
     return Outcome.FOUND;
+  }
+
+  /** Takes a lookup whose offset is not suspect. */
+  Outcome acceptMiss() {
+    maxTimestamp = timestamp - 1;
+    return selectTimestamp();
+  }
+
+  /** An exponential and then binary search for the highest timestamp before the hole's end. */
+  private Outcome selectTimestamp() {
+    if (visibleTimestamp >= maxTimestamp) {
+      return Outcome.NOT_FOUND;
+    }
+    long step = 1L << Math.clamp(2L * (++attemptCount - LINEAR_ATTEMPT_COUNT), 0, Long.SIZE - 2);
+    timestamp = visibleTimestamp + Math.min(step, Math.ceilDiv(maxTimestamp - visibleTimestamp, 2));
+    return Outcome.UNDECIDED;
   }
 }

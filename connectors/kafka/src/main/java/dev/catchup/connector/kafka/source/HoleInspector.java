@@ -122,7 +122,7 @@ final class HoleInspector {
     if (lookup.errorCode() != Errors.NONE.code()) {
       inspection.recordFailure(Errors.forCode(lookup.errorCode()).name());
     } else if (!search.isSuspect(offset)) {
-      inspection.acceptSearchOutcome(HiddenBatchSearch.Outcome.NOT_FOUND, offset);
+      inspection.acceptSearchOutcome(search.acceptMiss(), offset);
     } else {
       // A broker returns the first batch of a response whatever its size.
       PartitionData page =

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Topics whose replicas differ, on the brokers of {@link KafkaSourceTest}. Broker 2 never compacts.
@@ -95,6 +96,27 @@ abstract class ReplicatedTopicCases {
     List<String> expectedEntries = commitDistinctKeys();
     flipBaseOffset(0, baseOffset, bitIndex);
     assertThat(readShard().entries).isEqualTo(expectedEntries);
+  }
+
+  /** Eleven earlier batches have a higher timestamp than the one before the hidden batch. */
+  @Test
+  void findsHiddenBatchAfterClockStep() throws Exception {
+    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    for (int index = 0; index < 16; index++) {
+      timestampStep = index == 11 ? -1000 : index == 12 ? 1001 : 10;
+      sendRecord(producer, 0, "key-" + index, DOCUMENT);
+    }
+    flipBaseOffset(0, 12, 3);
+    assertShardIsUnavailable();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+  void findsHiddenBatchWithoutFollowerOrNewTimestamp() throws Exception {
+    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    commitDistinctKeys();
+    flipBaseOffset(0, 4, 2);
+    assertShardIsUnavailable();
   }
 
   @Test
@@ -445,6 +467,14 @@ abstract class ReplicatedTopicCases {
 
   private SourceReader openReader(Map<String, String> properties) throws IOException {
     return fixture.configureSource(properties).openReader("reader", Set.of(0, 1), Map.of());
+  }
+
+  private void assertShardIsUnavailable() throws IOException {
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
+    }
   }
 
   private ShardState readShard() throws Exception {
