@@ -1,12 +1,17 @@
-# kafka-14: a truncated row of an idle partition is `LAGGING`
+# kafka-14: a truncated row of an idle partition was `LAGGING`
 
 - IDs: kafka-14
-- Status: open, no fix tried
-- Test: none; the fault case `truncated-idle-partition`
+- Status: fixed
+- Test: TopicVerdictTest.findsSkippedTruncationInIdlePartition
 
-A model-run test found it. A `TRUNCATE` in another partition takes this partition's next offset, which no consumer group can commit before a
-record has it.
+A model-run test found it; the fault case is `truncated-idle-partition`.
 
-That position is claimed once the watermark of the other partition has passed the truncation. The source agent knows where the truncation
-is, but only the copy agent has both watermarks, so a fix needs new fields in the round. The finding opens when the partition's next record
-is applied.
+**Cause.** A `TRUNCATE` in another partition takes this partition's next offset, which no consumer group can commit before a record has it.
+
+**Fix.** One source agent serves all partitions of a Debezium topic, so it has both watermarks. `TruncationClaims` raises a stored watermark
+to that offset if no other entry lies above it, and the watermark of the truncation's own partition has passed the truncation. The resume
+tokens tell which partition that is. The claim ends when a record takes the offset.
+
+The truncation's own offset is not saved. After a restart, that partition's watermark must reach the position of the checkpoint instead.
+
+**Cost.** Meanwhile the verdict's `watermark` is the raised one. No format or message changed.

@@ -6,8 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** A configured source store. Thread-safe. */
@@ -61,6 +63,16 @@ public interface Source extends Checkable {
    */
   default Map<Long, Long> readCommitTimes(int shard, SortedSet<Long> positions) throws IOException {
     return Map.of();
+  }
+
+  /**
+   * Returns the shard that has the truncation at the head of {@code shard}, if that head is a
+   * position that no applier can claim yet; see {@link SourceSink#markForeignDeletion}.
+   *
+   * @param heads returns the last synchronized point of a shard
+   */
+  default OptionalInt findTruncationOrigin(int shard, IntFunction<Optional<ResumePoint>> heads) {
+    return OptionalInt.empty();
   }
 
   /**

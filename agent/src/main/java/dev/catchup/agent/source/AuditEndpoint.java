@@ -146,13 +146,16 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     if (problem != null) {
       return new Refusal(problem);
     }
+    TruncationClaims claims = new TruncationClaims(view, key.view());
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
     try {
       SourceMessage reply =
           switch (AuditCodec.decodeCopyMessage(message)) {
-            case Snapshot snapshot ->
-                shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
+            case Snapshot sent -> {
+              Snapshot snapshot = claims.raiseWatermark(message.getShard(), shard, sent);
+              yield shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
+            }
             case Answer answer -> shard.acceptAnswer(key, answer);
           };
       // The reader may meet a hole while the round waits for the head. A renewal needs no history.

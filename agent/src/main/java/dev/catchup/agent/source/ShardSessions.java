@@ -9,6 +9,7 @@ import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.Positions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +113,14 @@ final class ShardSessions {
     return Optional.ofNullable(sessions.get(key))
         .filter(session -> !session.isBusy)
         .map(session -> session.audit);
+  }
+
+  /** Returns the highest stored watermark among the sessions of {@code view}, or NONE. */
+  long findStoredWatermark(String view) {
+    return sessions.entrySet().stream()
+        .filter(entry -> entry.getKey().view().equals(view))
+        .mapToLong(entry -> entry.getValue().audit.getStoredWatermark())
+        .reduce(Positions.NONE, Math::max);
   }
 
   Stream<AuditSession> streamSessions() {

@@ -155,6 +155,11 @@ public final class AuditSession {
     watermarks.resetTo(position);
   }
 
+  /** Returns NONE unless the last round had a stored watermark. */
+  public long getStoredWatermark() {
+    return start == null || inference != null ? Positions.NONE : lastWatermark;
+  }
+
   public LogChecks getLogChecks() {
     return logChecks;
   }
@@ -280,6 +285,7 @@ public final class AuditSession {
   private boolean canRenew(Snapshot snapshot, RoundContext context) {
     return snapshot.isRepeated()
         && isSettled
+        && (inference != null || Math.min(snapshot.watermark(), context.head()) == lastWatermark)
         && snapshot.sequence() == sequence + 1
         && context.head() == exactModelHead
         && context.transaction() == null

@@ -28,6 +28,7 @@ public final class SourceShard {
   private long layoutVersion;
   private long lastPosition = Positions.BEFORE_FIRST;
   private long lastTruncationPosition = Positions.NONE;
+  private long restoredPosition = Positions.NONE;
   private long snapshotPosition = Positions.NONE;
 
   /** The index of the shard that a snapshot replaces, until that snapshot ends. */
@@ -240,6 +241,11 @@ public final class SourceShard {
     return true;
   }
 
+  /** Returns a position at or above the last {@link #deleteAllRecords}, which is not saved. */
+  public long getTruncationBound() {
+    return Math.max(lastTruncationPosition, restoredPosition);
+  }
+
   /** Deletes every live key at {@code position}. */
   public void deleteAllRecords(long position, long commitNanos) {
     lastTruncationPosition = Math.max(lastTruncationPosition, position);
@@ -408,6 +414,7 @@ public final class SourceShard {
     }
     history.dropEntriesFrom(endIndex);
     lastPosition = position;
+    restoredPosition = position;
     index.validateSlots(endIndex);
     // Undoing an insert leaves a key that was never written.
     retention.purgeDeletedKeys(Positions.BEFORE_FIRST);

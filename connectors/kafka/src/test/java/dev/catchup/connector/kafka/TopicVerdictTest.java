@@ -254,6 +254,31 @@ class TopicVerdictTest {
   }
 
   @Test
+  void findsSkippedTruncationInIdlePartition() throws Exception {
+    createTopic(2, Map.of());
+    replicateRow(0, "truncated");
+    startAuditor("shards: 2,", "format: debezium,", "");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
+    producer
+        .send(new ProducerRecord<>(topic, 1, null, "{\"op\":\"t\",\"source\":{\"lsn\":20}}"))
+        .get();
+    commitOffset(1, 1);
+    auditor.waitForFinding("sink", "unexpected", "truncated");
+
+    TITLES_BY_KEY.clear();
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 1);
+    auditor.stopAgent();
+    auditor.startAgent();
+    TITLES_BY_KEY.put("truncated", "title");
+    auditor.waitForFinding("sink", "unexpected", "truncated");
+
+    // The truncation's claim does not cover the record that takes its position.
+    TITLES_BY_KEY.clear();
+    writeRow(producer, 0, "late", "title");
+    auditor.waitForStatus("sink", 0, "LAGGING", verdict -> verdict.get("watermark").asLong() == 0);
+  }
+
+  @Test
   void auditsAvroTopicAndNamesOnlyItsUndecodableRecord() throws Exception {
     createTopic(1, Map.of());
     Schema row =

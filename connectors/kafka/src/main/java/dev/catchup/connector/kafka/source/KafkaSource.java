@@ -21,9 +21,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,26 @@ public record KafkaSource(
   @Override
   public boolean overwritesKeysAcrossShards() {
     return true;
+  }
+
+  @Override
+  public OptionalInt findTruncationOrigin(int shard, IntFunction<Optional<ResumePoint>> heads) {
+    ResumePoint head = heads.apply(shard).orElse(null);
+    ResumeToken token =
+        head == null ? null : ResumeToken.parseToken(head.token(), false).orElse(null);
+    if (head == null || token == null || token.nextOffset() != head.position()) {
+      return OptionalInt.empty();
+    }
+    return IntStream.range(0, shardCount)
+        .filter(
+            index ->
+                heads
+                    .apply(index)
+                    .flatMap(point -> ResumeToken.parseToken(point.token(), false))
+                    .filter(other -> !other.isLastTruncationForeign())
+                    .filter(other -> other.lastTruncation().equals(token.lastTruncation()))
+                    .isPresent())
+        .findFirst();
   }
 
   @Override
