@@ -52,7 +52,8 @@ class KafkaLogFilesTest {
   void createLog(@TempDir Path directory) throws IOException {
     logs = new LogDirectory(directory);
     logs.appendBatches(0, 0);
-    follower = new CopyFollower(logs.configureCopy(), Set.of(0), hasher);
+    // Direct I/O would flush each of thousands of mutations; KafkaLogContractTest uses it.
+    follower = new CopyFollower(logs.configureCopy(FileChannel::open), Set.of(0), hasher);
   }
 
   @AfterEach
