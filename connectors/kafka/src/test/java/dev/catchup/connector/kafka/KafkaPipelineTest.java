@@ -1,20 +1,24 @@
 package dev.catchup.connector.kafka;
 
 import static dev.catchup.connector.kafka.InMemorySinkConnector.TITLES_BY_KEY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -187,6 +191,34 @@ class KafkaPipelineTest {
     auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
+  /**
+   * With the last letter of the first title, the flipped bits form a multiple of CRC-32C's
+   * polynomial.
+   */
+  @Test
+  void namesNoIntactRecordWhenSeveralFlipsImitateOne() throws Exception {
+    auditor.stopAgent();
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(List.of(1, 0));
+    try (var newProducer = cluster.createProducer(Map.of("linger.ms", "60000"))) {
+      Future<RecordMetadata> first = sendRow(newProducer, "1", "intact");
+      Future<RecordMetadata> second = sendRow(newProducer, "2", "x".repeat(1200));
+      newProducer.flush();
+      assertThat(second.get().offset()).isEqualTo(first.get().offset() + 1);
+    }
+    Path segment = cluster.getFirstSegment(0, topic, 0);
+    int imitatedIndex = Files.readString(segment, ISO_8859_1).indexOf("intact") + 5;
+    for (int term = 0; term < Integer.SIZE; term++) {
+      if (((0x82F63B78 >>> term) & 1) == 1) {
+        LogDirectory.flipBit(segment, imitatedIndex + 32L * (term + 1), 0);
+      }
+    }
+    auditor.startAgent();
+
+    JsonNode finding = auditor.waitForFinding("replica", "corrupt", "2");
+    assertThat(finding.get("record_count").asLong()).isOne();
+  }
+
   @Test
   void blamesLeaderAndNotSinkForHiddenBatch() throws Exception {
     auditor.stopAgent();
@@ -227,8 +259,13 @@ class KafkaPipelineTest {
 
   private void writeRow(KafkaProducer<String, String> writer, String key, String title)
       throws Exception {
+    sendRow(writer, key, title).get();
+  }
+
+  private Future<RecordMetadata> sendRow(
+      KafkaProducer<String, String> writer, String key, String title) {
     String event = "{\"op\":\"c\",\"after\":" + LogDirectory.createDocument(title) + "}";
-    writer.send(new ProducerRecord<>(topic, "{\"id\":" + key + "}", event)).get();
+    return writer.send(new ProducerRecord<>(topic, "{\"id\":" + key + "}", event));
   }
 
   private void commitOffset(long offset) throws Exception {

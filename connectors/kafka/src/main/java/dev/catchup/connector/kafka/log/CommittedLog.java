@@ -2,7 +2,6 @@ package dev.catchup.connector.kafka.log;
 
 import java.io.DataInput;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -42,8 +41,8 @@ final class CommittedLog {
   private volatile List<SegmentChecksum> checksums = List.of();
   private volatile boolean isOutdated;
 
-  CommittedLog(Path directory, ChannelOpener disk) {
-    cursor = new LogCursor(directory, disk);
+  CommittedLog(ReplicaStorage storage) {
+    cursor = new LogCursor(storage);
   }
 
   /** Continues the pass whose cursor was saved. Markers above the cursor are read again. */

@@ -36,7 +36,7 @@ final class LogCursor {
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final SegmentFiles files;
-  private final ChannelOpener disk;
+  private final ReplicaStorage storage;
   private final List<SegmentChecksum> passedRanges = new ArrayList<>();
   private final CRC32C cacheChecksum = new CRC32C();
   private final CRC32C diskChecksum = new CRC32C();
@@ -63,9 +63,9 @@ final class LogCursor {
 
   private long lastBatchPosition = -1;
 
-  LogCursor(Path directory, ChannelOpener disk) {
-    this.disk = disk;
-    files = new SegmentFiles(directory);
+  LogCursor(ReplicaStorage storage) {
+    this.storage = storage;
+    files = new SegmentFiles(storage.directory());
   }
 
   /** Restores the state that {@link #writeCheckpoint} saved into this new cursor. */
@@ -106,7 +106,7 @@ final class LogCursor {
 
   /** Returns a cursor at the same position, without valid checksums. */
   LogCursor copyPosition() {
-    LogCursor copy = new LogCursor(files.directory(), disk);
+    LogCursor copy = new LogCursor(storage);
     copy.enterSegment(baseOffset);
     copy.filePosition = filePosition;
     copy.nextOffset = nextOffset;
@@ -208,7 +208,9 @@ final class LogCursor {
     Path file = files.getFile(baseOffset);
     try (var cacheReader = SegmentReader.openCache(file, size);
         var diskReader =
-            nextOffset < scanEndOffset ? SegmentReader.openDisk(file, size, disk) : cacheReader) {
+            nextOffset < scanEndOffset
+                ? SegmentReader.openDisk(file, size, storage.disk())
+                : cacheReader) {
       for (ByteBuffer bytes; (bytes = selectBatch(cacheReader, diskReader)) != null; ) {
         long batchOffset = bytes.getLong(0);
         if (batchOffset >= endOffset && !isComplete) {
@@ -216,7 +218,7 @@ final class LogCursor {
         }
         // The CRC does not cover the base offset; a batch with an impossible one is lost.
         if (batchOffset >= nextOffset && batchOffset < segmentEndOffset) {
-          StoredBatch batch = StoredBatch.parseBatch(bytes);
+          StoredBatch batch = StoredBatch.parseBatch(bytes, storage.otherReplicas());
           if (batch != null && !visitor.visitBatch(batch)) {
             return false;
           }
@@ -253,7 +255,7 @@ final class LogCursor {
     if (cacheBytes == null || cacheBytes.equals(diskBytes)) {
       return cacheBytes;
     }
-    StoredBatch batch = StoredBatch.parseBatch(cacheBytes);
+    StoredBatch batch = StoredBatch.parseBatch(cacheBytes, OtherReplicas.NONE);
     // The CRC does not cover the base offset.
     boolean hasWrongOffset =
         diskBytes != null

@@ -6,9 +6,7 @@ import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.log.LogCursor.LogReplacedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,17 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class LogSearch {
   private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(4);
 
-  private final Path directory;
-  private final ChannelOpener disk;
+  private final ReplicaStorage storage;
   private final RecordFormat format;
   private final long endOffset;
 
   /** The latest document of the key that is searched; null if the key has none. */
   private byte @Nullable [] document;
 
-  LogSearch(Path directory, ChannelOpener disk, RecordFormat format, long endOffset) {
-    this.directory = directory;
-    this.disk = disk;
+  LogSearch(ReplicaStorage storage, RecordFormat format, long endOffset) {
+    this.storage = storage;
     this.format = format;
     this.endOffset = endOffset;
   }
@@ -51,7 +47,7 @@ final class LogSearch {
           }
         };
     try {
-      new CommittedLog(directory, FileChannel::open).readChanges(endOffset, collector, () -> false);
+      new CommittedLog(storage).readChanges(endOffset, collector, () -> false);
     } catch (LogReplacedException | NoSuchFileException _) {
       return;
     }
@@ -61,7 +57,7 @@ final class LogSearch {
   /** The document of a damaged or undecodable record is empty. */
   byte @Nullable [] findDocument(byte[] searchedKey, PartitionDecoder decoder) throws IOException {
     long deadlineNanos = System.nanoTime() + RECORD_TIMEOUT.toNanos();
-    CommittedLog log = new CommittedLog(directory, disk);
+    CommittedLog log = new CommittedLog(storage);
     log.readChanges(
         endOffset,
         (offset, key, value, isDamaged) -> {
@@ -78,7 +74,8 @@ final class LogSearch {
         },
         () -> System.nanoTime() - deadlineNanos > 0);
     if (log.hasYielded()) {
-      throw new IOException("cannot search the replica " + directory + " within " + RECORD_TIMEOUT);
+      throw new IOException(
+          "cannot search the replica " + storage.directory() + " within " + RECORD_TIMEOUT);
     }
     return document;
   }

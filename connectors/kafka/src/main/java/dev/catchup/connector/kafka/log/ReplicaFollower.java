@@ -36,7 +36,7 @@ final class ReplicaFollower {
 
   private final int shard;
   private final Path directory;
-  private final ChannelOpener disk;
+  private final ReplicaStorage storage;
   private final RecordFormat format;
   private final PartitionDecoder decoder;
 
@@ -60,14 +60,16 @@ final class ReplicaFollower {
   ReplicaFollower(BrokerLog brokerLog, int shard, @Nullable RecordFetcher fetcher) {
     this.shard = shard;
     directory = brokerLog.directory().resolve(brokerLog.topic() + "-" + shard);
-    disk = brokerLog.disk();
+    storage =
+        new ReplicaStorage(
+            directory, brokerLog.disk(), new OtherReplicas(brokerLog.cluster(), shard));
     format = brokerLog.format();
     decoder = new PartitionDecoder(format, fetcher, shard);
   }
 
   void readCheckpoint(DataInput input) throws IOException {
     if (input.readBoolean()) {
-      CommittedLog restored = new CommittedLog(directory, disk);
+      CommittedLog restored = new CommittedLog(storage);
       restored.readCheckpoint(input);
       log = restored;
     }
@@ -164,7 +166,7 @@ final class ReplicaFollower {
   /** Returns a search of the records that have been delivered. */
   LogSearch createSearch() {
     CommittedLog current = log;
-    return new LogSearch(directory, disk, format, current == null ? 0 : current.getEndOffset());
+    return new LogSearch(storage, format, current == null ? 0 : current.getEndOffset());
   }
 
   private Change decodeRecord(
@@ -196,7 +198,7 @@ final class ReplicaFollower {
       replicaEpoch = Head.NO_EPOCH;
       shortfallTime = null;
       hasChanged = true;
-      current = new CommittedLog(directory, disk);
+      current = new CommittedLog(storage);
     }
     long readOffset = current.getCursor().getNextOffset();
     long checkpointOffset = checkpoint.findOffsetAbove(shard, readOffset, directory);

@@ -1,8 +1,12 @@
 package dev.catchup.connector.kafka.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -18,31 +22,30 @@ final class StoredBatch {
     void acceptRecord(Record record, boolean isDamaged) throws IOException;
   }
 
-  private static final int INTACT = -1;
   private static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
   private static final int CRC_INDEX = DefaultRecordBatch.CRC_OFFSET;
   private static final int MAGIC_INDEX = CRC_INDEX - 1;
 
   private final RecordBatch batch;
 
-  /** The index of the damaged byte in the batch, or {@link #INTACT}. */
-  private final int damagedIndex;
+  /** The indexes of the damaged bytes in the batch; null if it is intact. */
+  private final @Nullable BitSet damagedIndexes;
 
-  private StoredBatch(RecordBatch batch, int damagedIndex) {
+  private StoredBatch(RecordBatch batch, @Nullable BitSet damagedIndexes) {
     this.batch = batch;
-    this.damagedIndex = damagedIndex;
+    this.damagedIndexes = damagedIndexes;
   }
 
-  /** Returns null if the damage is more than one bit, so that no record can be trusted. */
-  static @Nullable StoredBatch parseBatch(ByteBuffer bytes) {
+  /** Returns null if the CRC shows more than one flipped bit, so that no record can be trusted. */
+  static @Nullable StoredBatch parseBatch(ByteBuffer bytes, OtherReplicas otherReplicas) {
     byte magic = bytes.get(MAGIC_INDEX);
     if (magic >= 0 && magic <= RecordBatch.CURRENT_MAGIC_VALUE) {
       RecordBatch batch = wrapBatch(bytes);
       if (batch != null && batch.isValid()) {
-        return new StoredBatch(batch, INTACT);
+        return new StoredBatch(batch, null);
       }
     }
-    return bytes.remaining() < HEADER_SIZE ? null : correctBatch(bytes);
+    return bytes.remaining() < HEADER_SIZE ? null : correctBatch(bytes, otherReplicas);
   }
 
   long getNextOffset() {
@@ -50,7 +53,7 @@ final class StoredBatch {
   }
 
   boolean isDamaged() {
-    return damagedIndex != INTACT;
+    return damagedIndexes != null;
   }
 
   long getProducerId() {
@@ -68,14 +71,12 @@ final class StoredBatch {
 
   /** Damage to the header, or to compressed data, counts against every record. */
   void readRecords(RecordConsumer consumer) throws IOException {
-    boolean isAllDamaged =
-        damagedIndex != INTACT && (damagedIndex < HEADER_SIZE || batch.isCompressed());
+    boolean isAllDamaged = hasDamageIn(0, HEADER_SIZE) || (isDamaged() && batch.isCompressed());
     try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
       for (int startIndex = HEADER_SIZE; records.hasNext(); ) {
         Record record = records.next();
         int endIndex = startIndex + record.sizeInBytes();
-        consumer.acceptRecord(
-            record, isAllDamaged || (startIndex <= damagedIndex && damagedIndex < endIndex));
+        consumer.acceptRecord(record, isAllDamaged || hasDamageIn(startIndex, endIndex));
         startIndex = endIndex;
       }
     } catch (KafkaException e) {
@@ -83,7 +84,11 @@ final class StoredBatch {
     }
   }
 
-  private static @Nullable StoredBatch correctBatch(ByteBuffer bytes) {
+  private boolean hasDamageIn(int startIndex, int endIndex) {
+    return damagedIndexes != null && damagedIndexes.previousSetBit(endIndex - 1) >= startIndex;
+  }
+
+  private static @Nullable StoredBatch correctBatch(ByteBuffer bytes, OtherReplicas otherReplicas) {
     ByteBuffer copy = ByteBuffer.wrap(Utils.toArray(bytes));
     copy.put(MAGIC_INDEX, RecordBatch.CURRENT_MAGIC_VALUE);
     int dataIndex = CRC_INDEX + Integer.BYTES;
@@ -100,7 +105,20 @@ final class StoredBatch {
       copy.array()[damagedIndex] ^= (byte) (1 << (bit.getAsLong() % Byte.SIZE));
     }
     RecordBatch batch = wrapBatch(copy);
-    return batch == null ? null : new StoredBatch(batch, damagedIndex);
+    if (batch == null) {
+      return null;
+    }
+    // Three or more flipped bits can have the syndrome of another one.
+    ByteBuffer original = damagedIndex == CRC_INDEX ? null : otherReplicas.findOriginal(batch);
+    BitSet damagedIndexes = new BitSet();
+    if (original == null) {
+      damagedIndexes.set(damagedIndex);
+      return new StoredBatch(batch, damagedIndexes);
+    }
+    IntStream.range(MAGIC_INDEX, bytes.limit())
+        .filter(index -> bytes.get(index) != original.get(index))
+        .forEach(damagedIndexes::set);
+    return new StoredBatch(requireNonNull(wrapBatch(original)), damagedIndexes);
   }
 
   private static @Nullable RecordBatch wrapBatch(ByteBuffer bytes) {
