@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import com.google.common.collect.Lists;
 import dev.catchup.agent.source.SourceRole.AuditedView;
 import dev.catchup.agent.support.AccessPolicy;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.report.Problem;
@@ -24,9 +25,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -88,6 +91,7 @@ final class KeyLocator {
       return shardProblem;
     }
     Map<StoredRecord, KeyHolder> holders = new HashMap<>();
+    Set<StoredRecord> pinnedDeletes = new HashSet<>();
     for (List<StoredRecord> slice : Lists.partition(records, SLICE_KEY_COUNT)) {
       synchronized (shard) {
         Optional<Problem> problem = waitUntilReadable(view, shard, Positions.NONE);
@@ -104,6 +108,9 @@ final class KeyLocator {
                   record.fingerprint(),
                   clock)
               .ifPresent(holder -> holders.put(record, holder));
+          if (shard.getState().isKeyPinned(record.key())) {
+            pinnedDeletes.add(record);
+          }
           if (shard.mayHavePendingEntry(record.key())) {
             response
                 .addPendingHoldersBuilder()
@@ -114,9 +121,13 @@ final class KeyLocator {
         }
       }
     }
+    // Ordering such a delete takes requests to the store, which only an absent record is worth.
+    pinnedDeletes.stream()
+        .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
+        .forEach(holders::remove);
     if (request.getNeedsExactTimes() && !holders.isEmpty()) {
       try {
-        addExactTimes(view.source(), number, holders);
+        addExactTimes(view.source(), number, holders, pinnedDeletes);
       } catch (IOException e) {
         return Optional.of(
             new Problem(
@@ -204,7 +215,11 @@ final class KeyLocator {
     }
   }
 
-  private static void addExactTimes(Source source, int shard, Map<StoredRecord, KeyHolder> holders)
+  private static void addExactTimes(
+      Source source,
+      int shard,
+      Map<StoredRecord, KeyHolder> holders,
+      Set<StoredRecord> pinnedDeletes)
       throws IOException {
     Map<Long, Long> timesByPosition =
         source.readCommitTimes(
@@ -212,6 +227,13 @@ final class KeyLocator {
             holders.values().stream()
                 .map(KeyHolder::position)
                 .collect(Collectors.toCollection(TreeSet::new)));
+    // Once the log has lost such a delete, it has the other shard's version live again.
+    holders
+        .entrySet()
+        .removeIf(
+            entry ->
+                pinnedDeletes.contains(entry.getKey())
+                    && !timesByPosition.containsKey(entry.getValue().position()));
     holders.replaceAll(
         (record, holder) -> {
           Long millis = timesByPosition.get(holder.position());

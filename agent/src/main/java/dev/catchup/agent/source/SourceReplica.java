@@ -28,6 +28,7 @@ import dev.catchup.projection.SourcePaths;
 import dev.catchup.protocol.Transport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
@@ -198,6 +199,12 @@ final class SourceReplica implements AutoCloseable {
     }
     trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
     trimmer.setCopiedViews(listCopiedViews(cluster));
+    trimmer.setKeepsCrossShardDeletes(
+        shards.size() > 1
+            && cluster.source().source().overwritesKeysAcrossShards()
+            && cluster.agents().stream()
+                .flatMap(other -> other.copies().stream())
+                .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED));
     SourceAssignment assignment = new SourceAssignment(cluster);
     exchange.setPeers(assignment.listSharedShards(agent));
     standby.setPeers(assignment.listStandbyShards(agent));

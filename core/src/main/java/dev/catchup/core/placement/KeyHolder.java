@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record KeyHolder(
     int shard, long position, long fingerprint, CommitTime time, @Nullable CommitTime matchTime) {
   /** A standby agent's times include its peer's delay. Closer entries need the store's times. */
-  private static final long TOLERANCE_MILLIS = 5_000;
+  public static final long TOLERANCE_MILLIS = 5_000;
 
   /**
    * Looks up a key for which a copy holds {@code copyFingerprint}.

@@ -3,8 +3,13 @@ package dev.catchup.core.source;
 import static dev.catchup.core.index.KeyTable.NO_SLOT;
 
 import dev.catchup.core.checkpoint.CheckpointInput;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,10 @@ final class HistoryRetention {
   /** On a trimmed log, a key that is not in the index may have any content. */
   private final boolean keepsDeletedKeys;
 
+  /** The retained deletes whose keys are pinned once they are dropped. */
+  private final NavigableSet<Long> pinnedEntries = new TreeSet<>();
+
+  private long listedEndIndex;
   private long scopePosition;
   private long uncountedDeleteCount;
   private long floor = Positions.BEFORE_FIRST;
@@ -98,6 +107,35 @@ final class HistoryRetention {
     }
   }
 
+  /** See {@link SourceShard#drainExpiringDeletes}. */
+  List<KeyId> drainExpiringDeletes(long cutoffNanos, int maxCount) {
+    List<KeyId> keys = new ArrayList<>();
+    long entry = Math.max(listedEndIndex, history.getFirstIndex());
+    while (entry < history.getEndIndex()
+        && history.getCommitNanos(entry) - cutoffNanos < 0
+        && keys.size() < maxCount) {
+      if (history.isDelete(entry)) {
+        keys.add(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
+      }
+      entry++;
+    }
+    listedEndIndex = entry;
+    return keys;
+  }
+
+  void pinEntry(long entry) {
+    pinnedEntries.add(entry);
+  }
+
+  /**
+   * A pinned key has a position but no entry index, so checkpoints keep it in their present format.
+   */
+  boolean isPinned(long slot) {
+    return index.isDeleted(slot)
+        && index.getEntryIndex(slot) == ChangeHistory.NO_ENTRY
+        && index.getPosition(slot) != Positions.BEFORE_FIRST;
+  }
+
   /** Reads the blocks of a {@link SourceShardWriter}, and keeps the newest that fit the pool. */
   void readBlocks(CheckpointInput input, long shiftNanos) throws IOException {
     boolean isFirstBlock = true;
@@ -128,7 +166,8 @@ final class HistoryRetention {
     for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
       if (index.isDeleted(slot)
           && index.getEntryIndex(slot) < history.getFirstIndex()
-          && index.getPosition(slot) <= maxPosition) {
+          && index.getPosition(slot) <= maxPosition
+          && !isPinned(slot)) {
         index.removeSlot(slot);
       } else {
         slot++;
@@ -180,12 +219,18 @@ final class HistoryRetention {
     floor = getFloorBefore(end);
     floorCommitNanos = history.getCommitNanos(end - 1);
     history.dropEntriesBefore(end);
+    pinnedEntries.headSet(end).clear();
   }
 
   /** Forgets a deleted key together with its last entry, so memory follows the live records. */
   private void purgeIfLatest(long entry) {
     long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
-    if (index.getEntryIndex(slot) == entry) {
+    if (index.getEntryIndex(slot) != entry) {
+      return;
+    }
+    if (pinnedEntries.contains(entry)) {
+      index.setVersion(slot, index.getPosition(slot), ChangeHistory.NO_ENTRY, true);
+    } else {
       index.removeSlot(slot);
     }
   }

@@ -282,6 +282,22 @@ public final class SourceShard {
     retention.trimHistory(cutoffNanos, maxPosition);
   }
 
+  /** Lists, once, the key of each delete that {@link #trimHistory} may now drop. */
+  public List<KeyId> drainExpiringDeletes(long cutoffNanos, int maxCount) {
+    return retention.drainExpiringDeletes(cutoffNanos, maxCount);
+  }
+
+  /** Keeps the key that a retained entry deletes, after that entry is dropped. */
+  public void pinDelete(long entryIndex) {
+    retention.pinEntry(entryIndex);
+  }
+
+  /** Returns whether {@code key} is known only because of {@link #pinDelete}. */
+  public boolean isKeyPinned(KeyId key) {
+    long slot = index.findSlot(key);
+    return slot != NO_SLOT && retention.isPinned(slot);
+  }
+
   /** Returns all pooled memory. The shard must not be used afterwards. */
   public void releaseMemory() {
     layoutVersion++;
