@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -15,6 +16,7 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -242,6 +245,25 @@ class KafkaPipelineTest {
   }
 
   @Test
+  void findsLostFirstSegmentThatIsTooYoungForRetention() throws Exception {
+    auditTwoSegments();
+    Files.delete(cluster.getFirstSegment(0, topic, 0));
+    auditor.waitForFinding("replica", "absent", "1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K87", withExceptions = AssertionError.class)
+  void auditsReplicaThatRetentionHasTrimmed() throws Exception {
+    assertThat(trimFirstSegment().get("status").asString()).isEqualTo("CAUGHT_UP");
+  }
+
+  @Test
+  void blamesNoReplicaForTrimmedSegment() throws Exception {
+    assertThat(trimFirstSegment().get("findings")).isEmpty();
+    auditor.assertNoFinding("replica", Duration.ofSeconds(2));
+  }
+
+  @Test
   void completesToastPlaceholderInSourceAndReplica() throws Exception {
     writeRow(producer, "1", "large");
     String event = "{\"op\":\"u\",\"after\":{\"title\":\"__debezium_unavailable_value\"}}";
@@ -252,9 +274,46 @@ class KafkaPipelineTest {
     auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
+  /** Audits a follower whose first segment holds key 1, on a topic with the default retention. */
+  private void auditTwoSegments() throws Exception {
+    auditor.stopAgent();
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(List.of(1, 0), Map.of("internal.segment.bytes", "800"));
+    try (var newProducer = cluster.createProducer(Map.of())) {
+      writeRow(newProducer, "1", "x".repeat(500));
+      writeRow(newProducer, "2", "x".repeat(500));
+    }
+    auditor.startAgent();
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
+  }
+
+  /** Returns the first verdict that reflects the removal. */
+  private JsonNode trimFirstSegment() throws Exception {
+    auditTwoSegments();
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    await().atMost(TIMEOUT).until(() -> Files.notExists(cluster.getFirstSegment(0, topic, 0)));
+    Instant removalTime = Instant.now();
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> auditor.fetchJson("status/replica/0"),
+            verdict ->
+                verdict.toString().contains("retention may have removed")
+                    || (verdict.hasNonNull("storage_checked_at")
+                        && Instant.parse(verdict.get("storage_checked_at").asString())
+                            .isAfter(removalTime)));
+  }
+
   private void createTopic(List<Integer> replicas) throws Exception {
+    createTopic(replicas, Map.of("cleanup.policy", "compact"));
+  }
+
+  private void createTopic(List<Integer> replicas, Map<String, String> config) throws Exception {
     NewTopic newTopic = new NewTopic(topic, Map.of(0, replicas));
-    admin.createTopics(List.of(newTopic.configs(Map.of("cleanup.policy", "compact")))).all().get();
+    admin.createTopics(List.of(newTopic.configs(config))).all().get();
   }
 
   private void writeRow(KafkaProducer<String, String> writer, String key, String title)

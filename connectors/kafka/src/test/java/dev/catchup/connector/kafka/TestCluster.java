@@ -159,6 +159,8 @@ public final class TestCluster implements AutoCloseable {
         broker.session.timeout.ms=6000
         broker.heartbeat.interval.ms=500
         log.cleaner.backoff.ms=%d
+        log.initial.task.delay.ms=500
+        log.retention.check.interval.ms=500
         auto.create.topics.enable=false
         log.cleaner.dedupe.buffer.size=8388608
         log.index.size.max.bytes=131072

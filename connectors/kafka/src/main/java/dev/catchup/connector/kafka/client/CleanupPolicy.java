@@ -6,12 +6,18 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
-/** What the brokers may remove from the topic. */
-public record CleanupPolicy(boolean isCompacted, boolean isTrimmed, Duration deleteRetention) {
+/**
+ * What the brokers may remove from the topic.
+ *
+ * @param minRetention no broker removes a segment that has a younger record from its disk
+ */
+public record CleanupPolicy(
+    boolean isCompacted, boolean isTrimmed, Duration deleteRetention, Duration minRetention) {
   public static KafkaFuture<CleanupPolicy> describePolicy(Admin admin, String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     return requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
@@ -23,7 +29,20 @@ public record CleanupPolicy(boolean isCompacted, boolean isTrimmed, Duration del
     return new CleanupPolicy(
         policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
         policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
-        parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG));
+        parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG),
+        parseMinRetention(config));
+  }
+
+  private static Duration parseMinRetention(Config config) {
+    ConfigEntry remoteStorage = config.get(TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG);
+    ConfigEntry sizeLimit = config.get(TopicConfig.RETENTION_BYTES_CONFIG);
+    if (sizeLimit == null
+        || !sizeLimit.value().startsWith("-")
+        || (remoteStorage != null && Boolean.parseBoolean(remoteStorage.value()))) {
+      return Duration.ZERO;
+    }
+    Duration retention = parseDuration(config, TopicConfig.RETENTION_MS_CONFIG);
+    return retention.isNegative() ? Duration.ofMillis(Long.MAX_VALUE) : retention;
   }
 
   private static Duration parseDuration(Config config, String name) {

@@ -77,7 +77,6 @@ final class BrokerLogReader implements CopyReader {
         replicas.keySet().stream().filter(shard -> getReplica(shard).detectChange()).toList();
     Map<Integer, Head> heads =
         leaderHeads == null ? Map.of() : leaderHeads.fetchHeads(changedShards);
-    boolean keepsLiveRecords = leaderHeads != null && leaderHeads.keepsLiveRecords();
     Map<Integer, IOException> failures =
         decoders.readReplicas(
             replicas.values(),
@@ -102,7 +101,8 @@ final class BrokerLogReader implements CopyReader {
             shard,
             "%d records have a TOAST placeholder whose value the topic no longer holds; set REPLICA IDENTITY FULL on the table"
                 .formatted(replica.countIncompleteRecords()));
-      } else if (replica.getStartOffset() > 0 && !keepsLiveRecords) {
+      } else if (replica.getStartOffset() > 0
+          && (leaderHeads == null || !leaderHeads.keepsLiveRecords(shard))) {
         sink.markUnavailable(
             shard,
             "the replica starts at offset %d, and retention may have removed the older records"

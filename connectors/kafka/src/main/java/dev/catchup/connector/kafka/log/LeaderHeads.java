@@ -37,6 +37,15 @@ final class LeaderHeads implements AutoCloseable {
   private final Completions completions = new Completions();
   private final Set<Integer> pendingShards = new HashSet<>();
   private final Map<Integer, Head> heads = new HashMap<>();
+
+  /**
+   * The shards whose record at offset 0 is too young for retention, which removes only a prefix.
+   */
+  private final Set<Integer> untrimmedShards = new HashSet<>();
+
+  /** The shards that {@link #keepsLiveRecords} was called for since the last policy arrived. */
+  private final Set<Integer> checkedShards = new HashSet<>();
+
   private @Nullable Admin admin;
   private @Nullable CleanupPolicy policy;
   private long nextPolicyRequestNanos = System.nanoTime();
@@ -47,9 +56,12 @@ final class LeaderHeads implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Returns whether the topic is known to have no retention limit. */
-  boolean keepsLiveRecords() {
-    return policy != null && !policy.isTrimmed();
+  /** Returns whether it is known that retention has removed nothing. A later call may know more. */
+  boolean keepsLiveRecords(int shard) {
+    if (policy != null && admin != null && policy.isTrimmed() && checkedShards.add(shard)) {
+      checkFirstRecord(admin, shard, policy.minRetention());
+    }
+    return policy != null && (!policy.isTrimmed() || untrimmedShards.contains(shard));
   }
 
   /** Requests the heads of {@code shards}, and returns all that arrived since the last call. */
@@ -100,6 +112,32 @@ final class LeaderHeads implements AutoCloseable {
     failure = null;
   }
 
+  private void checkFirstRecord(Admin client, int shard, Duration retention) {
+    if (retention.isZero()) {
+      untrimmedShards.remove(shard);
+      return;
+    }
+    // The last tenth covers the age of the answer.
+    long timestamp = Math.max(0, System.currentTimeMillis() - retention.toMillis() / 10 * 9);
+    TopicPartition partition = new TopicPartition(settings.getTopic(), shard);
+    completions.addRequest(
+        client
+            .listOffsets(Map.of(partition, OffsetSpec.forTimestamp(timestamp)))
+            .partitionResult(partition)
+            .toCompletionStage(),
+        first -> {
+          if (first.offset() == 0) {
+            untrimmedShards.add(shard);
+          } else {
+            untrimmedShards.remove(shard);
+          }
+        },
+        cause -> {
+          untrimmedShards.remove(shard);
+          failure = cause;
+        });
+  }
+
   private void sendRequests(Collection<Integer> shards) {
     if (admin == null) {
       admin = settings.createAdmin("catchup-log");
@@ -109,7 +147,10 @@ final class LeaderHeads implements AutoCloseable {
       nextPolicyRequestNanos = nowNanos + POLICY_MAX_AGE_NANOS;
       completions.addRequest(
           CleanupPolicy.describePolicy(admin, settings.getTopic()).toCompletionStage(),
-          result -> policy = result,
+          result -> {
+            policy = result;
+            checkedShards.clear();
+          },
           cause -> failure = cause);
     }
     Map<TopicPartition, OffsetSpec> specs = new HashMap<>();

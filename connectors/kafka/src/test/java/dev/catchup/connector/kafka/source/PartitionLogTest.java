@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 class PartitionLogTest {
   private static final TopicPartition PARTITION = new TopicPartition("documents", 0);
-  private static final CleanupPolicy POLICY = new CleanupPolicy(false, true, Duration.ZERO);
+  private static final CleanupPolicy POLICY =
+      new CleanupPolicy(false, true, Duration.ZERO, Duration.ZERO);
 
   private final RecordingSourceSink sink = new RecordingSourceSink();
   private final PartitionLog log = createLog();
