@@ -73,7 +73,6 @@ public final class AuditSession {
   private final LagMeter applierLagMeter;
   private final ExpiryRule expiry;
   private ProblemFinder problems;
-  private final LogAnchors anchors;
   private final LogChecks logChecks = new LogChecks();
   private final WatermarkHistory watermarks = new WatermarkHistory();
   private Map<KeyId, SentState> sentStates = new HashMap<>();
@@ -112,7 +111,6 @@ public final class AuditSession {
     keyShare = keyLimit.new Share();
     expiry = new ExpiryRule(policy.ttlClockTolerance());
     problems = new ProblemFinder(source, policy);
-    anchors = new LogAnchors(source, policy.projection());
     lagMeter = new LagMeter(source);
     applierLagMeter = new LagMeter(source);
   }
@@ -227,7 +225,7 @@ public final class AuditSession {
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
     boolean isThisHistory = newStart == null || newStart.historyId().equals(source.getHistoryId());
-    boolean isLogTruncated = newStart != null && anchors.isTruncated(newStart.anchor());
+    boolean isLogTruncated = new LogAnchors(source, policy.projection()).isTruncated(newStart);
     isThisHistory &= !isLogTruncated;
     long watermark = findWatermark(snapshot, context, isThisHistory);
     long heldPosition =
@@ -451,7 +449,7 @@ public final class AuditSession {
             && context.transaction() == null
             && !expiry.hasTtl();
     long floor = source.getHistoryFloor();
-    StoredRecord anchor = anchors.findAnchor(context.head());
+    StoredRecord anchor = new LogAnchors(source, policy.projection()).findAnchor(context.head());
     return new Evaluation(
         progress, keys, problem, reporter.getAdoptions(), floor, anchor, current.isLogTruncated());
   }

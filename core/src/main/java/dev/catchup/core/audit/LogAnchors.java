@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -39,10 +40,9 @@ record LogAnchors(SourceShard source, int projection) {
     return null;
   }
 
-  /**
-   * Returns whether the log lacks {@code anchor}, and neither compaction nor trimming explains it.
-   */
-  boolean isTruncated(@Nullable StoredRecord anchor) {
+  /** Returns whether the log lacks the anchor, and neither compaction nor trimming explains it. */
+  boolean isTruncated(@Nullable SessionStart start) {
+    StoredRecord anchor = start == null ? null : start.anchor();
     if (anchor == null || source.getSnapshotPosition() != Positions.NONE) {
       return false;
     }

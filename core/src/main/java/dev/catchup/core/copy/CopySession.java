@@ -164,14 +164,7 @@ public final class CopySession {
     unevaluatedWrites = hasStoredWatermark ? List.of() : changes.listLastOverrides();
     SessionStart start = null;
     if (isStarting) {
-      start =
-          new SessionStart(
-              instanceId,
-              !hasStoredWatermark,
-              table.getHistoryId(),
-              isPositionless,
-              hasMissedWrites,
-              table.getAnchor());
+      start = createStart(table, hasStoredWatermark);
       table.beginSession(!hasSeenEveryWrite);
       if (hasStoredWatermark && index.getPositionBound() > watermark) {
         index.scanSnapshot(new FrontierCollector(watermark, changes.frontier));
@@ -262,6 +255,16 @@ public final class CopySession {
   public void readCheckpoint(CheckpointInput input) throws IOException {
     storedWatermark = input.readPosition();
     index.readCheckpoint(input);
+  }
+
+  private SessionStart createStart(GapTable table, boolean hasStoredWatermark) {
+    return new SessionStart(
+        instanceId,
+        !hasStoredWatermark,
+        table.getHistoryId(),
+        isPositionless,
+        hasMissedWrites,
+        table.getAnchor());
   }
 
   private long findVisiblePosition(long watermark) {
