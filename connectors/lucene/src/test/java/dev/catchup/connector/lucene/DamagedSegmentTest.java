@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedSegmentTest extends IndexTestBase {
   private static final int DOCUMENT_COUNT = 1500;
@@ -159,16 +160,30 @@ class DamagedSegmentTest extends IndexTestBase {
     writeSegment(false);
     Path file = index.findFile(".fdt");
     // Bits in document 700 that change the CRC32 as one bit in document 20 would.
-    long intactBit = findStoredBit(file, 20);
-    long firstDamagedBit = findStoredBit(file, 700);
-    long remainder = 1;
-    for (long bit = intactBit; bit < firstDamagedBit; bit++) {
-      remainder = (remainder ^ ((remainder & 1) * FileChecksumsTest.CRC32_GENERATOR)) >>> 1;
-    }
-    Set<Integer> changedKeys = flipBitsAndFindKeys(file, firstDamagedBit, remainder);
+    Set<Integer> changedKeys =
+        imitateFlippedBit(file, findStoredBit(file, 20), findStoredBit(file, 700));
     assertThat(changedKeys).contains(700).doesNotContain(20);
     follower.close();
     assertDamagedKeys(changedKeys);
+  }
+
+  /** The same bytes result if document 700 was written so, and one bit of document 20 flips. */
+  @Test
+  @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)
+  void namesNoDocumentByTheFooterChecksumAlone() throws IOException {
+    writeSegment(
+        false,
+        keyNumber -> {
+          Document document = createDocument(keyNumber);
+          document.add(new StoredField("undeclared", createMarker(DOCUMENT_COUNT + keyNumber)));
+          return document;
+        });
+    Path file = index.findFile(".fdt");
+    imitateFlippedBit(
+        file, findStoredBit(file, DOCUMENT_COUNT + 20), findStoredBit(file, DOCUMENT_COUNT + 700));
+    follower.close();
+
+    assertThat(findDamagedKeys()).doesNotContain(20);
   }
 
   @Test
@@ -275,7 +290,13 @@ class DamagedSegmentTest extends IndexTestBase {
     IndexFixture.flipBit(file, 8 * (Files.size(file) / 2));
   }
 
-  private Set<Integer> flipBitsAndFindKeys(Path file, long firstBit, long mask) throws IOException {
+  /** Flips bits from {@code firstBit} on that change the CRC32 as {@code intactBit} would. */
+  private Set<Integer> imitateFlippedBit(Path file, long intactBit, long firstBit)
+      throws IOException {
+    long mask = 1;
+    for (long bit = intactBit; bit < firstBit; bit++) {
+      mask = (mask ^ ((mask & 1) * FileChecksumsTest.CRC32_GENERATOR)) >>> 1;
+    }
     for (int i : BitSet.valueOf(new long[] {mask}).stream().toArray()) {
       IndexFixture.flipBit(file, firstBit + i);
     }

@@ -6,7 +6,6 @@ import dev.catchup.connector.rocksdb.follow.StoreFollower;
 import dev.catchup.connector.rocksdb.follow.UnloggedWritesException;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeySpace;
-import dev.catchup.connector.rocksdb.scrub.DamageLog;
 import dev.catchup.connector.rocksdb.scrub.Scrubber;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
@@ -37,7 +36,6 @@ final class RocksDbReader implements CopyReader {
   private final RocksDbCopy copy;
   private final Set<Integer> shards;
   private final RowDecoder decoder;
-  private final DamageLog damageLog = new DamageLog();
   private final StoreFollower follower;
   private final Scrubber scrubber;
   private boolean hasSwitchedStorage;
@@ -56,8 +54,8 @@ final class RocksDbReader implements CopyReader {
       decoder.restoreWatermarks(checkpointInput);
       copy.lastIdentity().set(checkpoint.identity());
     }
-    follower = new StoreFollower(copy.directory(), keySpace, damageLog, checkpoint);
-    scrubber = new Scrubber(copy.directory(), keySpace, damageLog);
+    scrubber = new Scrubber(copy.directory(), keySpace);
+    follower = new StoreFollower(copy.directory(), keySpace, scrubber, checkpoint);
   }
 
   @Override

@@ -4,7 +4,8 @@ import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.rocksdb.follow.EntryListener;
 import dev.catchup.connector.rocksdb.follow.StoreFollower;
 import dev.catchup.connector.rocksdb.key.Bytes;
-import dev.catchup.connector.rocksdb.scrub.DamageLog;
+import dev.catchup.connector.rocksdb.key.KeySpace;
+import dev.catchup.connector.rocksdb.scrub.Scrubber;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.Copy;
@@ -45,12 +46,12 @@ final class ReaderBenchmark {
                 List.of());
     Set<Integer> shards = IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet());
     RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
+    KeySpace keySpace = ((RocksDbCopy) copy).createKeySpace(shards);
     CountingSink sink = new CountingSink();
     try (TestStore store = new TestStore(directory, options -> {});
         CopyReader reader = copy.openReader(shards, hasher);
         StoreFollower parser =
-            new StoreFollower(
-                directory, ((RocksDbCopy) copy).createKeySpace(shards), new DamageLog(), null)) {
+            new StoreFollower(directory, keySpace, new Scrubber(directory, keySpace), null)) {
       reader.readChanges(sink);
       parser.readChanges(sink);
       for (int round = 0; round < ROUND_COUNT; round++) {

@@ -8,7 +8,6 @@ import dev.catchup.connector.rocksdb.follow.StoreFollower;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeyLayout;
 import dev.catchup.connector.rocksdb.key.KeySpace;
-import dev.catchup.connector.rocksdb.scrub.DamageLog;
 import dev.catchup.connector.rocksdb.scrub.Scrubber;
 import dev.catchup.spi.CopyReader;
 import java.io.ByteArrayInputStream;
@@ -37,11 +36,17 @@ final class StoreMirror implements EntryListener, Closeable {
 
   private final Map<Integer, Map<String, String>> entriesByShard = new HashMap<>();
   private final Path directory;
+  private final Path diskDirectory;
   private StoreFollower follower;
   private Scrubber scrubber;
 
   StoreMirror(Path directory) throws IOException {
+    this(directory, directory);
+  }
+
+  StoreMirror(Path directory, Path diskDirectory) throws IOException {
     this.directory = directory;
+    this.diskDirectory = diskDirectory;
     open(null);
   }
 
@@ -130,8 +135,7 @@ final class StoreMirror implements EntryListener, Closeable {
             new KeyLayout("watermark_key", "w/{shard}"),
             IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet()),
             new byte[0]);
-    DamageLog damageLog = new DamageLog();
-    follower = new StoreFollower(directory, keySpace, damageLog, checkpoint);
-    scrubber = new Scrubber(directory, keySpace, damageLog);
+    scrubber = new Scrubber(directory, diskDirectory, keySpace);
+    follower = new StoreFollower(directory, keySpace, scrubber, checkpoint);
   }
 }

@@ -2,8 +2,8 @@ package dev.catchup.connector.lucene.file;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** An index file that is held open, so that it stays readable after the writer deletes it. */
 public final class PinnedFile implements Closeable {
   private final String name;
+  private final Path path;
   private final IndexInput input;
   private @Nullable FileChecksums mappedChecksums;
 
@@ -25,15 +26,20 @@ public final class PinnedFile implements Closeable {
    *
    * @param predecessor an earlier instance for the same file, whose scrub result stays valid
    */
-  public PinnedFile(Directory directory, String name, @Nullable PinnedFile predecessor)
+  public PinnedFile(IndexDirectory directory, String name, @Nullable PinnedFile predecessor)
       throws IOException {
     this.name = name;
+    this.path = directory.getPath().resolve(name);
     this.input = directory.openInput(name, IOContext.DEFAULT);
     this.diskChecksums = predecessor == null ? null : predecessor.diskChecksums;
   }
 
   public String getName() {
     return name;
+  }
+
+  Path getPath() {
+    return path;
   }
 
   long getLength() {

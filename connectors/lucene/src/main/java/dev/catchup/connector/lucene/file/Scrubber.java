@@ -2,6 +2,7 @@ package dev.catchup.connector.lucene.file;
 
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.DirectIo;
+import dev.catchup.spi.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of the last pinned commit sequentially, and records their checksums. */
@@ -109,11 +111,30 @@ public final class Scrubber implements Closeable {
       checksums.addBlock(buffer.slice(offset, size));
       offset += size;
     }
+    if (differsFromPageCache(
+        current.file, checksums.getOffset() - offset, buffer.slice(0, offset))) {
+      current.file.requestReopen();
+    }
     // offset is 0 if the file was truncated meanwhile; its footer then fails to match.
     if (size == 0 || offset == 0) {
       current.file.recordScrubResult(checksums.build());
       close();
     }
     return readByteCount;
+  }
+
+  /** Searches read the cached pages. Overwrites {@code diskBytes}. */
+  private static boolean differsFromPageCache(PinnedFile file, long offset, ByteBuffer diskBytes)
+      throws IOException {
+    CRC32C diskCrc = new CRC32C();
+    CRC32C cacheCrc = new CRC32C();
+    diskCrc.update(diskBytes.duplicate());
+    try (FileChannel channel = FileChannel.open(file.getPath())) {
+      PageCache.overlayCachedPages(channel, offset, diskBytes);
+    } catch (NoSuchFileException _) {
+      return false; // The next pass reports the loss, unless the file has left the commit.
+    }
+    cacheCrc.update(diskBytes);
+    return diskCrc.getValue() != cacheCrc.getValue();
   }
 }

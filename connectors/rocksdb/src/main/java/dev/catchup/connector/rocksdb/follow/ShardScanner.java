@@ -3,7 +3,7 @@ package dev.catchup.connector.rocksdb.follow;
 import dev.catchup.connector.rocksdb.follow.WalBuffer.RangeDeletion;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeySpace;
-import dev.catchup.connector.rocksdb.table.StoreSnapshot;
+import dev.catchup.connector.rocksdb.table.FlushedState;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
  */
 final class ShardScanner {
   private final KeySpace keySpace;
-  private final StoreSnapshot snapshot;
+  private final FlushedState snapshot;
   private final WalBuffer wal;
   private final EntryListener listener;
   private final Map<Integer, List<RangeDeletion>> rangeDeletionsByScannedShard = new HashMap<>();
@@ -29,7 +29,7 @@ final class ShardScanner {
    * Takes as {@code wal} every operation that was unflushed at any time while {@code snapshot}
    * opened.
    */
-  ShardScanner(KeySpace keySpace, StoreSnapshot snapshot, WalBuffer wal, EntryListener listener) {
+  ShardScanner(KeySpace keySpace, FlushedState snapshot, WalBuffer wal, EntryListener listener) {
     this.keySpace = keySpace;
     this.snapshot = snapshot;
     this.wal = wal;

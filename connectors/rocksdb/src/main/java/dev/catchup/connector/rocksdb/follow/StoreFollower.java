@@ -6,6 +6,8 @@ import dev.catchup.connector.rocksdb.log.StoreChangedException;
 import dev.catchup.connector.rocksdb.log.TableFile;
 import dev.catchup.connector.rocksdb.log.WalBatch;
 import dev.catchup.connector.rocksdb.scrub.DamageLog;
+import dev.catchup.connector.rocksdb.scrub.Scrubber;
+import dev.catchup.connector.rocksdb.table.FlushedState;
 import dev.catchup.connector.rocksdb.table.StoreSnapshot;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class StoreFollower implements Closeable {
 
   private final Path directory;
   private final KeySpace keySpace;
+  private final Scrubber scrubber;
   private final DamageLog damageLog;
   private final RescanSchedule schedule;
   private final LayoutCheck layoutCheck;
@@ -38,13 +40,16 @@ public final class StoreFollower implements Closeable {
   private @Nullable ChangeFeed feed;
   private FlushTracker flushTracker = new FlushTracker();
   private boolean hadSingleDeletes;
+  private boolean hasReadScrubPass;
+  private boolean isAuditing = true;
 
   public StoreFollower(
-      Path directory, KeySpace keySpace, DamageLog damageLog, @Nullable ReaderCheckpoint checkpoint)
+      Path directory, KeySpace keySpace, Scrubber scrubber, @Nullable ReaderCheckpoint checkpoint)
       throws IOException {
     this.directory = directory;
     this.keySpace = keySpace;
-    this.damageLog = damageLog;
+    this.scrubber = scrubber;
+    damageLog = scrubber.getDamageLog();
     schedule = new RescanSchedule(keySpace);
     layoutCheck = new LayoutCheck(directory, keySpace);
     if (checkpoint != null) {
@@ -61,17 +66,14 @@ public final class StoreFollower implements Closeable {
   /** Delivers the present state of {@code keySpace}, without preparing to follow it. */
   public static void scanOnce(Path directory, KeySpace keySpace, EntryListener listener)
       throws IOException {
-    try (var follower = new StoreFollower(directory, keySpace, new DamageLog(), null)) {
-      follower.deliverChanges(listener, _ -> {});
+    try (var follower =
+        new StoreFollower(directory, keySpace, new Scrubber(directory, keySpace), null)) {
+      follower.isAuditing = false;
+      follower.readChanges(listener);
     }
   }
 
   public void readChanges(EntryListener listener) throws IOException {
-    deliverChanges(listener, feed -> feed.inspectTombstones(keySpace));
-  }
-
-  private void deliverChanges(EntryListener listener, Consumer<ChangeFeed> beforeScan)
-      throws IOException {
     long startNanos = System.nanoTime();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
@@ -81,7 +83,7 @@ public final class StoreFollower implements Closeable {
             feed.assumeSingleDeletes();
           }
         }
-        if (tryReadChanges(feed, listener, beforeScan)) {
+        if (tryReadChanges(feed, listener)) {
           flushTracker.recordRead(startNanos, feed);
           return;
         }
@@ -163,8 +165,7 @@ public final class StoreFollower implements Closeable {
   }
 
   /** Returns false if a concurrent change requires another attempt. */
-  private boolean tryReadChanges(
-      ChangeFeed feed, EntryListener listener, Consumer<ChangeFeed> beforeScan) throws IOException {
+  private boolean tryReadChanges(ChangeFeed feed, EntryListener listener) throws IOException {
     WalBatch.Handler router =
         new OperationRouter(
             keySpace,
@@ -174,8 +175,10 @@ public final class StoreFollower implements Closeable {
             schedule::markStale);
     feed.readLogs(router);
     feed.detectLostFiles(router);
+    if (isAuditing) {
+      feed.inspectTombstones(keySpace);
+    }
     applyScrubResults(feed);
-    beforeScan.accept(feed);
     if (feed.releaseFlushedWal()
         || !scanShards(feed, router, listener)
         || !resolveKeys(feed, listener)) {
@@ -208,10 +211,18 @@ public final class StoreFollower implements Closeable {
     if (schedule.getStaleShards().length == 0 && pacedShards.isEmpty()) {
       return true;
     }
+    if (isAuditing && !hasReadScrubPass) {
+      // Otherwise the scan, which reads the page cache, would report damage on disk as repaired.
+      scrubber.completeFirstPass();
+      hasReadScrubPass = true;
+      return false;
+    }
     long startNanos = System.nanoTime();
     long firstWalFileNumber = feed.getLogNumber();
     long invalidationCount = schedule.getInvalidationCount();
-    try (StoreSnapshot snapshot = StoreSnapshot.openFlushedState(directory, feed.getOptions())) {
+    try (FlushedState snapshot =
+        new FlushedState(
+            directory, scrubber.getDiskDirectory(), damageLog.getDiskRanges(), feed.getOptions())) {
       // From here on, a compaction queues its shards again, since the snapshot may precede it.
       pacedShards.forEach(schedule::removePacedShard);
       feed.readLogs(router);
@@ -250,7 +261,7 @@ public final class StoreFollower implements Closeable {
   }
 
   /** A file that a compaction deleted before the snapshot could read it is not damage. */
-  private boolean hasMissedCompactedFile(ChangeFeed feed, StoreSnapshot snapshot) {
+  private boolean hasMissedCompactedFile(ChangeFeed feed, FlushedState snapshot) {
     Set<String> lostNames =
         feed.getLostFiles().stream().map(TableFile::getName).collect(Collectors.toSet());
     if (lostNames.containsAll(snapshot.getMissingFileNames())) {

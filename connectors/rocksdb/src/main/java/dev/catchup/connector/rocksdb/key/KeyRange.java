@@ -57,6 +57,13 @@ public final class KeyRange {
         && Arrays.compareUnsigned(other.start, end) < 0;
   }
 
+  /** Requires that the ranges overlap. */
+  public KeyRange intersectRange(KeyRange other) {
+    return new KeyRange(
+        Arrays.compareUnsigned(start, other.start) > 0 ? start : other.start,
+        Arrays.compareUnsigned(end, other.end) < 0 ? end : other.end);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof KeyRange range

@@ -17,6 +17,7 @@ public final class DamageLog {
   private final Set<KeyRange> changedRanges = new HashSet<>();
   private final Set<WalExtent> changedWalExtents = new HashSet<>();
   private List<WalExtent> walExtents = List.of();
+  private List<KeyRange> diskRanges = List.of();
   private @Nullable List<KeyRange> damagedFileRanges;
   private @Nullable LogPosition manifestPosition;
 
@@ -36,6 +37,15 @@ public final class DamageLog {
 
   public synchronized List<KeyRange> takeChangedRanges() {
     return takeAll(changedRanges);
+  }
+
+  synchronized void setDiskRanges(List<KeyRange> ranges) {
+    diskRanges = ranges;
+  }
+
+  /** Returns the key ranges in which the page cache may hide damage on disk. */
+  public synchronized List<KeyRange> getDiskRanges() {
+    return diskRanges;
   }
 
   synchronized void addChangedWalExtent(WalExtent extent) {

@@ -11,9 +11,7 @@ import dev.catchup.connector.rocksdb.scrub.DamageLog.WalExtent;
 import dev.catchup.connector.rocksdb.table.TableReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,8 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,40 +35,69 @@ import org.slf4j.LoggerFactory;
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** Covers the footer and the properties, which name the session that wrote the file. */
-  private static final int TAIL_BYTE_COUNT = 4096;
-
   /** Bounds the delay of a report, and the burst beyond the I/O budget. */
   private static final long MAX_LOOKAHEAD_BYTE_COUNT = 1L << 30;
 
   /**
    * A file that failed verification.
    *
-   * @param contentChecksum tells further damage from the damage that is already reported
+   * @param checksums tells further damage from the damage that is already reported
+   * @param servedRanges unreadable through the page cache
+   * @param diskRanges unreadable on disk, if the page cache holds other bytes
    */
-  private record Damage(TableFile file, long contentChecksum, List<KeyRange> unreadableRanges) {}
+  private record Damage(
+      TableFile file,
+      ContentChecksums checksums,
+      List<KeyRange> servedRanges,
+      List<KeyRange> diskRanges) {
+    Set<KeyRange> getUnreadableRanges() {
+      return Stream.concat(servedRanges.stream(), diskRanges.stream()).collect(Collectors.toSet());
+    }
+  }
 
   private final Path directory;
+  private final Path diskDirectory;
   private final KeySpace keySpace;
-  private final DamageLog damageLog;
+  private final DamageLog damageLog = new DamageLog();
   private final List<KeyRange> unpublishedRanges = new ArrayList<>();
   private final Deque<TableFile> pendingTables = new ArrayDeque<>();
   private final Deque<WalExtent> pendingWalExtents = new ArrayDeque<>();
   private final Map<Long, Damage> damageByFileNumber = new HashMap<>();
 
-  /** For each file, the checksum of its end when it was first found intact. */
-  private final Map<TableFile, Long> tailChecksumsByFile = new HashMap<>();
+  /** For each file, its checksum when the engine found it intact. SST files never change. */
+  private final Map<TableFile, Long> intactChecksumsByFile = new HashMap<>();
 
   private long passByteCount;
+  private volatile boolean hasCompletedPass;
 
-  public Scrubber(Path directory, KeySpace keySpace, DamageLog damageLog) {
+  public Scrubber(Path directory, KeySpace keySpace) {
+    this(directory, directory, keySpace);
+  }
+
+  /** Makes the direct reads in {@code diskDirectory}, so that a test can make them differ. */
+  public Scrubber(Path directory, Path diskDirectory, KeySpace keySpace) {
     this.keySpace = keySpace;
     this.directory = directory;
-    this.damageLog = damageLog;
+    this.diskDirectory = diskDirectory;
+  }
+
+  public DamageLog getDamageLog() {
+    return damageLog;
+  }
+
+  public Path getDiskDirectory() {
+    return diskDirectory;
+  }
+
+  /** Completes the first pass on the caller's thread, unless it is complete. */
+  public void completeFirstPass() throws IOException {
+    while (!hasCompletedPass) {
+      scrubFiles(1);
+    }
   }
 
   /** Verifies whole files until {@code maxByteCount} is reached or the pass is complete. */
-  public ScrubStep scrubFiles(long maxByteCount) throws IOException {
+  public synchronized ScrubStep scrubFiles(long maxByteCount) throws IOException {
     if (isPassComplete()) {
       beginPass();
     }
@@ -89,8 +114,10 @@ public final class Scrubber {
       }
     }
     if (isPassComplete()) {
+      publishDiskRanges();
       damageLog.completePass(
           damageByFileNumber.values().stream().map(damage -> damage.file.keyRange()).toList());
+      hasCompletedPass = true;
     }
     return new ScrubStep(readByteCount, passByteCount, isPassComplete());
   }
@@ -115,10 +142,18 @@ public final class Scrubber {
         }
       }
     } finally {
+      publishDiskRanges();
       damageLog.addChangedRanges(unpublishedRanges);
       unpublishedRanges.clear();
     }
     return readByteCount;
+  }
+
+  private void publishDiskRanges() {
+    damageLog.setDiskRanges(
+        damageByFileNumber.values().stream()
+            .flatMap(damage -> damage.diskRanges.stream())
+            .toList());
   }
 
   private boolean isPassComplete() {
@@ -129,7 +164,7 @@ public final class Scrubber {
     List<TableFile> liveFiles = readLiveFiles();
     Set<Long> liveNumbers = liveFiles.stream().map(TableFile::number).collect(Collectors.toSet());
     damageByFileNumber.keySet().retainAll(liveNumbers);
-    tailChecksumsByFile.keySet().retainAll(Set.copyOf(liveFiles));
+    intactChecksumsByFile.keySet().retainAll(Set.copyOf(liveFiles));
     // A fixed order keeps the interval between two checks of a file close to the pass duration.
     liveFiles.stream()
         .sorted(Comparator.comparingLong(TableFile::number))
@@ -171,10 +206,14 @@ public final class Scrubber {
   private long scrubTable(TableFile file) throws IOException {
     Path path = directory.resolve(file.getName());
     try {
-      if (isIntact(path) && !isReplaced(file, path)) {
+      ContentChecksums checksums =
+          ContentChecksums.computeChecksums(path, diskDirectory.resolve(file.getName()));
+      Damage known = damageByFileNumber.get(file.number());
+      long intactChecksum = findIntactChecksum(file, checksums);
+      if (checksums.served() == intactChecksum && checksums.disk() == intactChecksum) {
         updateDamage(file, null);
-      } else {
-        locateDamage(file, path);
+      } else if (known == null || !known.checksums.equals(checksums)) {
+        updateDamage(file, describeDamage(file, checksums, intactChecksum));
       }
       return file.size();
     } catch (NoSuchFileException e) {
@@ -182,25 +221,40 @@ public final class Scrubber {
     }
   }
 
-  /** Another valid file under the same name passes its own checksums. */
-  private boolean isReplaced(TableFile file, Path path) throws IOException {
-    if (Files.size(path) != file.size()) {
-      return true;
+  /** Returns -1 if the file was never intact. Another valid file passes only the engine's check. */
+  private long findIntactChecksum(TableFile file, ContentChecksums checksums) throws IOException {
+    Path path = directory.resolve(file.getName());
+    if (!intactChecksumsByFile.containsKey(file)
+        && checksums.size() == file.size()
+        && (checksums.differ() ? TableReader.isIntact(path, false) : isIntact(path))) {
+      intactChecksumsByFile.put(file, checksums.served());
     }
-    long checksum = computeChecksum(path, Math.max(0, file.size() - TAIL_BYTE_COUNT));
-    return tailChecksumsByFile.computeIfAbsent(file, _ -> checksum) != checksum;
+    return intactChecksumsByFile.getOrDefault(file, -1L);
   }
 
-  private void locateDamage(TableFile file, Path path) throws IOException {
-    long contentChecksum = computeChecksum(path, 0);
-    Damage known = damageByFileNumber.get(file.number());
-    if (known == null || known.contentChecksum != contentChecksum) {
-      LOG.warn("SST file failed checksum verification: {}", path);
-      List<KeyRange> ranges = TableReader.readKeys(path, file.keyRange(), key -> {});
-      // Damage outside the data blocks can affect any key of the file.
-      List<KeyRange> affectedRanges = ranges.isEmpty() ? List.of(file.keyRange()) : ranges;
-      updateDamage(file, new Damage(file, contentChecksum, affectedRanges));
+  private Damage describeDamage(TableFile file, ContentChecksums checksums, long intactChecksum)
+      throws IOException {
+    List<KeyRange> servedRanges =
+        checksums.served() == intactChecksum ? List.of() : locateDamage(file, directory, false);
+    List<KeyRange> diskRanges =
+        checksums.differ() && checksums.disk() != intactChecksum
+            ? locateDamage(file, diskDirectory, true)
+            : List.of();
+    Path path = directory.resolve(file.getName());
+    if (Files.notExists(path)) {
+      throw new NoSuchFileException(path.toString());
     }
+    LOG.warn("SST file failed checksum verification: {}", path);
+    return new Damage(file, checksums, servedRanges, diskRanges);
+  }
+
+  private static List<KeyRange> locateDamage(TableFile file, Path parent, boolean usesDirectIo)
+      throws IOException {
+    List<KeyRange> ranges =
+        TableReader.readKeys(
+            parent.resolve(file.getName()), usesDirectIo, file.keyRange(), _ -> {});
+    // Damage outside the data blocks can affect any key of the file.
+    return ranges.isEmpty() ? List.of(file.keyRange()) : ranges;
   }
 
   private void updateDamage(TableFile file, @Nullable Damage damage) {
@@ -208,8 +262,8 @@ public final class Scrubber {
         damage == null
             ? damageByFileNumber.remove(file.number())
             : damageByFileNumber.put(file.number(), damage);
-    Set<KeyRange> oldRanges = previous == null ? Set.of() : Set.copyOf(previous.unreadableRanges);
-    Set<KeyRange> newRanges = damage == null ? Set.of() : Set.copyOf(damage.unreadableRanges);
+    Set<KeyRange> oldRanges = previous == null ? Set.of() : previous.getUnreadableRanges();
+    Set<KeyRange> newRanges = damage == null ? Set.of() : damage.getUnreadableRanges();
     // Scanning known damage again with each new flip would take quadratic time.
     List<KeyRange> changedRanges =
         Stream.concat(oldRanges.stream(), newRanges.stream())
@@ -218,7 +272,7 @@ public final class Scrubber {
     unpublishedRanges.addAll(changedRanges.isEmpty() ? newRanges : changedRanges);
   }
 
-  /** The store serves cached pages from memory. Direct I/O keeps the rest out of the cache. */
+  /** Direct I/O keeps a file out of the page cache, unless it is there already. */
   private static boolean isIntact(Path path) throws IOException {
     try {
       return TableReader.isIntact(path, !isInPageCache(path));
@@ -232,16 +286,6 @@ public final class Scrubber {
     try (FileChannel channel = FileChannel.open(path);
         Arena arena = Arena.ofConfined()) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
-    }
-  }
-
-  private static long computeChecksum(Path path, long offset) throws IOException {
-    try (FileChannel channel = FileChannel.open(path);
-        var input =
-            new CheckedInputStream(
-                Channels.newInputStream(channel.position(offset)), new CRC32C())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      return input.getChecksum().getValue();
     }
   }
 }

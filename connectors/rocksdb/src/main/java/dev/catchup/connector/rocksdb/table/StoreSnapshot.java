@@ -55,10 +55,14 @@ public final class StoreSnapshot implements AutoCloseable {
   private final Set<String> missingFileNames = ConcurrentHashMap.newKeySet();
   private final NavigableSet<byte[]> firstKeysOfFiles = new TreeSet<>(Arrays::compareUnsigned);
 
-  private StoreSnapshot(Path directory, Path walDirectory, WriterOptions writerOptions)
+  private StoreSnapshot(
+      Path directory, Path walDirectory, WriterOptions writerOptions, boolean usesDirectIo)
       throws IOException {
     this.directory = directory;
-    options = createOptions(writerOptions).setWalDir(walDirectory.toString());
+    options =
+        createOptions(writerOptions)
+            .setWalDir(walDirectory.toString())
+            .setUseDirectReads(usesDirectIo);
     try {
       database = RocksDB.openReadOnly(options, directory.toString());
     } catch (RocksDBException e) {
@@ -72,11 +76,11 @@ public final class StoreSnapshot implements AutoCloseable {
    * Opens the flushed state only. The engine replays a WAL too slowly to keep up with a busy
    * writer, and silently omits a WAL file that is deleted while it opens.
    */
-  public static StoreSnapshot openFlushedState(Path directory, WriterOptions writerOptions)
-      throws IOException {
+  static StoreSnapshot openFlushedState(
+      Path directory, WriterOptions writerOptions, boolean usesDirectIo) throws IOException {
     Path emptyDirectory = Files.createTempDirectory("catchup-rocksdb-");
     try {
-      return new StoreSnapshot(directory, emptyDirectory, writerOptions);
+      return new StoreSnapshot(directory, emptyDirectory, writerOptions, usesDirectIo);
     } finally {
       Files.delete(emptyDirectory);
     }
@@ -85,7 +89,7 @@ public final class StoreSnapshot implements AutoCloseable {
   /** Opens the state that includes the WAL; it is complete only if no flush ended meanwhile. */
   public static StoreSnapshot openLatestState(Path directory, WriterOptions writerOptions)
       throws IOException {
-    return new StoreSnapshot(directory, writerOptions.walDirectory(), writerOptions);
+    return new StoreSnapshot(directory, writerOptions.walDirectory(), writerOptions, false);
   }
 
   /**
@@ -131,6 +135,15 @@ public final class StoreSnapshot implements AutoCloseable {
       recordMissingFiles(KeyRange.createClosed(key, key));
     }
     return isIntact;
+  }
+
+  boolean isReadable(byte[] key) {
+    try {
+      database.get(key);
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
   }
 
   /** Tests up to {@code maxKeyCount} keys from {@code startKey} on. Unreadable ones may match. */
@@ -202,7 +215,7 @@ public final class StoreSnapshot implements AutoCloseable {
       throws IOException {
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
     for (Path path : findFiles(range)) {
-      TableReader.readKeys(path, range, keys::add);
+      TableReader.readKeys(path, false, range, keys::add);
     }
     recordMissingFiles(range);
     for (byte[] key : keys) {

@@ -29,9 +29,10 @@ public final class TableReader {
   }
 
   /** Visits the readable keys in {@code range}, and returns the ranges that are not readable. */
-  public static List<KeyRange> readKeys(Path path, KeyRange range, Consumer<byte[]> consumer)
+  public static List<KeyRange> readKeys(
+      Path path, boolean usesDirectIo, KeyRange range, Consumer<byte[]> consumer)
       throws IOException {
-    try (Options options = new Options();
+    try (Options options = new Options().setUseDirectReads(usesDirectIo);
         SstFileReader reader = new SstFileReader(options);
         ReadOptions readOptions = new ReadOptions().setFillCache(false)) {
       reader.open(path.toString());
