@@ -150,7 +150,6 @@ class MappingTest extends IndexTestBase {
   }
 
   @Test
-  @ExpectedToFail("K10")
   void findsValueThatOnlyMultiFieldLacks() throws Exception {
     index = createIndex("{\"properties\": {\"f\": {\"type\": \"text\"}}}");
     String json = "{\"f\": \"a\"}";
@@ -161,6 +160,80 @@ class MappingTest extends IndexTestBase {
         "{\"properties\": {\"f\": {\"type\": \"text\", \"fields\": {\"raw\": {\"type\": \"keyword\"}}}}}");
 
     assertThat(readRows(followIndex(index, Map.of()))).doesNotContain(createRow("1", json));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text      | {"type": "keyword", "ignore_above": 3}          | "abcd"
+          text      | {"type": "keyword", "ignore_above": 3}          | ["abcd", ""]
+          float     | {"type": "keyword", "ignore_above": 3}          | 1e000000
+          text      | {"type": "long", "ignore_malformed": true}      | "a"
+          text      | {"type": "long"}                                | ""
+          text      | {"type": "text", "index": false}                | "a"
+          text      | {"type": "token_count", "analyzer": "standard"} | ""
+          text      | {"type": "completion"}                          | " "
+          text      | {"type": "search_as_you_type"}                  | "a"
+          keyword   | {"type": "text", "analyzer": "stop"}            | "the"
+          keyword   | {"type": "text", "norms": false}                | ""
+          long      | {"type": "keyword"}                             | ""
+          boolean   | {"type": "wildcard"}                            | true
+          geo_point | {"type": "keyword"}                             | {"lat": 1, "lon": 2}
+          """)
+  void acceptsWhatTheMappingOfMultiFieldOmits(String type, String multiField, String value)
+      throws Exception {
+    index =
+        createIndex(
+            "{\"properties\": {\"f\": {\"type\": \"%s\", \"fields\": {\"m\": %s}}}}"
+                .formatted(type, multiField));
+    String json = "{\"f\": %s}".formatted(value);
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+  }
+
+  @Test
+  void probesFieldsOfNestedObjects() throws Exception {
+    String mapping =
+        """
+        {"dynamic": false, "properties": {"a": {"type": "nested", "properties": {
+          "b": {"type": "nested", "properties": {%s}}}}}}
+        """;
+    index = createIndex(mapping.formatted(""));
+
+    assertOnlyLaterWriteIsIntact(
+        "{\"a\": [{}, {\"b\": [{\"f\": \"x\"}, {\"f\": \"yy\"}]}]}",
+        mapping.formatted("\"f\": {\"type\": \"keyword\"}"));
+  }
+
+  @Test
+  void probesMoreFieldsThanOneQueryMayHaveClauses() throws Exception {
+    String properties =
+        IntStream.range(0, 1100)
+            .mapToObj("\"f%d\": {\"type\": \"long\"}"::formatted)
+            .collect(Collectors.joining(","));
+    index =
+        cluster.createIndex(
+            "{\"settings\": {\"mapping.total_fields.limit\": 2000}, \"mappings\": {\"dynamic\": false}}");
+
+    assertOnlyLaterWriteIsIntact("{\"f999\": 1}", "{\"properties\": {%s}}".formatted(properties));
+  }
+
+  @Test
+  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
+  void findsTextWhoseTermsAnEarlierAnalyzerHasWritten() throws Exception {
+    index = createIndex("{\"properties\": {\"f\": {\"type\": \"text\"}}}");
+    String json = "{\"f\": \"Word\"}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+    sendRequest("POST", "/_close", "");
+    sendRequest("PUT", "/_settings", "{\"analysis.analyzer.default.type\": \"whitespace\"}");
+    sendRequest("POST", "/_open", "");
+    boolean isFound = sendRequest("GET", "/_count?q=f:Word", "").path("count").asInt() > 0;
+
+    assertThat(readRows(followIndex(index, Map.of())).contains(createRow("1", json)))
+        .isEqualTo(isFound);
   }
 
   /** An exists query misses such a document, although a search by its value finds it. */
@@ -306,6 +379,17 @@ class MappingTest extends IndexTestBase {
         .containsKey("_routing");
     assertThat(readRows(followIndex(index, Map.of("routing_field", "_routing"))))
         .contains(createRow("wrong", json));
+  }
+
+  private void assertOnlyLaterWriteIsIntact(String json, String newMapping) throws Exception {
+    sendRequest("PUT", "/_doc/before", json);
+    sendRequest("PUT", "/_mapping", newMapping);
+    sendRequest("PUT", "/_doc/after?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .hasSize(2)
+        .contains(createRow("after", json))
+        .doesNotContain(createRow("before", json));
   }
 
   private String createIndex(String mappings) throws Exception {

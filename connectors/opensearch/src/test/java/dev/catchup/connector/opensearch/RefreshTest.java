@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a write which no search shows yet is never claimed. */
 class RefreshTest extends IndexTestBase {
@@ -98,6 +99,43 @@ class RefreshTest extends IndexTestBase {
     long deleteNanos = System.nanoTime();
     follower.readUntil(
         () -> assertThat(follower.getReader().hasReadWritesBefore(deleteNanos)).isTrue());
+  }
+
+  @Test
+  void claimsNoUnlistedWriteThatNoRefreshHasFollowed() throws Exception {
+    writeDeletedNestedObject();
+    CopyFollower follower = followIndex(index, Map.of());
+    long writeNanos = writeUnlistedDocument();
+
+    assertThat(readRows(follower)).hasSize(1);
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K31", withExceptions = AssertionError.class)
+  void claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound() throws Exception {
+    writeDeletedNestedObject();
+    long writeNanos = writeUnlistedDocument();
+
+    assertThat(followIndex(index, Map.of()).getReader().hasReadWritesBefore(writeNanos)).isFalse();
+  }
+
+  /** Two operations leave three Lucene documents, of which two are deleted. */
+  private void writeDeletedNestedObject() throws Exception {
+    index =
+        cluster.createIndex(
+            """
+            {"settings": {"refresh_interval": -1, "number_of_replicas": 0},
+             "mappings": {"properties": {"items": {"type": "nested"}}}}
+            """);
+    sendRequest("PUT", "/_doc/1", "{\"items\": [{\"a\": 1}]}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+  }
+
+  private long writeUnlistedDocument() throws Exception {
+    sendRequest("PUT", "/_doc/2", "{}");
+    sendRequest("POST", "/_forcemerge?flush=false&only_expunge_deletes", "");
+    return System.nanoTime();
   }
 
   @Test

@@ -24,12 +24,12 @@ public final class DocumentParser {
 
   private final DocumentFormat format;
   private final Mapping mapping;
-  private final String probes;
+  private final List<String> probeBatches;
 
   private DocumentParser(DocumentFormat format, Mapping mapping) {
     this.format = format;
     this.mapping = mapping;
-    probes = mapping.formatProbes();
+    probeBatches = mapping.formatProbeBatches();
   }
 
   public static DocumentParser fetchMapping(RestClient client, String index, DocumentFormat format)
@@ -39,9 +39,9 @@ public final class DocumentParser {
         format, new Mapping(response.required(index).required("mappings"), format));
   }
 
-  /** Returns the optional clauses that a search must have for {@link #parseHit}. */
-  public String getProbes() {
-    return probes;
+  /** Returns JSON arrays of the optional clauses whose matches {@link #parseHit} requires. */
+  public List<String> getProbeBatches() {
+    return probeBatches;
   }
 
   /**
@@ -89,9 +89,7 @@ public final class DocumentParser {
         format.positionField().equals(DocumentFormat.VERSION_FIELD)
             ? hit.required(DocumentFormat.VERSION_FIELD)
             : MemberPaths.removeMember(source, format.positionField());
-    Set<String> ignoredPaths = mapping.findIgnoredPaths(hit);
-    ignoredPaths.addAll(missedPaths);
-    ValueCheck check = new ValueCheck(ignoredPaths);
+    ValueCheck check = new ValueCheck(hit, missedPaths);
     source.forEachEntry(
         (name, member) ->
             MemberPaths.forEachScalar(
@@ -187,13 +185,16 @@ public final class DocumentParser {
 
   /** Collects the values of one document that no search finds. */
   private final class ValueCheck {
-    private final Set<String> ignoredPaths;
+    private final Set<String> unmatchedPaths;
+    private final Set<String> ignoredPaths = new HashSet<>();
     private final Set<String> unindexedPaths = new TreeSet<>();
     private final Set<String> unprovenPaths = new TreeSet<>();
     private @Nullable String defectiveField;
 
-    ValueCheck(Set<String> ignoredPaths) {
-      this.ignoredPaths = ignoredPaths;
+    ValueCheck(JsonNode hit, Set<String> missedPaths) {
+      unmatchedPaths = mapping.findUnmatchedPaths(hit);
+      unmatchedPaths.addAll(missedPaths);
+      hit.path("_ignored").forEach(path -> ignoredPaths.add(path.asString()));
     }
 
     void checkValue(String topLevelName, String path, JsonNode value) {
@@ -230,12 +231,28 @@ public final class DocumentParser {
       } else if ((field.exceedsLengthLimit(value) && !mapping.hasProbedLengthLimit(field))
           || field.losesFraction(value)) {
         defectiveField = comparedName;
-      } else if (!field.isNull(value) && ignoredPaths.contains(field.path())) {
-        if (mapping.hasIncompleteProbe(field)) {
-          unprovenPaths.add(field.path());
-        } else {
-          defectiveField = comparedName;
+      } else {
+        if (!field.isNull(value)
+            && (unmatchedPaths.contains(field.path()) || ignoredPaths.contains(field.path()))) {
+          recordMiss(comparedName, field);
         }
+        // A multi-field may be meant for some values only, as the default keyword one is.
+        for (Mapping.MappedField multiField : mapping.listProbedMultiFields(field)) {
+          if (unmatchedPaths.contains(multiField.path())
+              && !ignoredPaths.contains(multiField.path())
+              && !multiField.mayOmitValue(value)
+              && !field.isNull(value)) {
+            recordMiss(comparedName, multiField);
+          }
+        }
+      }
+    }
+
+    private void recordMiss(String comparedName, Mapping.MappedField field) {
+      if (mapping.hasIncompleteProbe(field)) {
+        unprovenPaths.add(field.path());
+      } else {
+        defectiveField = comparedName;
       }
     }
   }

@@ -3,11 +3,13 @@ package dev.catchup.connector.opensearch.document;
 import dev.catchup.connector.opensearch.http.RestClient;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +34,13 @@ final class Mapping {
     boolean exceedsLengthLimit(JsonNode value) {
       return definition.has("ignore_above")
           && value.asString("").length() > definition.path("ignore_above").asInt();
+    }
+
+    /** The limit applies to the original text of a fraction, which parsing has lost. */
+    boolean mayOmitValue(JsonNode value) {
+      return isNull(value)
+          || exceedsLengthLimit(value)
+          || (value.isFloatingPointNumber() && definition.has("ignore_above"));
     }
 
     /** An integer field drops a fraction silently, and a search by the value then finds nothing. */
@@ -78,37 +87,58 @@ final class Mapping {
           "date_range",
           "ip_range");
 
-  /** Stays below the default limit of 1,024 clauses. */
-  private static final int MAX_PROBE_COUNT = 1000;
+  /** The types that pass each scalar value unchanged to their multi-fields. */
+  private static final Set<String> SCALAR_TYPES =
+      addTypes(
+          NUMBER_TYPES,
+          "keyword",
+          "date",
+          "date_nanos",
+          "boolean",
+          "ip",
+          "text",
+          "match_only_text",
+          "wildcard");
+
+  /** A nested query can count twice toward the default limit of 1,024 clauses. */
+  private static final int MAX_BATCH_PROBE_COUNT = 500;
 
   private final Map<String, MappedField> fieldsByPath = new HashMap<>();
-  private final Set<String> probedPaths = new HashSet<>();
+  private final Map<String, List<MappedField>> probedMultiFieldsByPath = new HashMap<>();
+
+  /** By path, the innermost nested object around each probed field; empty if there is none. */
+  private final Map<String, String> nestedPathsByProbe = new HashMap<>();
+
   private final DocumentFormat format;
   private final boolean hasFieldNames;
 
   Mapping(JsonNode mappings, DocumentFormat format) {
     this.format = format;
     hasFieldNames = mappings.at("/_field_names/enabled").asBoolean(true);
-    addFields("", mappings, false);
+    addFields("", mappings, "");
   }
 
   /**
-   * Returns a JSON array of named exists queries. They reveal a value that was written under an
-   * earlier mapping, which did not index it.
+   * Returns JSON arrays of named exists queries, each for one search. They reveal a value that was
+   * written under an earlier mapping, which did not index it.
    */
-  String formatProbes() {
-    return RestClient.JSON.writeValueAsString(
-        probedPaths.stream()
-            .map(path -> Map.of("exists", Map.of("field", path, "_name", path)))
-            .toList());
+  List<String> formatProbeBatches() {
+    return nestedPathsByProbe.entrySet().stream()
+        .map(probe -> createProbe(probe.getKey(), probe.getValue()))
+        .gather(Gatherers.windowFixed(MAX_BATCH_PROBE_COUNT))
+        .map(RestClient.JSON::writeValueAsString)
+        .toList();
   }
 
-  /** Returns the paths that {@code hit} lists as ignored, or whose probe it does not match. */
-  Set<String> findIgnoredPaths(JsonNode hit) {
-    Set<String> paths = new HashSet<>(probedPaths);
+  /** Returns the paths whose probe {@code hit} does not match. */
+  Set<String> findUnmatchedPaths(JsonNode hit) {
+    Set<String> paths = new HashSet<>(nestedPathsByProbe.keySet());
     hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
-    hit.path("_ignored").forEach(path -> paths.add(path.asString()));
     return paths;
+  }
+
+  List<MappedField> listProbedMultiFields(MappedField field) {
+    return probedMultiFieldsByPath.getOrDefault(field.path(), List.of());
   }
 
   /**
@@ -129,7 +159,7 @@ final class Mapping {
    */
   boolean hasProbedLengthLimit(MappedField field) {
     return (field.getType().equals("keyword") || field.getType().equals("wildcard"))
-        && probedPaths.contains(field.path())
+        && "".equals(nestedPathsByProbe.get(field.path()))
         && !hasIncompleteProbe(field);
   }
 
@@ -153,24 +183,55 @@ final class Mapping {
         .findFirst();
   }
 
-  private void addFields(String prefix, JsonNode parent, boolean isNested) {
-    for (Map.Entry<String, JsonNode> property : parent.path("properties").properties()) {
-      MappedField field = new MappedField(prefix + property.getKey(), property.getValue());
+  private void addFields(String prefix, JsonNode parent, String nestedPath) {
+    for (MappedField field : listFields(prefix, parent.path("properties"))) {
       fieldsByPath.put(field.path(), field);
-      // The values of a nested object are indexed in hidden documents of their own.
-      if (!isNested && canProbe(field)) {
-        probedPaths.add(field.path());
+      if (canProbe(field)) {
+        nestedPathsByProbe.put(field.path(), nestedPath);
+      }
+      if (SCALAR_TYPES.contains(field.getType())) {
+        List<MappedField> multiFields =
+            listFields(field.path() + ".", field.definition().path("fields")).stream()
+                .filter(this::canProbe)
+                .toList();
+        probedMultiFieldsByPath.put(field.path(), multiFields);
+        multiFields.forEach(multiField -> nestedPathsByProbe.put(multiField.path(), nestedPath));
       }
       if (field.definition().path("enabled").asBoolean(true)) {
         addFields(
-            field.path() + ".", field.definition(), isNested || field.getType().equals("nested"));
+            field.path() + ".",
+            field.definition(),
+            field.getType().equals("nested") ? field.path() : nestedPath);
       }
     }
   }
 
+  private static List<MappedField> listFields(String prefix, JsonNode definitions) {
+    return definitions
+        .propertyStream()
+        .map(entry -> new MappedField(prefix + entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** The values of a nested object are indexed in hidden documents of their own. */
+  private static Map<String, ?> createProbe(String path, String nestedPath) {
+    return nestedPath.isEmpty()
+        ? Map.of("exists", Map.of("field", path, "_name", path))
+        : Map.of(
+            "nested",
+            Map.of(
+                "path",
+                nestedPath,
+                "query",
+                Map.of("exists", Map.of("field", path)),
+                "score_mode",
+                "none",
+                "_name",
+                path));
+  }
+
   private boolean canProbe(MappedField field) {
-    return probedPaths.size() < MAX_PROBE_COUNT
-        && PROBED_TYPES.contains(field.getType())
+    return PROBED_TYPES.contains(field.getType())
         && field.isSearchable()
         // An exists query would take the name for a pattern, and has no escape character.
         && !field.path().contains("*")

@@ -23,6 +23,10 @@ final class RefreshTracker {
   private @Nullable Sample pendingSample;
 
   private @Nullable Sample searchableSample;
+  private @Nullable ReplicaStats lastStats;
+
+  /** A number of refreshes that were complete before the last operation began; -1 if unknown. */
+  private long refreshCountBeforeLastWrite = -1;
 
   /** Returns whether {@code stats} has no operation beyond those known to be searchable. */
   boolean isUnchanged(ReplicaStats stats) {
@@ -41,8 +45,11 @@ final class RefreshTracker {
   boolean confirmSample(Sample sample, UncommittedDocuments documents, long highestSeqNo) {
     ReplicaStats stats = sample.stats();
     long unseenCount = Math.min(stats.maxSeqNo() - highestSeqNo, stats.uncommittedCount());
-    // A searchable operation that no search returns has left a deleted document.
-    if (documents.deletedCount() < unseenCount) {
+    recordStats(stats);
+    // A searchable operation that no search returns has left a deleted document, and precedes a
+    // refresh.
+    if (documents.deletedCount() < unseenCount
+        || (unseenCount > 0 && stats.externalRefreshCount() == refreshCountBeforeLastWrite)) {
       return false;
     }
     if (unseenCount <= 0 || documents.totalCount() == stats.uncommittedCount()) {
@@ -63,6 +70,7 @@ final class RefreshTracker {
    * @param highestSeqNo the highest sequence number that a read has returned
    */
   void addSample(Sample sample, boolean isSearchable, long highestSeqNo) {
+    recordStats(sample.stats());
     // An operation that began after a sample is shown only by a refresh that began after it.
     if (isSearchable || highestSeqNo > sample.stats().maxSeqNo()) {
       searchableSample = sample;
@@ -102,5 +110,12 @@ final class RefreshTracker {
   /** Returns the sequence number through which every operation is searchable. */
   long getSearchableCheckpoint() {
     return searchableSample == null ? -1 : searchableSample.stats().localCheckpoint();
+  }
+
+  private void recordStats(ReplicaStats stats) {
+    if (lastStats != null && stats.maxSeqNo() > lastStats.maxSeqNo()) {
+      refreshCountBeforeLastWrite = lastStats.externalRefreshCount();
+    }
+    lastStats = stats;
   }
 }

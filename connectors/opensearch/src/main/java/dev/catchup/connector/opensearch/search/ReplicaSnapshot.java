@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -274,15 +275,17 @@ public final class ReplicaSnapshot implements AutoCloseable {
   private List<Document> fetchHits(String query, int maxCount, String sourceFilter)
       throws IOException {
     DocumentParser hitParser = getParser();
-    String probedQuery =
-        "{\"bool\": {\"filter\": %s, \"should\": %s}}".formatted(query, hitParser.getProbes());
+    List<String> batches = hitParser.getProbeBatches();
     String request =
         """
         "size": %d, "sort": "_doc", "seq_no_primary_term": true, "version": true, "_source": %s
         """
             .formatted(maxCount, sourceFilter);
     List<Document> documents = new ArrayList<>();
-    JsonNode hits = pointInTime.sendSearch(probedQuery, request).requiredAt("/hits/hits");
+    JsonNode hits = searchWithProbes(query, batches.isEmpty() ? "[]" : batches.getFirst(), request);
+    for (int batch = 1; batch < batches.size(); batch++) {
+      addProbeMatches(hits, batches.get(batch));
+    }
     TermProbes probes = new TermProbes();
     hits.forEach(
         hit -> probes.addTerms(hit.required("_id").asString(), hitParser.listProbedTerms(hit)));
@@ -292,6 +295,25 @@ public final class ReplicaSnapshot implements AutoCloseable {
     }
     documents.sort(Comparator.comparingLong(Document::seqNo));
     return documents;
+  }
+
+  private JsonNode searchWithProbes(String query, String probes, String request)
+      throws IOException {
+    return pointInTime
+        .sendSearch(
+            "{\"bool\": {\"filter\": %s, \"should\": %s}}".formatted(query, probes), request)
+        .requiredAt("/hits/hits");
+  }
+
+  /** Extends the matched_queries of {@code hits} by those of {@code probes}. */
+  private void addProbeMatches(JsonNode hits, String probes) throws IOException {
+    Map<String, JsonNode> hitsById = new HashMap<>();
+    hits.forEach(hit -> hitsById.put(hit.required("_id").asString(), hit));
+    String request = "\"size\": %d, \"sort\": \"_doc\", \"_source\": false".formatted(hits.size());
+    for (JsonNode match : searchWithProbes(formatIdQuery(hitsById.keySet()), probes, request)) {
+      JsonNode hit = Objects.requireNonNull(hitsById.get(match.required("_id").asString()));
+      match.path("matched_queries").forEach(hit.withArrayProperty("matched_queries")::add);
+    }
   }
 
   private static String formatQuery(LongList seqNos) {
