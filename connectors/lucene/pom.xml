@@ -57,6 +57,11 @@
                 <artifactItem>
                   <groupId>org.apache.lucene</groupId>
                   <artifactId>lucene-core</artifactId>
+                  <version>9.0.0</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.lucene</groupId>
+                  <artifactId>lucene-core</artifactId>
                   <version>9.12.3</version>
                 </artifactItem>
                 <artifactItem>

@@ -95,6 +95,14 @@ public interface CopyReader extends Closeable {
    */
   ScrubStep scrubStorage(long maxByteCount) throws IOException;
 
+  /**
+   * Returns about how long the read takes that reflects new damage in a shard of {@code
+   * recordCount} records. The scrub runs more often to make up for a long one.
+   */
+  default Duration estimateRescanDuration(long recordCount) {
+    return Duration.ZERO;
+  }
+
   /** Passes the record key of each stored row of {@code shard} to {@code consumer}. */
   void listKeys(int shard, Consumer<byte[]> consumer) throws IOException;
 

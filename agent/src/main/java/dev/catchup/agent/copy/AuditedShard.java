@@ -191,6 +191,10 @@ public final class AuditedShard {
     session.readCheckpoint(input);
   }
 
+  synchronized long countRecords() {
+    return session.getIndex().countRecords();
+  }
+
   public synchronized void setPolicy(GapPolicy newPolicy) {
     policy = newPolicy;
   }

@@ -23,10 +23,14 @@ public final class ScrubSchedule {
   /** At the default period of 40 s this leaves 5 s to report a flipped bit within a minute. */
   private static final double OVERDUE_PERIODS = 1.375;
 
+  /** At the default period, a rescan of this duration leaves 8 s to confirm a finding. */
+  private static final Duration RESCAN_ALLOWANCE = Duration.ofSeconds(8);
+
   private final long maxBytesPerSecond;
 
   private final long startNanos;
   private volatile Duration period;
+  private volatile Duration rescanExcess = Duration.ZERO;
   private volatile long passByteCount;
   private volatile boolean isPaused;
   private volatile Effort effort = new Effort(0, 0, 0);
@@ -51,6 +55,12 @@ public final class ScrubSchedule {
     boolean isShorter = newPeriod.compareTo(period) < 0;
     period = newPeriod;
     return isShorter;
+  }
+
+  /** States how long the reader needs to reflect the damage that a pass finds. */
+  void setRescanDuration(Duration duration) {
+    Duration excess = duration.minus(RESCAN_ALLOWANCE);
+    rescanExcess = excess.isNegative() ? Duration.ZERO : excess;
   }
 
   /** Returns the time that reading {@code byteCount} of a pass of {@code totalByteCount} takes. */
@@ -81,7 +91,10 @@ public final class ScrubSchedule {
     Duration nominalDuration = scalePeriod(PASS_PERIODS);
     Duration nextDuration =
         passDuration.compareTo(nominalDuration) > 0 ? passDuration : nominalDuration;
-    return scalePeriod(DETECTION_PERIODS).minus(passDuration).minus(nextDuration);
+    return scalePeriod(DETECTION_PERIODS)
+        .minus(passDuration)
+        .minus(nextDuration)
+        .minus(rescanExcess);
   }
 
   @Nullable Problem findProblem(ReadTime readTime) {

@@ -281,6 +281,8 @@ final class StoreAuditor implements AutoCloseable {
             identity.view(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
+      reader.recordLargestShard(
+          shards.values().stream().mapToLong(AuditedShard::countRecords).max().orElse(0));
       reorderingGuard.recordWindow(reader.getReorderingWindow());
       if (reorderingGuard.getFailure() == null) {
         runRounds(readTime, isSecondRead);

@@ -97,6 +97,12 @@ final class StoreReader {
     return reader == null ? Duration.ZERO : reader.getReorderingWindow();
   }
 
+  void recordLargestShard(long recordCount) {
+    if (reader != null) {
+      schedule.setRescanDuration(reader.estimateRescanDuration(recordCount));
+    }
+  }
+
   /** Asks for a scrub pass that starts after {@code nanos}. May be called on any thread. */
   void requestScrub(long nanos) {
     Optional.ofNullable(scrubber).ifPresent(running -> running.requestPass(nanos));

@@ -6,6 +6,8 @@ import dev.catchup.spi.CopyReader.ScrubStep;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScrubScheduleTest {
   /** A pass of this size needs 100 MiB/s at a period of 40 s. */
@@ -37,6 +39,14 @@ class ScrubScheduleTest {
 
     recordStep(10, 0);
     assertThat(getAdvice()).doesNotContain("HTTP 403", "Raise");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 36", "8, 36", "22, 22", "44, 0"})
+  void shortensPauseByExcessOfRescan(int rescanSeconds, int expectedPauseSeconds) {
+    schedule.setRescanDuration(Duration.ofSeconds(rescanSeconds));
+
+    assertThat(schedule.computePause(Duration.ofSeconds(4))).hasSeconds(expectedPauseSeconds);
   }
 
   private void recordStep(long readMillis, long throttledMillis) {

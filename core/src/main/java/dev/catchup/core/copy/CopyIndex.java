@@ -83,6 +83,10 @@ public final class CopyIndex {
     return changeCount;
   }
 
+  public long countRecords() {
+    return getDigests().computeRoot().count();
+  }
+
   public void clear() {
     changeCount++;
     hasSnapshot = false;

@@ -241,6 +241,18 @@ class DamagedSegmentTest extends IndexTestBase {
   }
 
   @Test
+  @ExpectedToFail(value = "K94", withExceptions = AssertionError.class)
+  void auditsOtherSegmentsDespiteUnattributedDamage() throws IOException {
+    writeSegment(false);
+    flipMiddleBit(".nvd");
+    index.getWriter().updateDocument(createKeyTerm(0), createDocument(0, 0, "wrong"));
+    index.getWriter().commit();
+    scrubAndFindDamagedKeys();
+
+    assertThat(unavailableShards).doesNotContain(0);
+  }
+
+  @Test
   void throwsAfterScrubFindsDeletedFile() throws IOException {
     writeSegment(false);
     Files.delete(index.findFile(".fdt"));

@@ -37,10 +37,13 @@ import org.apache.lucene.search.SortField;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merged segment must give the rows that it holds, whether or not they equal its inputs'. */
 class MergedSegmentTest extends IndexTestBase {
@@ -77,6 +80,21 @@ class MergedSegmentTest extends IndexTestBase {
       assertExpectedRows();
       assertThat(hashedPostingCount).hasValue(countPostings());
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @ExpectedToFail(value = "K62", withExceptions = AssertionError.class)
+  void holdsNoDeletedFileBetweenReads() throws IOException {
+    openIndex(_ -> {});
+    index.getWriter().addDocument(createDocument(0, 0, "text"));
+    index.getWriter().commit();
+    readRows();
+    index.getWriter().deleteAll();
+    index.getWriter().commit();
+
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .noneMatch(line -> line.contains(directory.toString()) && line.endsWith("(deleted)"));
   }
 
   @Test

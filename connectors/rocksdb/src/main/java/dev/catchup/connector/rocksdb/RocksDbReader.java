@@ -7,6 +7,7 @@ import dev.catchup.connector.rocksdb.follow.UnloggedWritesException;
 import dev.catchup.connector.rocksdb.key.Bytes;
 import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.scrub.Scrubber;
+import dev.catchup.connector.rocksdb.table.StoreSnapshot;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
@@ -16,6 +17,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +108,11 @@ final class RocksDbReader implements CopyReader {
   @Override
   public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     return scrubber.scrubFiles(maxByteCount);
+  }
+
+  @Override
+  public Duration estimateRescanDuration(long recordCount) {
+    return StoreSnapshot.estimateScanDuration(recordCount);
   }
 
   /** A write that bypasses the WAL is in no file until the writer flushes it. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 
@@ -86,6 +87,21 @@ class ScrubTest extends StoreTestBase {
 
     assertThat(scanCount).isEqualTo(1);
     assertThat(mirror.readEntries()).isEmpty();
+  }
+
+  /** No shard of the store has a round until this read returns. */
+  @Test
+  @ExpectedToFail(value = "K45, K92", withExceptions = AssertionError.class)
+  void rereadsOnlyTheEntriesNearADamagedBlock() throws Exception {
+    openUncachedStore(false);
+    putEntries(0, 5000, "initial");
+    store.flush();
+    mirror.readEntries();
+    TestStore.flipBit(store.listTableFiles().getFirst(), "initial-0-00500");
+    mirror.completeScrubPass();
+    mirror.readEntries();
+
+    assertThat(mirror.entryCallCount).isLessThan(10L * MAX_BLOCK_ENTRY_COUNT);
   }
 
   @Test

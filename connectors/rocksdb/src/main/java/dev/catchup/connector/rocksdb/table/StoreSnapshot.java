@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
@@ -46,6 +47,9 @@ public final class StoreSnapshot implements AutoCloseable {
   private static final int MAX_THREAD_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
+  /** The time of one thread on a busy host (journal/true-density.md). */
+  private static final Duration ROW_SCAN_DURATION = Duration.ofNanos(11_000);
+
   private static final ThreadFactory THREAD_FACTORY =
       Thread.ofPlatform().name("rocksdb-scan-", 0).daemon().factory();
 
@@ -84,6 +88,10 @@ public final class StoreSnapshot implements AutoCloseable {
     } finally {
       Files.delete(emptyDirectory);
     }
+  }
+
+  public static Duration estimateScanDuration(long rowCount) {
+    return ROW_SCAN_DURATION.multipliedBy(rowCount).dividedBy(MAX_THREAD_COUNT);
   }
 
   /** Opens the state that includes the WAL; it is complete only if no flush ended meanwhile. */

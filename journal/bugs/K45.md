@@ -1,0 +1,15 @@
+# K45: the scan of a large shard delays its finding, and ages the verdicts of the store
+
+- IDs: K45, K92
+- Status: open, the scrub now makes up for a scan of up to 44 s; the scan still blocks the store's rounds
+- Test: ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock
+
+Found by a model-run review, from the runs in `journal/true-density.md`. The scrub needs up to 44 s to reach a flipped bit, and the scan of the RocksDB shard then 5.5 s per 2M records (K45). During that scan, a Lucene merge or a PostgreSQL rescan, the store's other shards become `UNKNOWN` (`evidence_expired`), which is true but delays their findings too (K92).
+
+**Cause.** The agent's index cannot list the keys of an unreadable block, so the whole shard is read again, on the store's only thread. The scrub's schedule assumed that this takes no time.
+
+**Fix.** The reader estimates the scan from the largest shard's record count and the host's cores. The scrub shortens its pause by the excess over 8 s (`ScrubScheduleTest.shortensPauseByExcessOfRescan`). By calculation that keeps 60 s up to 16M records on four free cores; it was not run at that size.
+
+**What remains.** Larger shards, hosts whose cores are busy, and K92. Reading a damaged block's keys without checksums was rejected, because a flipped key would leave a lost row verified.
+
+**Cost.** A store with a shard above about 3M records, or 700,000 on one core, is scrubbed more often, within `scrub_max_rate`.
