@@ -15,6 +15,7 @@ from cluster import PROJECT_DIRECTORY
 
 PREVIOUS_LAUNCHER = Path(os.environ.get("PREVIOUS_RELEASE_DIRECTORY", PROJECT_DIRECTORY / ".cache/release-73584b5f"), "bin/catchup")
 PREVIOUS_RELEASE = {"previous-release": {"uses_previous_release": True}}
+WRONG_ROW = {"wrong-row": {"damaged_row": [-1, "live"]}}
 
 
 def start_cluster(cluster, uses_previous_release):
@@ -26,8 +27,8 @@ def start_cluster(cluster, uses_previous_release):
 
 
 @register_case(views={"replica": build_view(), "cursor": build_view(shares_cursor=True), "bare": build_view(None)},
-               control={"alters_column": False}, variants=PREVIOUS_RELEASE)
-def check_loss_after_ddl(cluster, alters_column=True, uses_previous_release=False):
+               control={"alters_column": False}, variants=PREVIOUS_RELEASE | WRONG_ROW)
+def check_loss_after_ddl(cluster, alters_column=True, uses_previous_release=False, damaged_row=None):
     """regressions-1: after DDL that changes no value, a row that is lost from a copy of an idle table never becomes a finding."""
     start_cluster(cluster, uses_previous_release)
     if alters_column:
@@ -36,19 +37,19 @@ def check_loss_after_ddl(cluster, alters_column=True, uses_previous_release=Fals
     cluster.wait_for_status("CAUGHT_UP")
     cluster.sleep_seconds(3)
     for applier in cluster.appliers.values():
-        applier.commit_rows({"s0-7": None}, cause="damage")
+        applier.commit_rows({"s0-7": damaged_row}, cause="damage")
     if not cluster.poll_until(lambda: cluster.has_status("MISSING"), 75):
         raise VerdictError(f"75 s after the loss of s0-7: {cluster.describe_verdicts()}")
     return cluster.describe_verdicts()
 
 
-@register_case(views={"replica": build_view(), "bare": build_view(None)}, control={"alters_column": False}, variants=PREVIOUS_RELEASE)
-def check_repair_after_ddl(cluster, alters_column=True, uses_previous_release=False):
+@register_case(views={"replica": build_view(), "bare": build_view(None)}, control={"alters_column": False}, variants=PREVIOUS_RELEASE | WRONG_ROW)
+def check_repair_after_ddl(cluster, alters_column=True, uses_previous_release=False, damaged_row=None):
     """regressions-1: after such DDL, an open finding is no longer MISSING, and a repaired one stays open beside it."""
     start_cluster(cluster, uses_previous_release)
     cluster.sleep_seconds(5)
     for applier in cluster.appliers.values():
-        applier.commit_rows({"s0-7": None, "s0-55": None}, cause="damage")
+        applier.commit_rows({"s0-7": damaged_row, "s0-55": damaged_row}, cause="damage")
     cluster.wait_until("the findings have 4 records", lambda: cluster.count_records() == 4)
     if alters_column:
         cluster.writer.execute_sql("ALTER TABLE documents_0 ALTER COLUMN version TYPE numeric")

@@ -11,7 +11,6 @@ import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
-import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.AlternativeDocument;
@@ -76,14 +75,7 @@ final class AlternativeCheck {
     if (found == null || corruptStates.stream().noneMatch(this::mayHaveOtherForm)) {
       return Optional.empty();
     }
-    if (keys.overflow() != null) {
-      return Optional.of(new Refusal(found)); // Those keys have no states.
-    }
-    List<KeyState> states =
-        keys.states().stream()
-            .map(state -> mayHaveOtherForm(state) ? makeUndecidable(state) : state)
-            .toList();
-    return Optional.of(evaluation.withKeys(keys.withStates(states), found));
+    return Optional.of(UndecidableKeys.markKeys(evaluation, this::mayHaveOtherForm, found));
   }
 
   private synchronized @Nullable Problem findProblem(
@@ -136,17 +128,6 @@ final class AlternativeCheck {
 
   private static boolean isCorrupt(KeyState state) {
     return state.type() == KeyState.Type.INCORRECT && state.kind() == GapKind.CORRUPT;
-  }
-
-  private static KeyState makeUndecidable(KeyState state) {
-    return new KeyState(
-        state.held(),
-        KeyState.Type.UNDECIDABLE,
-        state.validUntil(),
-        state.kind(),
-        state.position(),
-        state.previousPosition(),
-        state.traitMask());
   }
 
   private @Nullable Problem compareRecord(int shardNumber, FollowedShard shard, KeyState state)

@@ -149,11 +149,13 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     TruncationClaims claims = new TruncationClaims(view, key.view());
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
+    FeedLimits limits = shard.getSchema().getFeedLimits();
     try {
       SourceMessage reply =
           switch (AuditCodec.decodeCopyMessage(message)) {
             case Snapshot sent -> {
               Snapshot snapshot = claims.raiseWatermark(message.getShard(), shard, sent);
+              limits.getChangeCheck().beginRound(key, snapshot);
               yield shard.acceptSnapshot(key, view.policy(), snapshot, snapshotNanos, arrivalNanos);
             }
             case Answer answer -> shard.acceptAnswer(key, answer);
@@ -168,11 +170,13 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
                   .map(Refusal::new)
               : Optional.empty();
       if (replacement.isEmpty() && reply instanceof SourceMessage.Evaluation evaluation) {
-        replacement = reviseEvaluation(view, message.getShard(), shard, evaluation);
+        replacement = reviseEvaluation(view, message.getShard(), shard, key, evaluation);
       }
       // The session would not repeat the states that the copy agent has not received.
       replacement.ifPresent(_ -> shard.discardSession(key));
-      return shard.getSchema().getFeedLimits().addScrubProblem(replacement.orElse(reply));
+      return limits.addScrubProblem(
+          replacement.orElseGet(
+              () -> limits.getChangeCheck().extendCoverage(key, reply, view.sourcePaths())));
     } catch (RuntimeException e) {
       // A failed invariant costs one view-shard one round, and leaves no doubtful state behind.
       LOGGER.error("The round of view {}, shard {} failed", key.view(), message.getShard(), e);
@@ -185,13 +189,17 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
    * Returns a replacement if the differences of {@code evaluation} need not be the copy's fault.
    */
   private static Optional<SourceMessage> reviseEvaluation(
-      AuditedView view, int shardNumber, FollowedShard shard, SourceMessage.Evaluation evaluation) {
-    return shard
-        .getSchema()
-        .getFeedLimits()
-        .findChangeProblem(evaluation, view.sourcePaths())
-        .<SourceMessage>map(Refusal::new)
-        .or(() -> view.alternatives().reviseEvaluation(shardNumber, shard, evaluation));
+      AuditedView view,
+      int shardNumber,
+      FollowedShard shard,
+      SessionKey key,
+      SourceMessage.Evaluation evaluation) {
+    UnloggedChangeCheck changeCheck = shard.getSchema().getFeedLimits().getChangeCheck();
+    Optional<SourceMessage> revised =
+        changeCheck.reviseEvaluation(key, evaluation, view.sourcePaths());
+    return revised.orElse(evaluation) instanceof SourceMessage.Evaluation remaining
+        ? view.alternatives().reviseEvaluation(shardNumber, shard, remaining).or(() -> revised)
+        : revised;
   }
 
   private static Refusal createRefusal(Reason reason, String detail) {

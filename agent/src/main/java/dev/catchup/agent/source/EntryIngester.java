@@ -253,7 +253,13 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   @Override
   public void setUnloggedChanges(int shard, Map<String, Long> positionsByMember) {
     addCall(
-        shard, target -> target.getSchema().getFeedLimits().setChangePositions(positionsByMember));
+        shard,
+        target ->
+            target
+                .getSchema()
+                .getFeedLimits()
+                .getChangeCheck()
+                .setChangePositions(positionsByMember));
   }
 
   @Override

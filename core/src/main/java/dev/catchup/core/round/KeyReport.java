@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param isProven whether the root digests matched. If not, a state may describe another record
  *     than the copy holds
  * @param coveredPosition every unreported key is correct through this position, which is at most
- *     the watermark and the head; {@code Positions.NONE} if that is not known
+ *     the head; {@code Positions.NONE} if that is not known. Above a stored watermark, it holds
+ *     only until that moves
  * @param overflow the incorrect keys that exceed the key limit
  * @param overflowSample the states of some of those. A key stays until it is correct or has a row
  * @param hasNoMatch both sides hold records, and the session has not seen one of them match
@@ -38,6 +39,11 @@ public record KeyReport(
         overflowSample,
         hasNoMatch,
         hasMatch);
+  }
+
+  public KeyReport withCoveredPosition(long newPosition) {
+    return new KeyReport(
+        states, names, isProven, newPosition, overflow, overflowSample, hasNoMatch, hasMatch);
   }
 
   /** A key as text; {@code name} is null if the source does not have the key. */
