@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink;
@@ -82,6 +83,32 @@ class HostSelectionTest {
         configureSource(url).openReader("reader", Set.of(0), Map.of(0, point))) {
       assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
           .hasMessageContaining("timeline 1, which timeline 2 has replaced");
+    }
+  }
+
+  @Test
+  void keepsSlotAndHistoryOfPrimaryThatTakesWritesAfterPromotion() throws Exception {
+    primary.setParameter("max_slot_wal_keep_size", "1GB");
+    standby.setParameter("max_slot_wal_keep_size", "1GB");
+    Source source = configureSource(url);
+    Map<Integer, ResumePoint> points;
+    try (SourceReader reader = source.openDurableReader("reader", Set.of(0), Map.of())) {
+      points = Map.of(0, sink.readToHead(reader, 0).getResumePoint());
+    }
+    long snapshotPosition = sink.getShard(0).compactedPosition;
+    standby.executeSql("SELECT pg_promote()");
+    primary.executeSql("INSERT INTO t VALUES (1)");
+
+    try (SourceReader reader = source.openDurableReader("reader", Set.of(0), points)) {
+      Throwable failure = catchThrowable(() -> reader.readEntries(sink, Duration.ofSeconds(5)));
+      catchThrowable(() -> source.maintainDurableReader("reader"));
+      assertThat(primary.queryLong("SELECT count(*) FROM pg_replication_slots")).isOne();
+      assertThat(failure).hasMessageContaining("two writable primaries");
+    }
+
+    try (SourceReader reader =
+        configureSource(primary.getUrl()).openDurableReader("reader", Set.of(0), points)) {
+      assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(snapshotPosition);
     }
   }
 

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,8 +23,15 @@ final class HostSelector {
     Connection openConnection(String hostUrl) throws SQLException;
   }
 
-  /** {@code timeline} is 0 on a standby. A read-only role does not make {@code isReadOnly} true. */
-  private record HostState(String url, String systemId, long timeline, boolean isReadOnly) {
+  /**
+   * The result of one probe.
+   *
+   * @param timeline 0 on a standby
+   * @param isReadOnly false if only the role is read-only
+   * @param nextTransactionId rises when a write transaction ends
+   */
+  private record HostState(
+      String url, String systemId, long timeline, boolean isReadOnly, String nextTransactionId) {
     boolean isPrimary() {
       return timeline > 0;
     }
@@ -41,7 +49,8 @@ final class HostSelector {
       SELECT system_identifier, CASE WHEN pg_is_in_recovery() THEN 0
           ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
         (SELECT setting::bool AND source NOT IN ('user', 'database user', 'client')
-          FROM pg_settings WHERE name = 'default_transaction_read_only')
+          FROM pg_settings WHERE name = 'default_transaction_read_only'),
+        pg_snapshot_xmax(pg_current_snapshot())
       FROM pg_control_system()
       """;
 
@@ -49,6 +58,9 @@ final class HostSelector {
 
   /** How long a host may delay the selection of another one that is a primary. */
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A writable primary counts as replaced only after this time without a write. */
+  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(10);
 
   private final List<Host> hosts;
   private final Opener opener;
@@ -94,6 +106,19 @@ final class HostSelector {
       throw new SQLException(
           "the only primary that answers is read-only, so the host that does not answer may have replaced it");
     }
+    for (Host host : hosts) {
+      HostState other = host.state;
+      if (other != null
+          && other.systemId().equals(best.systemId())
+          && other.isPrimary()
+          && other.timeline() < best.timeline()
+          && !other.isReadOnly()
+          && System.nanoTime() - host.writeNanos < MIN_IDLE_TIME.toNanos()) {
+        throw new SQLException(
+            "the URL has two writable primaries, and the one on the former timeline %d has not been idle for %d s; stop it, make it read-only, or remove the host that is not the source from the URL"
+                .formatted(other.timeline(), MIN_IDLE_TIME.toSeconds()));
+      }
+    }
     if (best.isPrimary()) {
       timelinesBySystemId.put(best.systemId(), best.timeline());
     }
@@ -138,6 +163,9 @@ final class HostSelector {
 
     private volatile @Nullable SQLException failure;
 
+    /** When a probe last saw a write, or had no earlier result to rule one out. */
+    private volatile long writeNanos;
+
     Host(String url) {
       this.url = url;
     }
@@ -155,7 +183,17 @@ final class HostSelector {
           Statement statement = connection.createStatement()) {
         ResultSet result = statement.executeQuery(QUERY);
         result.next();
-        state = new HostState(url, result.getString(1), result.getLong(2), result.getBoolean(3));
+        HostState newState =
+            new HostState(
+                url,
+                result.getString(1),
+                result.getLong(2),
+                result.getBoolean(3),
+                result.getString(4));
+        if (!newState.equals(state)) {
+          writeNanos = System.nanoTime();
+        }
+        state = newState;
         failure = null;
       } catch (SQLException e) {
         state = null;
