@@ -278,6 +278,26 @@ INSERT INTO t VALUES (1, 'é' || chr(233))
     }
   }
 
+  @Test
+  void restoresToastValueOfRowWhoseKeyIsNoUtf8() throws Exception {
+    primary.executeSql("CREATE DATABASE keys ENCODING SQL_ASCII TEMPLATE template0");
+    String url = primary.getUrl().replace("/postgres?", "/keys?");
+    try (Connection writer = DriverManager.getConnection(url);
+        Statement statement = writer.createStatement();
+        SourceReader reader = openReader(url)) {
+      statement.execute(
+          """
+          CREATE TABLE t (id text PRIMARY KEY, a int, b text STORAGE EXTERNAL);
+          CREATE PUBLICATION p FOR TABLE t;
+          INSERT INTO t VALUES ('é' || chr(233), 0, repeat('x', 9000))
+          """);
+      sink.readToHead(reader, 0);
+      statement.execute("UPDATE t SET a = 1");
+
+      assertThat(sink.readToHead(reader, 0).entries.getLast()).contains("\"a\":1,\"b\":\"xxx");
+    }
+  }
+
   private void assertDeliversEachRowAgain(String command) throws Exception {
     try (SourceReader reader = openReader(primary.getUrl())) {
       sink.readToHead(reader, 0);

@@ -213,6 +213,12 @@ public final class Database {
     }
   }
 
+  /** Returns whether the database's text values need not be valid in any encoding. */
+  public static boolean storesAnyBytes(Connection connection) throws SQLException {
+    return "SQL_ASCII"
+        .equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"));
+  }
+
   /** The driver gives this failure no code of its own. It has closed the connection. */
   public static boolean isResultTooLarge(SQLException exception) {
     return String.valueOf(exception.getMessage()).contains("maxResultBuffer");
@@ -265,8 +271,7 @@ public final class Database {
       boolean hasTransactionTimeout = connection.getMetaData().getDatabaseMajorVersion() >= 17;
       executeStatement(
           connection, settings + (hasTransactionTimeout ? "; SET transaction_timeout = 0" : ""));
-      if ("SQL_ASCII"
-          .equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
+      if (storesAnyBytes(connection)) {
         executeStatement(connection, ACCEPT_ALL_BYTES);
       }
       return connection;

@@ -70,4 +70,10 @@ public record Column(
   String formatCondition() {
     return quotedName + " " + equalityOperator + " ?";
   }
+
+  /** Like {@link #formatCondition}, for a parameter that has the bytes of the text form. */
+  String formatBytesCondition() {
+    return "%s %s CAST(convert_from(?, 'SQL_ASCII') AS %s)"
+        .formatted(quotedName, equalityOperator, equalityOperator.startsWith("::") ? "text" : type);
+  }
 }

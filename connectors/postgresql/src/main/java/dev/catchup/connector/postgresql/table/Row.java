@@ -7,9 +7,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Utf8;
 import dev.catchup.spi.CompositeKeys;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The UTF-8 text form of each column of a {@link TableSchema}; null stands for SQL NULL. */
 public final class Row {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-
-  /** In the Private Use Area. */
-  private static final int ESCAPE_BASE = 0xF700;
 
   private final TableSchema schema;
   private final byte[] @Nullable [] values;
@@ -58,7 +52,8 @@ public final class Row {
   }
 
   public void setValue(int index, byte @Nullable [] value) {
-    values[index] = value == null || Utf8.isWellFormed(value) ? value : escapeMalformedBytes(value);
+    values[index] =
+        value == null || Utf8.isWellFormed(value) ? value : MalformedText.escapeBytes(value);
     omittedIndexes.clear(index);
   }
 
@@ -140,19 +135,6 @@ public final class Row {
 
   public boolean hasKey() {
     return schema.keyIndexes().stream().allMatch(index -> values[index] != null);
-  }
-
-  /**
-   * Only a database in SQL_ASCII has them. Each gets its own character, so values stay distinct.
-   */
-  private static byte[] escapeMalformedBytes(byte[] value) {
-    ByteBuffer input = ByteBuffer.wrap(value);
-    CharBuffer text = CharBuffer.allocate(value.length);
-    CharsetDecoder decoder = UTF_8.newDecoder();
-    while (decoder.decode(input, text, true).isError()) {
-      text.put((char) (ESCAPE_BASE + Byte.toUnsignedInt(input.get())));
-    }
-    return text.flip().toString().getBytes(UTF_8);
   }
 
   private byte[] convertKeyValue(int index) {

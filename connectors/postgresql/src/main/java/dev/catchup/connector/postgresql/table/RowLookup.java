@@ -2,8 +2,8 @@ package dev.catchup.connector.postgresql.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.spi.CompositeKeys;
 import dev.catchup.spi.InvalidKeyException;
 import java.sql.Connection;
@@ -13,9 +13,9 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,17 +40,32 @@ public final class RowLookup {
       List<List<String>> keys,
       int maxRowCount)
       throws SQLException {
-    String condition =
-        schema.listKeyColumns().stream()
-            .map(Column::formatCondition)
-            .collect(Collectors.joining(" AND ", "(", ")"));
-    String conditions = String.join(" OR ", Collections.nCopies(keys.size(), condition));
+    boolean mayHaveEscapes = Database.storesAnyBytes(connection);
+    List<Column> columns = schema.listKeyColumns();
+    List<Object> parameters = new ArrayList<>();
+    StringJoiner conditions = new StringJoiner(" OR ");
+    for (List<String> key : keys) {
+      StringJoiner condition = new StringJoiner(" AND ", "(", ")");
+      for (int index = 0; index < columns.size(); index++) {
+        Column column = columns.get(index);
+        parameters.add(key.get(index));
+        if (mayHaveEscapes && MalformedText.hasEscapes(key.get(index))) {
+          parameters.add(MalformedText.restoreBytes(key.get(index)));
+          condition.add(
+              "(%s OR %s)".formatted(column.formatCondition(), column.formatBytesCondition()));
+        } else {
+          condition.add(column.formatCondition());
+        }
+      }
+      conditions.add(condition.toString());
+    }
     String query =
         schema.formatSelect(tableName + " WHERE " + conditions + " LIMIT " + maxRowCount);
     try (PreparedStatement statement = connection.prepareStatement(query)) {
       int parameterNumber = 1;
-      for (String value : Iterables.concat(keys)) {
-        statement.setObject(parameterNumber++, value, Types.OTHER);
+      for (Object value : parameters) {
+        statement.setObject(
+            parameterNumber++, value, value instanceof String ? Types.OTHER : Types.BINARY);
       }
       List<StoredRow> rows = new ArrayList<>();
       for (ResultSet result = statement.executeQuery(); result.next(); ) {
