@@ -154,6 +154,15 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Opens a reader that delivers {@code shards} from their start, for a new projection. It may use
+   * the resources of the reader from {@link #openDurableReader}, which runs on another thread.
+   */
+  default SourceReader openBackfillReader(String readerName, Set<Integer> shards)
+      throws IOException {
+    return openReader(readerName, shards, Map.of());
+  }
+
+  /**
    * Frees what the store keeps for a closed reader from {@link #openDurableReader}.
    *
    * @return what was dropped, for the operator; empty if the store kept nothing

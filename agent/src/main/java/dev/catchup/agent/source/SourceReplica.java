@@ -172,7 +172,9 @@ final class SourceReplica implements AutoCloseable {
                   (server, serverDonors) ->
                       new SourceFollower(
                           server.qualifyReaderName(readerName) + ".build",
-                          requireNonNull(sourcesByName.get(server.name()))::openReader,
+                          (name, numbers, _) ->
+                              requireNonNull(sourcesByName.get(server.name()))
+                                  .openBackfillReader(name, numbers),
                           serverDonors,
                           () -> donorLayout,
                           ShardRecovery.NONE,

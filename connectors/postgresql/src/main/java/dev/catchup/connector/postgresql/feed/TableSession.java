@@ -1,6 +1,7 @@
 package dev.catchup.connector.postgresql.feed;
 
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -14,8 +15,19 @@ public final class TableSession {
   private final ServerSession server;
   private final TableLocation table;
   private final TableSchema.Selector selector;
+  private final boolean isBackfill;
 
   public TableSession(ServerSession server, TableLocation table, TableSchema.Selector selector) {
+    this(server, table, selector, false);
+  }
+
+  /** {@code isBackfill} permits another session of the same table. */
+  public TableSession(
+      ServerSession server,
+      TableLocation table,
+      TableSchema.Selector selector,
+      boolean isBackfill) {
+    this.isBackfill = isBackfill;
     this.server = server;
     this.table = table;
     this.selector = selector;
@@ -47,6 +59,10 @@ public final class TableSession {
     String primaryId = server.getPrimaryDatabaseId();
     return formatStoreId(schema)
         + (primaryId.isEmpty() ? "" : "\n" + primaryId + "/" + schema.getOid());
+  }
+
+  public TableChannel openChannel(TableSchema schema) throws IOException {
+    return server.getRouter().openChannel(schema, isBackfill);
   }
 
   public ServerStatus readStatus() throws SQLException {

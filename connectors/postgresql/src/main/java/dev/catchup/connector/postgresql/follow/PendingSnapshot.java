@@ -37,7 +37,7 @@ public final class PendingSnapshot implements AutoCloseable {
     TableSchema schema = session.readFeedSchema("");
     // The feed does not advance between these two, so the channel has all that follows the barrier.
     barrier = new VisibilityBarrier(session.getConnection());
-    channel = session.getServer().getRouter().openChannel(schema);
+    channel = session.openChannel(schema);
   }
 
   /** Returns the position since which the changes are kept for the merge. */

@@ -36,7 +36,8 @@ final class FeedStarter {
   private final ReadBudget budget;
   private TransactionHorizon horizon;
   private @Nullable ResumePoint resumePoint;
-  private Phase phase = Phase.RESUMPTION;
+  private Phase firstPhase = Phase.RESUMPTION;
+  private Phase phase = firstPhase;
 
   /** Set by damage, which another agent's state has too. */
   private boolean needsSnapshot;
@@ -71,6 +72,12 @@ final class FeedStarter {
 
   boolean isWaitingForSnapshot() {
     return phase == Phase.SNAPSHOT;
+  }
+
+  /** Makes this and each later start take a snapshot. */
+  void skipToSnapshot() {
+    firstPhase = Phase.SNAPSHOT;
+    phase = firstPhase;
   }
 
   boolean isScanning() {
@@ -156,7 +163,7 @@ final class FeedStarter {
       snapshot.close();
       snapshot = null;
     }
-    phase = Phase.RESUMPTION;
+    phase = firstPhase;
     startPosition = Positions.MAX;
     needsSnapshot |= isSnapshotRequired;
     if (needsSnapshot) {
@@ -171,7 +178,7 @@ final class FeedStarter {
   }
 
   private static TableChannel openChannel(TableSession session) throws SQLException, IOException {
-    return session.getServer().getRouter().openChannel(session.readSchema(""));
+    return session.openChannel(session.readSchema(""));
   }
 
   /** Closes {@code channel} and returns null, unless the resume point fits it and the table. */

@@ -54,6 +54,9 @@ public final class PostgresSource implements Source {
   private final ScrubPolicy scrubPolicy;
   private final SlotCleaner slotCleaner;
 
+  /** That of the durable reader. */
+  private final SharedFeed sharedFeed = new SharedFeed();
+
   private PostgresSource(
       SortedMap<Integer, TableLocation> tables,
       @Nullable Database remotePrimary,
@@ -129,6 +132,11 @@ public final class PostgresSource implements Source {
   public SourceReader openDurableReader(
       String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     return createReader(readerName, shards, resumePoints);
+  }
+
+  @Override
+  public SourceReader openBackfillReader(String readerName, Set<Integer> shards) {
+    return new BackfillReader(sharedFeed, createTables(shards, Map.of()), scrubPolicy, qualifier);
   }
 
   @Override
@@ -227,18 +235,20 @@ public final class PostgresSource implements Source {
         getPrimary().recordTimeline(historyId.group(1), Long.parseLong(historyId.group(2)));
       }
     }
-    List<SourceTable> sourceTables =
-        shards.stream()
-            .sorted()
-            .map(
-                shard ->
-                    new SourceTable(shard, getTable(shard), scrubPolicy, resumePoints.get(shard)))
-            .toList();
     return new PostgresSourceReader(
-        sourceTables,
+        createTables(shards, resumePoints),
+        durableName.isEmpty() ? new SharedFeed() : sharedFeed,
         new SlotStarter(durableName, qualifier, getFormerQualifier()),
         scrubPolicy,
         remotePrimary == null ? null : new PrimaryHead(remotePrimary));
+  }
+
+  private List<SourceTable> createTables(
+      Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+    return shards.stream()
+        .sorted()
+        .map(shard -> new SourceTable(shard, getTable(shard), scrubPolicy, resumePoints.get(shard)))
+        .toList();
   }
 
   /** Returns the qualifier from before the source got its second table, or lost it. */

@@ -6,21 +6,15 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
-import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +27,15 @@ final class PostgresSourceReader implements SourceReader {
   /** An open session, with what belongs to it. */
   private record Session(ServerSession server, SnapshotLock lock, SlotRetention retention) {}
 
+  private interface SessionStep {
+    void run() throws SQLException, IOException;
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSourceReader.class);
 
   private final List<SourceTable> tables;
+  private final TableGroup group;
+  private final SharedFeed feed;
   private final SlotStarter slotStarter;
   private final BulkReader bulkReader;
 
@@ -47,11 +47,14 @@ final class PostgresSourceReader implements SourceReader {
 
   PostgresSourceReader(
       List<SourceTable> tables,
+      SharedFeed feed,
       SlotStarter slotStarter,
       ScrubPolicy scrubPolicy,
       @Nullable PrimaryHead primaryHead) {
     this.primaryHead = primaryHead;
     this.tables = tables;
+    this.feed = feed;
+    group = new TableGroup(tables);
     this.slotStarter = slotStarter;
     bulkReader = new BulkReader(tables, scrubPolicy);
   }
@@ -59,12 +62,8 @@ final class PostgresSourceReader implements SourceReader {
   @Override
   public void readEntries(SourceSink sink, Duration timeout) throws IOException {
     tables.forEach(table -> table.beginRead(sink));
-    try {
-      if (!hasEveryTableFailed()) {
-        readServer(sink, timeout);
-      }
-    } catch (SQLException | IOException e) {
-      throw handleFailure(e);
+    if (!hasEveryTableFailed()) {
+      useSession(() -> readServer(sink, timeout));
     }
     if (hasEveryTableFailed()) {
       // No table needs the slot, and the next session may choose another publication.
@@ -73,15 +72,7 @@ final class PostgresSourceReader implements SourceReader {
         throw requireNonNull(tables.getFirst().getFailure());
       }
     }
-    for (SourceTable table : tables) {
-      switch (table.getFailure()) {
-        case null -> {}
-        case ConfigurationMismatchException e ->
-            sink.markMisconfigured(table.getShard(), String.valueOf(e.getMessage()));
-        case IOException e ->
-            sink.markUnavailable(table.getShard(), String.valueOf(e.getMessage()));
-      }
-    }
+    group.reportFailures(sink);
   }
 
   @Override
@@ -92,29 +83,38 @@ final class PostgresSourceReader implements SourceReader {
     tables.stream()
         .filter(table -> table.getShard() == shard)
         .forEach(table -> table.acknowledgeCheckpoint(point));
-    try {
-      session.retention().releaseWal();
-    } catch (SQLException e) {
-      throw handleFailure(e);
-    }
+    useSession(session.retention()::releaseWal);
   }
 
   @Override
   public void checkIdleResources() {
     try {
       if (session != null && hasSlot) {
-        session.server().keepSlot();
+        useSession(session.server()::keepSlot);
       } else {
         close();
       }
-    } catch (SQLException | IOException e) {
-      LOGGER.info("Closing the idle session of the source: {}", handleFailure(e).getMessage());
+    } catch (IOException e) {
+      LOGGER.info("Closing the idle session of the source: {}", e.getMessage());
     }
   }
 
   @Override
   public void close() {
-    closeSession(false);
+    try (var _ = feed.acquireLock()) {
+      closeSession(false);
+    }
+  }
+
+  /** A failure ends the session. */
+  private void useSession(SessionStep step) throws IOException {
+    try (var _ = feed.acquireLock()) {
+      try {
+        step.run();
+      } catch (SQLException | IOException e) {
+        throw handleFailure(e);
+      }
+    }
   }
 
   private void readServer(SourceSink sink, Duration timeout) throws SQLException, IOException {
@@ -151,20 +151,11 @@ final class PostgresSourceReader implements SourceReader {
 
   private void startTables(Session current, SourceSink sink, Duration timeout)
       throws SQLException, IOException {
-    for (SourceTable table : listTables(SourceTable::isStarting)) {
+    for (SourceTable table : group.listTables(SourceTable::isStarting)) {
       table.tryResume();
     }
-    List<SourceTable> starting = listTables(SourceTable::isStarting);
-    if (starting.isEmpty()) {
-      return;
-    }
-    if (!current.lock().tryLock()) {
-      for (SourceTable table : starting) {
-        sink.markRebuilding(
-            table.getShard(),
-            "it waits while another source agent reads table %s; the source's option %s limits the speed"
-                .formatted(table.getLocation().name(), ReadBudget.OPTION_NAME));
-      }
+    List<SourceTable> starting = group.listTables(SourceTable::isStarting);
+    if (starting.isEmpty() || !group.tryLockSnapshots(current.lock(), sink)) {
       return;
     }
     if (!hasSlot) {
@@ -190,47 +181,11 @@ final class PostgresSourceReader implements SourceReader {
     ServerStatus status = server.checkSlot();
     server
         .getRouter()
-        .readToHead(status, System.nanoTime() + timeout.toNanos(), this::applyMessages);
-    for (SourceTable table : listTables(SourceTable::isFollowing)) {
-      table.finishChanges(status);
-    }
-    server.getEarlierValues().endRead();
-
-    List<SourceTable> following = listTables(SourceTable::isFollowing);
-    Map<String, String> versions =
-        CatalogVersions.readVersions(
-            server.getConnection(),
-            following.stream().map(table -> table.getLocation().name()).toList());
-    for (SourceTable table : following) {
-      table.checkSchema(versions.get(table.getLocation().name()));
-      if (server.getRouter().isWaitingForVisibility()) {
-        sink.markUnavailable(
-            table.getShard(), "a commit is not visible yet; it may wait for a synchronous standby");
-      }
-    }
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    // A verification must not delay the heads of the other tables.
-    for (SourceTable table :
-        following.stream().sorted(Comparator.comparing(SourceTable::needsVerification)).toList()) {
-      if (standbyProblem.isPresent()) {
-        sink.markUnavailable(table.getShard(), standbyProblem.get());
-      } else {
-        table.synchronizeShard(status, requestedNanos, deadlineNanos);
-      }
-    }
+        .readToHead(status, System.nanoTime() + timeout.toNanos(), group::applyMessages);
+    SharedFeed.Head head = new SharedFeed.Head(server, status, requestedNanos, standbyProblem);
+    group.synchronizeTables(head, sink, timeout);
+    feed.setHead(head);
     current.retention().reportRetention(status, sink);
-  }
-
-  private boolean applyMessages() throws IOException {
-    boolean areAllEmpty = true;
-    for (SourceTable table : listTables(SourceTable::isFollowing)) {
-      areAllEmpty &= table.applyMessages();
-    }
-    return areAllEmpty;
-  }
-
-  private List<SourceTable> listTables(Predicate<SourceTable> condition) {
-    return tables.stream().filter(condition).toList();
   }
 
   private boolean hasEveryTableFailed() {
@@ -249,6 +204,7 @@ final class PostgresSourceReader implements SourceReader {
   }
 
   private void closeSession(boolean isSnapshotRequired) {
+    feed.setHead(null);
     tables.forEach(table -> table.leaveSession(isSnapshotRequired));
     if (session != null) {
       session.server().close();

@@ -127,6 +127,13 @@ final class SourceTable {
     session = new TableSession(server, location, TableSchema::selectPublishedColumns);
   }
 
+  /** Joins a session in which another reader follows this table, and begins with a snapshot. */
+  void joinBackfillSession(ServerSession server) {
+    primaryDatabaseId = server.getPrimaryDatabaseId();
+    session = new TableSession(server, location, TableSchema::selectPublishedColumns, true);
+    starter.skipToSnapshot();
+  }
+
   /** Runs {@code step} unless the table has failed, and records its failure. */
   void runStep(Step step) throws InterruptedIOException {
     if (failure != null) {

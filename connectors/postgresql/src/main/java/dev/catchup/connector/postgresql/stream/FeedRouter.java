@@ -141,9 +141,11 @@ public final class FeedRouter implements AutoCloseable {
     }
   }
 
-  public TableChannel openChannel(TableSchema schema) throws ConfigurationMismatchException {
+  /** A table has at most one channel for each value of {@code isBackfill}. */
+  public TableChannel openChannel(TableSchema schema, boolean isBackfill)
+      throws ConfigurationMismatchException {
     long startPosition = begin == null ? position : PgOutputMessages.getCommitStart(begin) + 1;
-    TableChannel channel = new TableChannel(this, schema.getOid(), startPosition);
+    TableChannel channel = new TableChannel(this, schema.getOid(), startPosition, isBackfill);
     if (!routes.addChannel(channel)) {
       throw new ConfigurationMismatchException(
           "option 'table' names %s for two shards of one server".formatted(schema.name()));

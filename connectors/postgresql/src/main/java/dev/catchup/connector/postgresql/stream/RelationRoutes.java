@@ -1,5 +1,7 @@
 package dev.catchup.connector.postgresql.stream;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -9,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Knows which channels receive the changes of each relation that a slot has described. */
 final class RelationRoutes {
@@ -25,7 +26,7 @@ final class RelationRoutes {
 
   private final Connection connection;
   private final Map<Long, Relation> relationsByOid = new HashMap<>();
-  private final Map<Long, TableChannel> channelsByRootOid = new HashMap<>();
+  private final ListMultimap<Long, TableChannel> channelsByRootOid = ArrayListMultimap.create();
 
   /** Caches {@link #listChannels}, which is called for each row. */
   private final Map<Long, List<TableChannel>> channelsByOid = new HashMap<>();
@@ -43,13 +44,15 @@ final class RelationRoutes {
   }
 
   /**
-   * Returns false if the table has a channel. The server describes a relation only once, so the new
-   * channel starts with the descriptions that it has missed.
+   * Returns false if the table has such a channel. The server describes a relation only once, so
+   * the new channel starts with the descriptions that it has missed.
    */
   boolean addChannel(TableChannel channel) {
-    if (channelsByRootOid.putIfAbsent(channel.getRootOid(), channel) != null) {
+    if (channelsByRootOid.get(channel.getRootOid()).stream()
+        .anyMatch(other -> other.isBackfill() == channel.isBackfill())) {
       return false;
     }
+    channelsByRootOid.put(channel.getRootOid(), channel);
     channelsByOid.clear();
     relationsByOid.values().stream()
         .filter(relation -> relation.lineage().contains(channel.getRootOid()))
@@ -80,6 +83,6 @@ final class RelationRoutes {
     Relation relation = relationsByOid.get(oid);
     return relation == null
         ? List.of()
-        : relation.lineage().stream().map(channelsByRootOid::get).filter(Objects::nonNull).toList();
+        : relation.lineage().stream().map(channelsByRootOid::get).flatMap(List::stream).toList();
   }
 }

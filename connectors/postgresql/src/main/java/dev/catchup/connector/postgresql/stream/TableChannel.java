@@ -19,6 +19,7 @@ public final class TableChannel implements AutoCloseable {
   private final FeedRouter router;
   private final long rootOid;
   private final long startPosition;
+  private final boolean isBackfill;
 
   /** Precede {@code messages}. */
   private final Deque<MessageSpool> spools = new ArrayDeque<>();
@@ -29,7 +30,8 @@ public final class TableChannel implements AutoCloseable {
   private @Nullable String lossCause;
   private LongPredicate oidFilter = _ -> true;
 
-  TableChannel(FeedRouter router, long rootOid, long startPosition) {
+  TableChannel(FeedRouter router, long rootOid, long startPosition, boolean isBackfill) {
+    this.isBackfill = isBackfill;
     this.router = router;
     this.rootOid = rootOid;
     this.startPosition = startPosition;
@@ -82,6 +84,10 @@ public final class TableChannel implements AutoCloseable {
   @Override
   public void close() {
     discardMessages("its feed was closed");
+  }
+
+  boolean isBackfill() {
+    return isBackfill;
   }
 
   boolean mayInclude(long oid) {

@@ -1,0 +1,90 @@
+package dev.catchup.connector.postgresql.source;
+
+import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes new snapshots of tables that a {@link PostgresSourceReader} follows. It needs no slot: that
+ * reader fills its channels.
+ */
+final class BackfillReader implements SourceReader {
+  private record Session(ServerSession server, SnapshotLock lock) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackfillReader.class);
+
+  private final SharedFeed feed;
+  private final List<SourceTable> tables;
+  private final TableGroup group;
+  private final BulkReader bulkReader;
+  private final String qualifier;
+  private @Nullable Session session;
+
+  BackfillReader(SharedFeed feed, List<SourceTable> tables, ScrubPolicy policy, String qualifier) {
+    this.qualifier = qualifier;
+    this.feed = feed;
+    this.tables = tables;
+    group = new TableGroup(tables);
+    bulkReader = new BulkReader(tables, policy);
+  }
+
+  @Override
+  public void readEntries(SourceSink sink, Duration timeout) throws IOException {
+    try (var _ = feed.acquireLock()) {
+      SharedFeed.Head head = feed.getHead();
+      if (head == null) {
+        close();
+        throw new IOException("the agent's replication slot does not stream");
+      }
+      SnapshotLock lock = joinSession(head.server()).lock();
+      tables.forEach(table -> table.beginRead(sink));
+      // The other reader waits meanwhile.
+      Duration stepTimeout = timeout.dividedBy(2);
+      long deadlineNanos = System.nanoTime() + stepTimeout.toNanos();
+      if (tables.stream().anyMatch(SourceTable::isStarting) && group.tryLockSnapshots(lock, sink)) {
+        bulkReader.continueSnapshots(stepTimeout, sink);
+      }
+      if (tables.stream().noneMatch(SourceTable::isStarting)) {
+        lock.unlock();
+      }
+      while (!group.applyMessages() && System.nanoTime() - deadlineNanos < 0) {
+        Database.checkInterrupt();
+      }
+      group.synchronizeTables(head, sink, stepTimeout);
+      group.reportFailures(sink);
+    } catch (SQLException e) {
+      throw Database.convertException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try (var _ = feed.acquireLock()) {
+      tables.forEach(table -> table.leaveSession(true));
+      Session closed = session;
+      session = null;
+      if (closed != null) {
+        closed.lock().unlock();
+      }
+    } catch (SQLException e) {
+      LOGGER.debug("The snapshot lock has ended with its session", e);
+    }
+  }
+
+  private Session joinSession(ServerSession server) {
+    if (session == null || !session.server().equals(server)) {
+      close();
+      tables.forEach(table -> table.joinBackfillSession(server));
+      session = new Session(server, new SnapshotLock(server.getConnection(), false, qualifier));
+    }
+    return session;
+  }
+}
