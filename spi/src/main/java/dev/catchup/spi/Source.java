@@ -163,6 +163,14 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Returns whether the readers that stated two points of one shard give a record the same
+   * document, so that the entries of one may continue the history of the other.
+   */
+  default boolean hasSameDocumentForm(ResumePoint first, ResumePoint second) {
+    return true;
+  }
+
+  /**
    * Frees what the store keeps for a closed reader from {@link #openDurableReader}.
    *
    * @return what was dropped, for the operator; empty if the store kept nothing

@@ -11,12 +11,14 @@ import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -24,8 +26,13 @@ import java.util.function.Supplier;
  * A followed shard, as the exchange with its other source agents uses it.
  *
  * @param isLoading whether the agent is still loading its checkpoints
+ * @param hasSameDocumentForm see {@link Source#hasSameDocumentForm}
  */
-public record SharedShard(FollowedShard shard, Supplier<Storage> storage, BooleanSupplier isLoading)
+public record SharedShard(
+    FollowedShard shard,
+    Supplier<Storage> storage,
+    BooleanSupplier isLoading,
+    BiPredicate<ResumePoint, ResumePoint> hasSameDocumentForm)
     implements LocalShard {
   /** The projections that a received state must have, and the memory for its history. */
   public record Storage(List<Long> projectionIds, ChunkPool pool) {}
@@ -118,6 +125,8 @@ public record SharedShard(FollowedShard shard, Supplier<Storage> storage, Boolea
       FollowedShard shard = target.shard;
       synchronized (shard) {
         if (!shard.waitForHead(saved.resumePoint().position(), HEAD_TIMEOUT)
+            || !target.hasSameDocumentForm.test(
+                saved.resumePoint(), shard.findResumePoint().orElseThrow())
             || !saved.state().appendEntriesOf(shard.getState())) {
           return false;
         }

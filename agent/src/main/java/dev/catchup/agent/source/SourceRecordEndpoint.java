@@ -184,9 +184,12 @@ public final class SourceRecordEndpoint
   }
 
   private byte[] readDocument(Version version) throws IOException {
+    SourceReplica replica = role.findReplica();
+    // The form of a document can depend on what the shard's reader has seen.
     StoreCall<Optional<byte[]>> call =
         source ->
-            source.readDocument(version.shard(), version.key().toByteArray(), version.position());
+            (replica == null ? source : replica.getSource(version.shard()))
+                .readDocument(version.shard(), version.key().toByteArray(), version.position());
     try {
       return documents
           .get(version, () -> limitCall(call))

@@ -92,6 +92,7 @@ final class SourceReplica implements AutoCloseable {
 
   private volatile Definition definition;
   private final Map<String, Source> sourcesByName;
+  private final Map<Integer, String> serverNamesByShard = new HashMap<>();
   private final Path dataDirectory;
   private final CheckpointDirectory checkpointDirectory;
   private final SourceCheckpoints checkpoints;
@@ -127,11 +128,15 @@ final class SourceReplica implements AutoCloseable {
     exchange =
         new PeerExchange(
             Map.copyOf(
-                Maps.<Integer, FollowedShard, LocalShard>transformValues(
+                Maps.<Integer, FollowedShard, LocalShard>transformEntries(
                     shards,
-                    shard ->
+                    (number, shard) ->
                         new SharedShard(
-                            shard, () -> getLayout().getStorage(), checkpoints::isLoading))),
+                            shard,
+                            () -> getLayout().getStorage(),
+                            checkpoints::isLoading,
+                            (first, second) ->
+                                getSource(number).hasSameDocumentForm(first, second)))),
             transport,
             checkpointDirectory,
             definition.binding(),
@@ -145,6 +150,9 @@ final class SourceReplica implements AutoCloseable {
         source.listParts().stream()
             .collect(
                 toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
+    for (SourceServer server : source.listParts()) {
+      server.shards().forEach(shard -> serverNamesByShard.put(shard, server.name()));
+    }
     String readerName = cluster.formatReaderName(agent.name());
     followers =
         new SourceFollowers(
@@ -261,6 +269,11 @@ final class SourceReplica implements AutoCloseable {
 
   Definition getDefinition() {
     return definition;
+  }
+
+  /** Returns the source that has opened the reader of {@code shard}. */
+  Source getSource(int shard) {
+    return requireNonNull(sourcesByName.get(serverNamesByShard.get(shard)));
   }
 
   ProjectionLayout getLayout() {

@@ -85,6 +85,24 @@ class ContinuousHistoryTest extends PipelineTestBase {
   }
 
   @Test
+  void keepsHistoryThroughRewriteThatClearsInitialValue() throws Exception {
+    replicateCommand("ALTER TABLE t ADD c int DEFAULT 1");
+    startStoppedSubscriber("1GB");
+
+    primary.executeSql("VACUUM FULL t");
+    assertLagging();
+    SOURCE_AGENTS.forEach(cluster::stopAgent);
+    cluster.startAgent("source-a");
+    assertDamageIsNamed();
+
+    // A rebuilt projection must use the same initial value.
+    copy.executeSql("ALTER SUBSCRIPTION s ENABLE");
+    cluster.waitUntilVerified(VIEW, primary);
+    primary.executeSql("ALTER TABLE t DROP b", "UPDATE t SET a = 'new' WHERE id = 1");
+    cluster.waitUntilVerified(VIEW, primary);
+  }
+
+  @Test
   void keepsHistoryOfViewThatDoesNotReadDroppedAndRenamedColumns() throws Exception {
     replicateCommand("ALTER TABLE t ADD c int DEFAULT 1");
     startStoppedSubscriber("-1", "projection: {fields: {a: string}}");

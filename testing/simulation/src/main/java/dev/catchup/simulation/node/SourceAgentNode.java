@@ -54,7 +54,8 @@ public final class SourceAgentNode extends Node {
         new SharedShard(
             shard,
             () -> new SharedShard.Storage(SourceShard.createProjectionIds(1), createPool()),
-            () -> false);
+            () -> false,
+            (_, _) -> true);
     final PeerLink peerLink = new PeerLink(SourceAgentNode.this, cluster, sharedShard);
 
     /** The requests that wait for a head; each returns whether it has now been answered. */

@@ -6,6 +6,7 @@ import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.stream.TableChannel;
+import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.ReadBudget;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class FeedStarter {
   }
 
   private final ReadBudget budget;
+  private final AtomicReference<InitialValues> initialValues;
   private TransactionHorizon horizon;
   private @Nullable ResumePoint resumePoint;
   private Phase firstPhase = Phase.RESUMPTION;
@@ -51,7 +54,11 @@ final class FeedStarter {
   /** The slot must keep the commits above it until the shard has a checkpoint. */
   private long startPosition = Positions.MAX;
 
-  FeedStarter(ReadBudget budget, @Nullable ResumePoint resumePoint) {
+  FeedStarter(
+      ReadBudget budget,
+      @Nullable ResumePoint resumePoint,
+      AtomicReference<InitialValues> initialValues) {
+    this.initialValues = initialValues;
     this.budget = budget;
     this.resumePoint = resumePoint;
     horizon = new TransactionHorizon(resumePoint);
@@ -197,6 +204,7 @@ final class FeedStarter {
       }
       ResumeToken token = ResumeToken.parseToken(point.token());
       FollowerState state = token.state();
+      initialValues.set(token.initialValues());
       TableSchema schema = session.readFeedSchema(token.publication());
       if (state != null && state.hasSameFeed(schema)) {
         listener.changeColumns(schema, state.schema().compareColumns(schema));

@@ -136,7 +136,14 @@ public final class PostgresSource implements Source {
 
   @Override
   public SourceReader openBackfillReader(String readerName, Set<Integer> shards) {
-    return new BackfillReader(sharedFeed, createTables(shards, Map.of()), scrubPolicy, qualifier);
+    return new BackfillReader(
+        sharedFeed, createTables(shards, Map.of(), sharedFeed), scrubPolicy, qualifier);
+  }
+
+  @Override
+  public boolean hasSameDocumentForm(ResumePoint first, ResumePoint second) {
+    return ResumeToken.parseToken(first.token())
+        .hasSameColumns(ResumeToken.parseToken(second.token()));
   }
 
   @Override
@@ -235,19 +242,27 @@ public final class PostgresSource implements Source {
         getPrimary().recordTimeline(historyId.group(1), Long.parseLong(historyId.group(2)));
       }
     }
+    SharedFeed feed = durableName.isEmpty() ? new SharedFeed() : sharedFeed;
     return new PostgresSourceReader(
-        createTables(shards, resumePoints),
-        durableName.isEmpty() ? new SharedFeed() : sharedFeed,
+        createTables(shards, resumePoints, feed),
+        feed,
         new SlotStarter(durableName, qualifier, getFormerQualifier()),
         scrubPolicy,
         remotePrimary == null ? null : new PrimaryHead(remotePrimary));
   }
 
   private List<SourceTable> createTables(
-      Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+      Set<Integer> shards, Map<Integer, ResumePoint> resumePoints, SharedFeed feed) {
     return shards.stream()
         .sorted()
-        .map(shard -> new SourceTable(shard, getTable(shard), scrubPolicy, resumePoints.get(shard)))
+        .map(
+            shard ->
+                new SourceTable(
+                    shard,
+                    getTable(shard),
+                    scrubPolicy,
+                    resumePoints.get(shard),
+                    feed.getInitialValues(shard)))
         .toList();
   }
 
@@ -273,7 +288,8 @@ public final class PostgresSource implements Source {
 
   private TableSchema readSchema(Connection connection, int shard)
       throws SQLException, IOException {
-    return SchemaReader.readSchema(connection, getTable(shard).name(), "").selectPublishedColumns();
+    TableSchema schema = SchemaReader.readSchema(connection, getTable(shard).name(), "");
+    return sharedFeed.getInitialValues(shard).get().selectColumns(schema);
   }
 
   private TableLocation getTable(int shard) {

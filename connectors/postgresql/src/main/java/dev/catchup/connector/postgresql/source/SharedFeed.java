@@ -2,7 +2,11 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.InitialValues;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +31,17 @@ final class SharedFeed {
   }
 
   private final Lock lock = new ReentrantLock(true);
+  private final Map<Integer, AtomicReference<InitialValues>> initialValuesByShard =
+      new ConcurrentHashMap<>();
   private @Nullable Head head;
 
-  /** Guards the session, and the other methods. */
+  /** Returns the values that the fingerprints of the shard's history use. Needs no lock. */
+  AtomicReference<InitialValues> getInitialValues(int shard) {
+    return initialValuesByShard.computeIfAbsent(
+        shard, _ -> new AtomicReference<>(InitialValues.NONE));
+  }
+
+  /** Guards the session and the head. */
   Guard acquireLock() {
     lock.lock();
     return lock::unlock;

@@ -7,6 +7,7 @@ import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotBackoff;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
@@ -21,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class SourceTable {
   private final TableLocation location;
   private final ScrubPolicy scrubPolicy;
   private final FeedStarter starter;
+  private final AtomicReference<InitialValues> initialValues;
   private SnapshotBackoff retryBackoff = new SnapshotBackoff();
   private @Nullable TableSession session;
   private @Nullable SourceSink sink;
@@ -60,11 +63,13 @@ final class SourceTable {
       int shard,
       TableLocation location,
       ScrubPolicy scrubPolicy,
-      @Nullable ResumePoint resumePoint) {
+      @Nullable ResumePoint resumePoint,
+      AtomicReference<InitialValues> initialValues) {
+    this.initialValues = initialValues;
     this.shard = shard;
     this.location = location;
     this.scrubPolicy = scrubPolicy;
-    starter = new FeedStarter(scrubPolicy.budget(), resumePoint);
+    starter = new FeedStarter(scrubPolicy.budget(), resumePoint, initialValues);
   }
 
   int getShard() {
@@ -124,13 +129,15 @@ final class SourceTable {
 
   void joinSession(ServerSession server) {
     primaryDatabaseId = server.getPrimaryDatabaseId();
-    session = new TableSession(server, location, TableSchema::selectPublishedColumns);
+    session = new TableSession(server, location, this::selectAndRecordColumns);
   }
 
   /** Joins a session in which another reader follows this table, and begins with a snapshot. */
   void joinBackfillSession(ServerSession server) {
     primaryDatabaseId = server.getPrimaryDatabaseId();
-    session = new TableSession(server, location, TableSchema::selectPublishedColumns, true);
+    session =
+        new TableSession(
+            server, location, schema -> initialValues.get().selectColumns(schema), true);
     starter.skipToSnapshot();
   }
 
@@ -241,6 +248,12 @@ final class SourceTable {
     stopFollowing(isSnapshotRequired);
     retryBackoff = new SnapshotBackoff();
     session = null;
+  }
+
+  private TableSchema selectAndRecordColumns(TableSchema schema) {
+    TableSchema selected = initialValues.get().selectColumns(schema);
+    initialValues.set(InitialValues.collectValues(selected));
+    return selected;
   }
 
   private TableFollower getFollower() {

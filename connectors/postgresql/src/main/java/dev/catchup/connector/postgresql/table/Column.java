@@ -47,13 +47,34 @@ public record Column(
         typeDefinition);
   }
 
+  Column withInitialValue(String value) {
+    return new Column(
+        number,
+        name,
+        quotedName,
+        memberName,
+        type,
+        outputFunction,
+        elementOutputFunction,
+        value,
+        isGenerated,
+        isPublished,
+        conversion,
+        equalityOperator,
+        typeDefinition);
+  }
+
+  /** Returns a name that two types share if their values have the same text form. */
+  String getTextForm() {
+    return outputFunction.equals("varcharout") ? "textout" : outputFunction;
+  }
+
   /** Returns a value that differs after any change which alters the member in existing rows. */
   long computeSignature() {
-    String form = outputFunction.equals("varcharout") ? "textout" : outputFunction;
     return Hashing.xxh3_64()
         .hashStream()
         .putInt(number)
-        .putString(form)
+        .putString(getTextForm())
         .putString(elementOutputFunction)
         .putNullable(initialValue, (value, sink) -> sink.putString(value))
         .putString(conversion.toString())
