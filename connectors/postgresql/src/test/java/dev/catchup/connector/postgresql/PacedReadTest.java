@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** Reads a source's table with a budget of 1 MiB/s. */
@@ -67,6 +68,22 @@ class PacedReadTest extends PipelineTestBase {
       // At the budget, the scan would state its progress about 60 times.
       assertThat(sink.progressDetails).hasSizeLessThan(45);
       writer.get();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
+  void keepsTheBudgetWhileTheSlotRetainsWal() throws Exception {
+    insertRows(primary, 60);
+    TestCluster.awaitMinute().until(() -> countSlots() == 0);
+    try (SourceReader reader = openReader(16)) {
+      sink.readUntil(reader, () -> !sink.getShard(0).entries.isEmpty());
+      primary.executeSql("SELECT pg_logical_emit_message(true, 'p', repeat('x', 9000000))");
+
+      sink.readUntil(reader, () -> sink.getShard(0).entries.size() >= 60 * ROWS_PER_MIB);
+
+      // At the budget, the scan states its progress about 60 times.
+      assertThat(sink.progressDetails).hasSizeGreaterThanOrEqualTo(45);
     }
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSourceTest extends TableSourceContract {
   private static final String LARGE_TEXT = "x".repeat(5000);
@@ -153,6 +154,15 @@ class PostgresSourceTest extends TableSourceContract {
             formatToastEntry(2, LARGE_TEXT + "y"),
             formatToastEntry(3, LARGE_TEXT + "y"),
             "1=null");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K96", withExceptions = AssertionError.class)
+  void completesToastValueThatWasReplacedAfterKeyUpdate() throws Exception {
+    createToastTable();
+
+    assertThat(readChanges("UPDATE t SET k = 2", "UPDATE t SET body = 'later'"))
+        .doesNotContain("2=");
   }
 
   @Test

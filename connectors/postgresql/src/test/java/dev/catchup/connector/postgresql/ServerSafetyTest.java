@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that the connector does no harm to the servers that it reads. */
 class ServerSafetyTest {
@@ -161,6 +162,27 @@ class ServerSafetyTest {
   }
 
   @Test
+  @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
+  void keepsSharedBuffersWhileReadingToastValues() throws Exception {
+    primary.executeSql(
+        "ALTER TABLE t ALTER a SET STORAGE EXTERNAL",
+        "INSERT INTO t SELECT i, repeat('x', 8000) FROM generate_series(1, 2000) i",
+        "CHECKPOINT",
+        "SELECT pg_buffercache_evict_all()");
+
+    new RecordingRowListener().readSnapshot(primary);
+
+    // A ring buffer would stay far below a quarter of the 4,096 buffers.
+    assertThat(
+            primary.queryLong(
+                """
+                SELECT count(*) FROM pg_buffercache b, pg_class c
+                WHERE c.oid = 't'::regclass AND b.relfilenode = pg_relation_filenode(c.reltoastrelid)
+                """))
+        .isLessThan(1024);
+  }
+
+  @Test
   void countsRetainedWalOnlyAfterOneMinute() {
     WalBudget budget = new WalBudget(100);
     long mib = 1 << 20;
@@ -224,7 +246,7 @@ class ServerSafetyTest {
     return new ServerStatus(false, head, head, slotPosition, "", 0, 0, Set.of());
   }
 
-  private static void runScrubPass(TableFollower follower, RowListener listener) throws Exception {
+  static void runScrubPass(TableFollower follower, RowListener listener) throws Exception {
     do {
       follower.getFeed().readToHead(follower.readStatus(), RecordingRowListener.TIMEOUT, listener);
       follower.finishRead(null, listener);
