@@ -1,11 +1,13 @@
-# procedures-8: a table that is added through another publication ends the other tables' history
+# procedures-8: a table that was added through another publication ended the other tables' history
 
 - IDs: procedures-8
-- Status: open, the reader keeps its slot now, but resumes only under the same publication
-- Test: the fault case `added-table-new-publication`
+- Status: fixed
+- Test: SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication
 
 Found by a model-run test of the fix of procedures-5. A copy that was behind became `history_unavailable` until it caught up.
 
-**Cause.** A reader resumes only under the publication of its resume token, since another may have omitted changes after that position.
+**Cause.** The reader chose the publication with the most tables at once. It cannot resume under that one, which may have omitted changes after the resume point.
 
-**Fix.** None yet. The reader could follow the former publication to the head, and change over there.
+**Fix.** With a durable slot, it resumes under the former publication. It changes over once it has delivered every transaction that was open when it saw the new one (`PublicationSwitch`). The former publication must exist until then.
+
+**Cost.** The added table waits for those transactions, and the reader connects once more.

@@ -7,6 +7,7 @@ import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +125,39 @@ class SlotCleanupTest extends PipelineTestBase {
             "test.agent", Set.of(0), Map.of(0, sink.getShard(0).getResumePoint()))) {
       assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(snapshotPosition);
       assertThat(sharded.maintainDurableReader("test.agent")).isPresent();
+    }
+  }
+
+  @Test
+  void continuesHistoryWhenAddedTableNeedsAnotherPublication() throws Exception {
+    RecordingSourceSink sink = new RecordingSourceSink();
+    MapOptions options = new MapOptions(Map.of("url", primary.getUrl(), "table", "s{shard}"));
+    Source source = new PostgresConnector().configureServer(options, Set.of(0, 1)).orElseThrow();
+    primary.executeSql(
+        "CREATE TABLE s0 (id int PRIMARY KEY); CREATE TABLE s1 (id int PRIMARY KEY)",
+        "CREATE PUBLICATION former FOR TABLE s0");
+    try (SourceReader reader = source.openDurableReader("test.agent", Set.of(0), Map.of())) {
+      sink.readToHead(reader, 0);
+    }
+    long snapshotPosition = sink.getShard(0).compactedPosition;
+    primary.executeSql("INSERT INTO s0 VALUES (1)");
+
+    try (Connection writer = primary.openConnection();
+        SourceReader reader =
+            source.openDurableReader(
+                "test.agent", Set.of(0, 1), Map.of(0, sink.getShard(0).getResumePoint()))) {
+      // The new publication lacks this write, although it commits later.
+      writer.setAutoCommit(false);
+      writer.createStatement().execute("INSERT INTO s0 VALUES (2)");
+      primary.executeSql("CREATE PUBLICATION wider FOR TABLE s0, s1", "INSERT INTO s1 VALUES (9)");
+      sink.readToHead(reader, 0);
+      sink.readToHead(reader, 0);
+      writer.commit();
+      assertThat(sink.readToHead(reader, 1).entries).hasSize(1);
+      primary.executeSql("DROP PUBLICATION former", "INSERT INTO s0 VALUES (3)");
+
+      assertThat(sink.readToHead(reader, 0).entries).hasSize(3);
+      assertThat(sink.getShard(0).compactedPosition).isEqualTo(snapshotPosition);
     }
   }
 

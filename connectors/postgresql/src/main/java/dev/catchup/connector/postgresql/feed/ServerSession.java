@@ -218,11 +218,14 @@ public final class ServerSession implements AutoCloseable {
     return systemId;
   }
 
-  /** Returns the feed's publication, or else the one that has the most of the tables. */
+  /** Returns the feed's publication, or else the best one. */
   String choosePublication(String preferredName) throws SQLException {
-    if (!getRouter().getPublication().isEmpty()) {
-      return getRouter().getPublication();
-    }
+    String name = getRouter().getPublication();
+    return name.isEmpty() ? findBestPublication(preferredName) : name;
+  }
+
+  /** Returns the publication that has the most of the tables. */
+  public String findBestPublication(String preferredName) throws SQLException {
     // Of equal counts, the first one wins.
     Map<String, Integer> tableCounts = new LinkedHashMap<>();
     for (TableLocation table : tables) {

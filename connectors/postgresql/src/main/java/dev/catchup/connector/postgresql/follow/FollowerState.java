@@ -89,6 +89,17 @@ public record FollowerState(
         && laterSchema.publicationVersions().containsAll(publicationVersions);
   }
 
+  /** {@code newSchema} differs from this state's only in its publication. */
+  public FollowerState withPublicationOf(TableSchema newSchema) {
+    return new FollowerState(
+        SchemaSignature.createSignature(newSchema),
+        rowCount,
+        fileSignature,
+        newSchema.publicationVersions(),
+        changePositions,
+        LastCommit.UNKNOWN);
+  }
+
   static long computeFileSignature(TableSchema schema) {
     return Row.hashBytes(
         new TreeSet<>(schema.relations().listFileNodes()).toString().getBytes(UTF_8));

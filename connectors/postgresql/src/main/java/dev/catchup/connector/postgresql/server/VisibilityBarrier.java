@@ -40,13 +40,16 @@ public final class VisibilityBarrier {
     return position;
   }
 
+  public boolean haveTransactionsEnded() throws SQLException {
+    if (!runningIds.isEmpty()) {
+      runningIds.removeIf(ServerStatus.readStatus(connection, "")::isVisible);
+    }
+    return runningIds.isEmpty();
+  }
+
   /** Returns false if a listed transaction is still open at {@code endNanos}. */
   public boolean awaitTransactions(long endNanos) throws SQLException, IOException {
-    while (!runningIds.isEmpty()) {
-      runningIds.removeIf(ServerStatus.readStatus(connection, "")::isVisible);
-      if (runningIds.isEmpty() || System.nanoTime() - endNanos >= 0) {
-        break;
-      }
+    while (!haveTransactionsEnded() && System.nanoTime() - endNanos < 0) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       Database.checkInterrupt();
     }

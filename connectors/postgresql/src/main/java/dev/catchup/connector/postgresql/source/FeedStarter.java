@@ -5,6 +5,7 @@ import dev.catchup.connector.postgresql.follow.FollowerState;
 import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
+import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -184,6 +185,17 @@ final class FeedStarter {
     }
   }
 
+  /**
+   * Follows {@link #restart}, so that the feed resumes under the publication of {@code newSchema}.
+   */
+  void switchPublication(TableFollower follower, TableSchema newSchema) {
+    TableSchema schema = follower.getSchema().withPublicationOf(newSchema);
+    String token =
+        ResumeToken.formatToken(
+            horizon.formatHorizon(), schema, follower.createState().withPublicationOf(schema));
+    resumePoint = new ResumePoint(horizon.getHistoryId(), follower.getResumePosition(), token);
+  }
+
   private static TableChannel openChannel(TableSession session) throws SQLException, IOException {
     return session.openChannel(session.readSchema(""));
   }
@@ -205,6 +217,14 @@ final class FeedStarter {
       ResumeToken token = ResumeToken.parseToken(point.token());
       FollowerState state = token.state();
       initialValues.set(token.initialValues());
+      FeedRouter router = channel.getRouter();
+      if (phase == Phase.RESUMPTION && state != null && router.getPublication().isEmpty()) {
+        // Only the former publication continues the history; see PublicationSwitch.
+        TableSchema formerSchema = session.readSchema(token.publication());
+        if (state.hasSameFeed(formerSchema)) {
+          router.requirePublication(formerSchema);
+        }
+      }
       TableSchema schema = session.readFeedSchema(token.publication());
       if (state != null && state.hasSameFeed(schema)) {
         listener.changeColumns(schema, state.schema().compareColumns(schema));

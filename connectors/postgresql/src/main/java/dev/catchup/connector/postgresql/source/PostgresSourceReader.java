@@ -43,6 +43,7 @@ final class PostgresSourceReader implements SourceReader {
   private final @Nullable PrimaryHead primaryHead;
 
   private @Nullable Session session;
+  private @Nullable PublicationSwitch publicationSwitch;
   private boolean hasSlot;
 
   PostgresSourceReader(
@@ -118,11 +119,24 @@ final class PostgresSourceReader implements SourceReader {
   }
 
   private void readServer(SourceSink sink, Duration timeout) throws SQLException, IOException {
+    if (publicationSwitch != null && publicationSwitch.trySwitchTables()) {
+      slotStarter.setMinStartPosition(publicationSwitch.getPosition());
+      closeSession(false);
+      tables.forEach(table -> table.beginRead(sink));
+    }
     Session current = session == null ? openSession() : session;
     if (hasEveryTableFailed()) {
       return;
     }
-    startTables(current, sink, timeout);
+    if (publicationSwitch == null) {
+      startTables(current, sink, timeout);
+    } else {
+      for (SourceTable table : group.listTables(SourceTable::isStarting)) {
+        sink.markRebuilding(
+            table.getShard(),
+            "it changes to another publication once the open write transactions have ended");
+      }
+    }
     if (current.server().getSlot().isStreaming()
         || tables.stream().anyMatch(SourceTable::hasFollower)) {
       readFeed(current, sink, timeout);
@@ -146,6 +160,7 @@ final class PostgresSourceReader implements SourceReader {
     }
     tables.forEach(table -> table.joinSession(server));
     hasSlot = slotStarter.adoptSlot(server, tables);
+    publicationSwitch = PublicationSwitch.planSwitch(server, tables);
     return session;
   }
 
@@ -205,6 +220,7 @@ final class PostgresSourceReader implements SourceReader {
 
   private void closeSession(boolean isSnapshotRequired) {
     feed.setHead(null);
+    publicationSwitch = null;
     tables.forEach(table -> table.leaveSession(isSnapshotRequired));
     if (session != null) {
       session.server().close();

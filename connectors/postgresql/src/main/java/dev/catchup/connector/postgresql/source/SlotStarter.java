@@ -25,6 +25,7 @@ final class SlotStarter {
   private final String qualifier;
   private final String formerQualifier;
   private boolean needsNewSlot;
+  private long minStartPosition;
 
   /** Null if the session's slot is to be temporary. */
   private @Nullable String durableName;
@@ -63,8 +64,9 @@ final class SlotStarter {
     if (confirmedPosition.isPresent() && durableName != null && !needsNewSlot) {
       session.getSlot().adoptSlot(durableName);
       // Each table skips what it has, so the server can stream what it would otherwise spill.
-      position = confirmedPosition.getAsLong();
+      position = Math.max(confirmedPosition.getAsLong(), minStartPosition);
     }
+    minStartPosition = 0;
     session.openFeed(position);
     for (SourceTable table : tables) {
       table.tryResume();
@@ -77,6 +79,11 @@ final class SlotStarter {
       SlotCatalog.dropSlot(connection, name);
     }
     return false;
+  }
+
+  /** Applies to the next session. Before 18, a feed fails below its publication's creation. */
+  void setMinStartPosition(long position) {
+    minStartPosition = position;
   }
 
   void createSlot(ServerSession session) throws SQLException, IOException {

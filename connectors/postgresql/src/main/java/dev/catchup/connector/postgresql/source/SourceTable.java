@@ -243,6 +243,17 @@ final class SourceTable {
     }
   }
 
+  boolean hasDelivered(long position) {
+    return feed != null && feed.follower().getResumePosition() >= position;
+  }
+
+  /** Stops following. The next session resumes under the publication of {@code newSchema}. */
+  void switchPublication(TableSchema newSchema) {
+    TableFollower follower = getFollower();
+    stopFollowing(false);
+    starter.switchPublication(follower, newSchema);
+  }
+
   /** Remembers where the next session continues. That one tries the table at once. */
   void leaveSession(boolean isSnapshotRequired) {
     stopFollowing(isSnapshotRequired);

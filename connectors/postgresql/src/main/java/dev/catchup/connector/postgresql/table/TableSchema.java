@@ -79,6 +79,18 @@ public record TableSchema(
         newInitialValues);
   }
 
+  public TableSchema withPublicationOf(TableSchema other) {
+    return new TableSchema(
+        name,
+        relations,
+        columns,
+        keyIndexes,
+        keyConstraint,
+        other.publication,
+        other.publicationVersions,
+        initialValues);
+  }
+
   /** Returns the columns that a source delivers: those that its publication has. */
   public TableSchema selectPublishedColumns() {
     List<Column> published = columns.stream().filter(Column::isPublished).toList();
