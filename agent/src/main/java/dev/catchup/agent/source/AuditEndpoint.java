@@ -149,6 +149,17 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     TruncationClaims claims = new TruncationClaims(view, key.view());
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
+    return runRound(view, shard, key, message, snapshotNanos, arrivalNanos);
+  }
+
+  private static SourceMessage runRound(
+      AuditedView view,
+      FollowedShard shard,
+      SessionKey key,
+      CopyMessageProto message,
+      long snapshotNanos,
+      long arrivalNanos)
+      throws InterruptedException {
     FeedLimits limits = shard.getSchema().getFeedLimits();
     try {
       SourceMessage reply =

@@ -127,16 +127,7 @@ final class SourceReplica implements AutoCloseable {
             checkpointDirectory, definition.binding()::listStoredBindings, shards);
     exchange =
         new PeerExchange(
-            Map.copyOf(
-                Maps.<Integer, FollowedShard, LocalShard>transformEntries(
-                    shards,
-                    (number, shard) ->
-                        new SharedShard(
-                            shard,
-                            () -> getLayout().getStorage(),
-                            checkpoints::isLoading,
-                            (first, second) ->
-                                getSource(number).hasSameDocumentForm(first, second)))),
+            Map.copyOf(Maps.transformEntries(shards, this::shareShard)),
             transport,
             checkpointDirectory,
             definition.binding(),
@@ -172,23 +163,8 @@ final class SourceReplica implements AutoCloseable {
             shards,
             this::getLayout,
             this::createShard,
-            (donors, projections) -> {
-              ProjectionLayout donorLayout = createLayout(projections);
-              return new SourceFollowers(
-                  source.listParts(),
-                  donors,
-                  (server, serverDonors) ->
-                      new SourceFollower(
-                          server.qualifyReaderName(readerName) + ".build",
-                          (name, numbers, _) ->
-                              requireNonNull(sourcesByName.get(server.name()))
-                                  .openBackfillReader(name, numbers),
-                          serverDonors,
-                          () -> donorLayout,
-                          ShardRecovery.NONE,
-                          this::getReadInterval,
-                          isPaused));
-            },
+            (donors, projections) ->
+                createBackfillFollowers(source, readerName, isPaused, donors, projections),
             getReadInterval());
     trimmer = new HistoryTrimmer(shards.values(), this::getLayout, () -> audit);
   }
@@ -340,6 +316,37 @@ final class SourceReplica implements AutoCloseable {
 
   static List<Projection> listProjections(ClusterConfig cluster) {
     return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
+  }
+
+  private LocalShard shareShard(int number, FollowedShard shard) {
+    return new SharedShard(
+        shard,
+        () -> getLayout().getStorage(),
+        checkpoints::isLoading,
+        (first, second) -> getSource(number).hasSameDocumentForm(first, second));
+  }
+
+  private SourceFollowers createBackfillFollowers(
+      SourceConfig source,
+      String readerName,
+      BooleanSupplier isPaused,
+      Map<Integer, FollowedShard> donors,
+      List<Projection> projections) {
+    ProjectionLayout donorLayout = createLayout(projections);
+    return new SourceFollowers(
+        source.listParts(),
+        donors,
+        (server, serverDonors) ->
+            new SourceFollower(
+                server.qualifyReaderName(readerName) + ".build",
+                (name, numbers, _) ->
+                    requireNonNull(sourcesByName.get(server.name()))
+                        .openBackfillReader(name, numbers),
+                serverDonors,
+                () -> donorLayout,
+                ShardRecovery.NONE,
+                this::getReadInterval,
+                isPaused));
   }
 
   private ProjectionLayout createLayout(List<Projection> projections) {

@@ -101,7 +101,7 @@ class HostSelectionTest {
 
     try (SourceReader reader = source.openDurableReader("reader", Set.of(0), points)) {
       Throwable failure = catchThrowable(() -> reader.readEntries(sink, Duration.ofSeconds(5)));
-      catchThrowable(() -> source.maintainDurableReader("reader"));
+      var _ = catchThrowable(() -> source.maintainDurableReader("reader"));
       assertThat(primary.queryLong("SELECT count(*) FROM pg_replication_slots")).isOne();
       assertThat(failure).hasMessageContaining("two writable primaries");
     }
