@@ -50,6 +50,8 @@ class ServerSafetyTest {
     primary = TestServer.startPrimary();
     primary.executeSql(
         "ALTER SYSTEM SET shared_buffers = '32MB'", "CREATE EXTENSION pg_buffercache");
+    // The standby has no slot, and a test's CHECKPOINT would remove the WAL that it still needs.
+    primary.setParameter("wal_keep_size", "512MB");
     primary.stopServer("fast");
     primary.startServer();
     standby = primary.startStandby();
