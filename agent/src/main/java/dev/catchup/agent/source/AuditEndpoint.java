@@ -146,7 +146,6 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     if (problem != null) {
       return new Refusal(problem);
     }
-    TruncationClaims claims = new TruncationClaims(view, key.view());
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
     return runRound(view, shard, key, message, snapshotNanos, arrivalNanos);
@@ -160,6 +159,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       long snapshotNanos,
       long arrivalNanos)
       throws InterruptedException {
+    TruncationClaims claims = new TruncationClaims(view, key.view());
     FeedLimits limits = shard.getSchema().getFeedLimits();
     try {
       SourceMessage reply =
