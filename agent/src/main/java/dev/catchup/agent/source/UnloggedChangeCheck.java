@@ -135,12 +135,8 @@ final class UnloggedChangeCheck {
         || verifiedPosition <= findLastPosition(changes)) {
       return reply;
     }
-    return new Evaluation(
-        evaluation.progress(),
-        evaluation.keys().withCoveredPosition(verifiedPosition),
-        evaluation.problem(),
-        evaluation.adoptions(),
-        evaluation.historyFloor());
+    return evaluation.withKeys(
+        evaluation.keys().withCoveredPosition(verifiedPosition), evaluation.problem());
   }
 
   /** Returns null if the round may have compared the copy with the source before a change. */

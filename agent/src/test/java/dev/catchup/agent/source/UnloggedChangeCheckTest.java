@@ -97,7 +97,9 @@ class UnloggedChangeCheckTest {
                 List.of(states), List.of(), true, watermark, null, List.of(), false, true),
             null,
             List.of(),
-            0);
+            0,
+            null,
+            false);
     Evaluation reply =
         (Evaluation)
             check

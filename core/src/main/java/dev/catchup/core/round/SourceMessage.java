@@ -28,7 +28,7 @@ public sealed interface SourceMessage {
       @Nullable StoredRecord anchor,
       boolean isLogTruncated)
       implements SourceMessage {
-    public Evaluation withKeys(KeyReport newKeys, Problem newProblem) {
+    public Evaluation withKeys(KeyReport newKeys, @Nullable Problem newProblem) {
       return new Evaluation(
           progress, newKeys, newProblem, adoptions, historyFloor, anchor, isLogTruncated);
     }
