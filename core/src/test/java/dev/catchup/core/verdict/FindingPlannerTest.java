@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.report.GapKind;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
@@ -64,8 +65,20 @@ class FindingPlannerTest {
     assertThat(monitor.state.listOpenFindings()).hasSize(1);
   }
 
-  @Test
-  void trustsNoGroupThatGrewFromAnOldDisk() {
+  /** A source agent that reads a trimmed log assumes that a record with an unknown key is correct. */
+@Test
+void closesNoFindingWhoseKeysATrimmedLogMayNotName() {
+monitor.commitResult(buildResult(1, 1, createGroup(1, 100, 101, true, 0).withKind(GapKind.UNEXPECTED), createGroup(2, 200, 202, true, 0)));
+
+monitor.commitResult(buildResult(2, 1).withFirstPosition(50).withHistoryId("history-2"));
+monitor.commitResult(buildResult(2, 2).withFirstPosition(50).withHistoryId("history-2"));
+assertRecordCounts(2L, 3L);
+
+monitor.commitResult(buildResult(3, 1).withFirstPosition(50));
+assertRecordCounts(2L);
+}
+
+@Test void trustsNoGroupThatGrewFromAnOldDisk() {
     monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
 
     monitor.commitResult(
