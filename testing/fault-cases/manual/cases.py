@@ -158,6 +158,27 @@ def check_upgrade_and_return(case, kills_nodes=True, variable="PREVIOUS_RELEASE_
     cluster.assert_intact("returned")
 
 
+@register_case(control={"variable": "PREVIOUS_RELEASE_DIRECTORY"})
+def check_upgrade_keeps_positions(case, variable="PREVIOUS_RELEASE"):
+    """K38, K39: during a rolling upgrade no answer is healthy, and some finding always covers each earlier position."""
+    cluster = Procedure(case, kills_nodes=False).start_with_notes(Path(os.environ[variable], "bin/catchup"))
+    positions = {finding[end] for finding in cluster.get_verdict("m0")["findings"] for end in ("from_position", "to_position")}
+    case.source.execute_sql("UPDATE items SET title = 'new' WHERE id = 99")
+    verdicts = []
+    for name in list(cluster.processes):
+        cluster.stop_nodes(name)
+        cluster.start_nodes(name, launcher=CURRENT_LAUNCHER)
+        poll_until(lambda: verdicts.extend(map(cluster.get_verdict, cluster.list_monitors())), 30 if name == "copy-0" else 12)
+    cluster.assert_intact("upgraded")
+    for verdict in verdicts:
+        if verdict["status"] is None or verdict["reason"] == "no_quorum":
+            continue
+        ranges = [(finding["from_position"], finding["to_position"]) for finding in verdict["findings"]]
+        if verdict["status"] not in ("MISSING", "UNKNOWN") or not all(any(low <= position <= high for low, high in ranges) for position in positions):
+            raise VerdictError(f"expected findings at {sorted(positions)}, got {verdict['status']} with {ranges}")
+    case.observations.append(str([(f["id"], f["from_position"], f["to_position"], f["record_count"]) for f in verdicts[-1]["findings"]]) + str(positions))
+
+
 @register_case(control=UNDISTURBED)
 def check_migrate_columns(case, kills_nodes=True):
     """docs/changes.md: adds and drops a column of two tables."""

@@ -63,6 +63,11 @@ public class AgentGroup implements AutoCloseable {
   int sourceShardCount = SHARD_COUNT;
   String sourceContentSignature = "memory";
   long hashSeed = 1;
+  Projection projection;
+
+  /** The backups and orphans that each call offers. */
+  CollectRequest offers = CollectRequest.getDefaultInstance();
+
   String sourceSignature = "memory";
   URI healthUrl;
   String copySignature = "memory";
@@ -78,7 +83,7 @@ public class AgentGroup implements AutoCloseable {
   private final Path directory;
   private final Source source;
   private final Copy copy;
-  private final Projection projection;
+
   private final Map<String, Address> addresses = new HashMap<>();
   private final Map<String, Agent> agents = new HashMap<>();
   private final ManagedChannel channel;
@@ -164,7 +169,7 @@ public class AgentGroup implements AutoCloseable {
 
   public List<ViewShardReport> collectReports() {
     CollectRequest request =
-        CollectRequest.newBuilder()
+        offers.toBuilder()
             .setProtocolVersion(ProtocolVersion.CURRENT)
             .setAgentName(COPY_AGENT)
             .build();

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigLoaderTest {
   private static final String MINIMAL_CONFIG =
@@ -95,6 +96,13 @@ class ConfigLoaderTest {
         .containsExactly(List.of("agent", true, 1));
     assertThatThrownBy(() -> loadText(MINIMAL_CONFIG + copies))
         .hasMessageContaining("under each agent");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K66", withExceptions = AssertionError.class)
+  void hasADefaultHashSeedThatTheClusterNameDoesNotReveal() throws IOException {
+    assertThat(loadText(MINIMAL_CONFIG).hashSeed())
+        .isNotEqualTo(TextDigests.deriveHashSeed("small"));
   }
 
   @Test

@@ -311,7 +311,7 @@ components:
   parameters:
     View: {name: view, in: query, schema: {type: string}}
     Shard: {name: shard, in: query, schema: {type: integer, minimum: 0}}
-    Incident: {name: incident, in: query, schema: {type: string}, example: f-41, description: Only the incident that has this open finding}
+    Incident: {name: incident, in: query, schema: {type: string}, example: f-41, description: 'Only the incident that has this open finding, or the outage or lag of this VIEW/SHARD'}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     Offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
     PathView: {name: view, in: path, required: true, schema: {type: string}}

@@ -62,6 +62,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   private long roundNumber;
   private boolean isReporting = true;
   private Problem failure;
+  volatile Map<Integer, Long> failureAgeMillisByShard = Map.of();
   volatile Progress.Lag lag = Progress.Lag.NONE;
 
   /** While false, the witness keeps its record but fails every call. */
@@ -178,7 +179,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
                   10,
                   "source-0",
                   failure,
-                  0,
+                  failureAgeMillisByShard.getOrDefault(shard, 0L),
                   5_000,
                   null,
                   new TableBackup(new byte[] {(byte) shard}))));

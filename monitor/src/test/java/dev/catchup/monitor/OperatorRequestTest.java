@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reply states what the replicated state did with the request. */
 class OperatorRequestTest extends ClusterFixture {
@@ -140,6 +141,15 @@ class OperatorRequestTest extends ClusterFixture {
                 .toList())
         .hasSizeGreaterThan(1)
         .isSorted();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K65", withExceptions = AssertionError.class)
+  void refusesAPauseWithoutCredentialsIfTheFileHasNoSecurity() throws Exception {
+    startCluster(1);
+
+    assertThat(cluster.post(0, THROTTLES, "{\"mode\": \"paused\"}", "a").statusCode())
+        .isEqualTo(401);
   }
 
   /** Returns the notes that got status 200. */

@@ -9,20 +9,21 @@ import java.util.List;
 /**
  * What the gap tables of a store depend on. They outlast a new password or {@code health_url}. The
  * agent is part of it, because equal options on another host may name another store.
+ *
+ * @param keySpaceId see {@link TableKeeper.Binding}; it outlasts a new projection
  */
-record GapBinding(StoreAuditor.Identity identity, String agentName, String contentSignature) {
+record GapBinding(
+    StoreAuditor.Identity identity, String agentName, String contentSignature, long keySpaceId) {
   String formatBinding() {
     return List.of(identity.view(), identity.projectionFingerprint(), agentName, contentSignature)
         .toString();
   }
 
   TableKeeper.Binding createTableBinding() {
-    String content = List.of(identity.view(), contentSignature).toString();
+    String content =
+        List.of(identity.view(), identity.projectionFingerprint(), contentSignature).toString();
     return new TableKeeper.Binding(
-        hashText(formatBinding()),
-        hashText(identity.toString()),
-        hashText(content),
-        identity.projectionFingerprint());
+        hashText(formatBinding()), hashText(identity.toString()), hashText(content), keySpaceId);
   }
 
   private static long hashText(String text) {

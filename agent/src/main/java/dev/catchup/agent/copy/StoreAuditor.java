@@ -16,7 +16,6 @@ import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
-import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
@@ -100,8 +99,10 @@ final class StoreAuditor implements AutoCloseable {
     this.client = client;
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
-    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature());
     ViewConfig view = getView(cluster, copy.view());
+    orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
+    long keySpaceId = orphanHasher.hashKey(new byte[1], 0, 1).high();
+    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId);
     AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
@@ -143,7 +144,7 @@ final class StoreAuditor implements AutoCloseable {
             shards,
             placer);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
-    orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
+
     reader =
         new StoreReader(
             copy,
@@ -207,17 +208,12 @@ final class StoreAuditor implements AutoCloseable {
     return audited == null ? null : audited.getOutcome();
   }
 
-  /**
-   * Ignores a key ID of another {@code hash_seed}, which would read as a key that needs no record.
-   */
   synchronized void offerOrphan(int shard, Orphan orphan) {
-    GapKey key = orphan.group().firstKey();
     ShardOutcome outcome = findOutcome(shard);
-    if (outcome != null
-        && key.name() != null
-        && KeyNames.parseKey(key.name()).stream()
-            .anyMatch(bytes -> orphanHasher.hashKey(bytes, 0, bytes.length).equals(key.id()))) {
-      outcome.offerOrphan(orphan);
+    if (outcome != null) {
+      orphan
+          .resolveKey(bytes -> orphanHasher.hashKey(bytes, 0, bytes.length))
+          .ifPresent(outcome::offerOrphan);
     }
   }
 

@@ -57,7 +57,7 @@ public record GapGroup(
     return withFirstKey(firstKey.withName(name));
   }
 
-  private GapGroup withFirstKey(GapKey key) {
+  GapGroup withFirstKey(GapKey key) {
     return new GapGroup(
         id, addedCount, status, fromPosition, toPosition, recordCount, validUntil, ageMillis, key);
   }

@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record GapKey(
     KeyId id, @Nullable String name, GapKind kind, long expectedPosition, long foundPosition) {
+  /** A finding truncates a longer name, which bounds the size of a batch. */
+  public static final int MAX_NAME_LENGTH = 512;
+
+  public boolean hasWholeName() {
+    return name != null && name.length() < MAX_NAME_LENGTH - 1;
+  }
+
   public GapKey withKind(GapKind newKind) {
     return new GapKey(id, name, newKind, expectedPosition, foundPosition);
   }

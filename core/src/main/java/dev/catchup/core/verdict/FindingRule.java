@@ -7,6 +7,7 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Progress;
 import dev.catchup.spi.KeyId;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * adopts such an {@link Orphan} if that has one key; a range closes by position.
  */
 final class FindingRule {
-  /** A longer key name is truncated, which bounds the size of a batch. */
-  static final int MAX_KEY_NAME_LENGTH = 512;
 
   /** Bounds the size of a batch; further merges follow in the next one. */
   private static final int MAX_TOTAL_HEIR_COUNT = 16_384;
@@ -126,8 +125,8 @@ final class FindingRule {
    * Another finding has the same group           closes as merged into it
    * The owner has its group, with keys           it follows the group
    * The owner has its group, empty               closes as repaired
+   * A trimmed log may not name its keys          unchanged
    * It is of another history                     its range becomes the present head
-   * Its entries were trimmed from the log        unchanged
    * The verified position has passed it          closes as repaired
    * The accounted position has passed it         closes as merged into the findings below its end
    * Otherwise                                    unchanged
@@ -148,11 +147,11 @@ final class FindingRule {
     if (isGroupEmpty(finding)) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
     }
+    if (mayHaveUnknownKeys(finding)) {
+      return Optional.empty();
+    }
     if (!finding.historyId().equals(progress.historyId())) {
       return Optional.of(updateFinding(finding, moveGroup(recorded)));
-    }
-    if (progress.firstPosition() > Math.max(0, recorded.fromPosition())) {
-      return Optional.empty();
     }
     // A gap's position is at least 0, which an empty source never verifies.
     long toPosition =
@@ -174,6 +173,18 @@ final class FindingRule {
     return heirIds.isEmpty()
         ? Optional.empty()
         : Optional.of(closeFinding(finding, Resolution.MERGED, heirIds));
+  }
+
+  /**
+   * The verified position says nothing about a key that a trimmed log does not name. The position
+   * of an extra record is no entry of its key, so only the table that found it can tell.
+   */
+  private boolean mayHaveUnknownKeys(Finding finding) {
+    return progress.firstPosition() > 0
+        && (progress.firstPosition() > finding.group().fromPosition()
+            || !finding.historyId().equals(progress.historyId())
+            || (finding.group().kind() == GapKind.UNEXPECTED
+                && finding.round().tableId() != result.round().tableId()));
   }
 
   /**
@@ -320,10 +331,10 @@ final class FindingRule {
     String name = key.name();
     if (name == null && recordedKey != null && recordedKey.id().equals(key.id())) {
       name = recordedKey.name();
-    } else if (name != null && name.length() > MAX_KEY_NAME_LENGTH) {
+    } else if (name != null && name.length() > GapKey.MAX_NAME_LENGTH) {
       // An unpaired surrogate would not survive encoding, so the finding would never be current.
-      boolean splitsPair = Character.isLowSurrogate(name.charAt(MAX_KEY_NAME_LENGTH));
-      name = name.substring(0, splitsPair ? MAX_KEY_NAME_LENGTH - 1 : MAX_KEY_NAME_LENGTH);
+      boolean splitsPair = Character.isLowSurrogate(name.charAt(GapKey.MAX_NAME_LENGTH));
+      name = name.substring(0, splitsPair ? GapKey.MAX_NAME_LENGTH - 1 : GapKey.MAX_NAME_LENGTH);
     }
     return group.withKeyName(name);
   }

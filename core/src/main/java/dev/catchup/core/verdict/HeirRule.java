@@ -32,7 +32,9 @@ final class HeirRule {
           narrowGroups(
               heirs,
               group ->
-                  group.recordCount() > 1 || !hasWholeName(group.firstKey()) || !hasWholeName(key));
+                  group.recordCount() > 1
+                      || !group.firstKey().hasWholeName()
+                      || !key.hasWholeName());
     }
     // A write raises a key's position. A new snapshot or history can change it in either direction.
     boolean hasSamePositions =
@@ -78,11 +80,7 @@ final class HeirRule {
   /** A new {@code hash_seed} changes the ID of a key, but not its name. */
   static boolean isSameKey(GapKey first, GapKey second) {
     return first.id().equals(second.id())
-        || (hasWholeName(first) && Objects.equals(first.name(), second.name()));
-  }
-
-  private static boolean hasWholeName(GapKey key) {
-    return key.name() != null && key.name().length() < FindingRule.MAX_KEY_NAME_LENGTH - 1;
+        || (first.hasWholeName() && Objects.equals(first.name(), second.name()));
   }
 
   /** Keeps all of {@code groups} if none passes {@code filter}, so that no note is lost. */

@@ -1,6 +1,5 @@
 package dev.catchup.core.verdict;
 
-import dev.catchup.core.report.GapKind;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
@@ -16,6 +15,7 @@ import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.MovedKeys;
 import java.util.List;
@@ -65,20 +65,28 @@ class FindingPlannerTest {
     assertThat(monitor.state.listOpenFindings()).hasSize(1);
   }
 
-  /** A source agent that reads a trimmed log assumes that a record with an unknown key is correct. */
-@Test
-void closesNoFindingWhoseKeysATrimmedLogMayNotName() {
-monitor.commitResult(buildResult(1, 1, createGroup(1, 100, 101, true, 0).withKind(GapKind.UNEXPECTED), createGroup(2, 200, 202, true, 0)));
+  /**
+   * A source agent that reads a trimmed log assumes that a record with an unknown key is correct.
+   */
+  @Test
+  void closesNoFindingWhoseKeysATrimmedLogMayNotName() {
+    monitor.commitResult(
+        buildResult(
+            1,
+            1,
+            createGroup(1, 100, 101, true, 0).withKind(GapKind.UNEXPECTED),
+            createGroup(2, 200, 202, true, 0)));
 
-monitor.commitResult(buildResult(2, 1).withFirstPosition(50).withHistoryId("history-2"));
-monitor.commitResult(buildResult(2, 2).withFirstPosition(50).withHistoryId("history-2"));
-assertRecordCounts(2L, 3L);
+    monitor.commitResult(buildResult(2, 1).withFirstPosition(50).withHistoryId("history-2"));
+    monitor.commitResult(buildResult(2, 2).withFirstPosition(50).withHistoryId("history-2"));
+    assertRecordCounts(2L, 3L);
 
-monitor.commitResult(buildResult(3, 1).withFirstPosition(50));
-assertRecordCounts(2L);
-}
+    monitor.commitResult(buildResult(3, 1).withFirstPosition(50));
+    assertRecordCounts(2L);
+  }
 
-@Test void trustsNoGroupThatGrewFromAnOldDisk() {
+  @Test
+  void trustsNoGroupThatGrewFromAnOldDisk() {
     monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
 
     monitor.commitResult(
@@ -121,6 +129,22 @@ assertRecordCounts(2L);
         .filteredOn(finding -> !monitor.state.getAnnotation(finding.id()).notes().isEmpty())
         .extracting(finding -> finding.group().fromPosition())
         .containsExactly(10L, 11L, 14L);
+  }
+
+  /** The first release confirmed a late record, which the present table calls overdue. */
+  @Test
+  @ExpectedToFail(value = "K34", withExceptions = AssertionError.class)
+  void isNotMissingForAFindingThatOnlyLagOpened() {
+    GapGroup late = createGap(1, 41);
+    monitor.commitResult(buildResult(1, 1, late));
+
+    monitor.commitResult(
+        buildResult(
+            2,
+            1,
+            GapGroup.createForKey(GapGroup.NO_ID, GapStatus.OVERDUE, late.firstKey(), 40, 60_000)));
+
+    assertThat(monitor.getVerdict().status()).isNotEqualTo(Status.MISSING);
   }
 
   private void assertRecordCounts(Long... expectedCounts) {

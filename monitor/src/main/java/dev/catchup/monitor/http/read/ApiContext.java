@@ -60,26 +60,31 @@ public record ApiContext(
         verdicts, timeMillis, verdict -> lagRecorder.recordLagOnset(verdict, timeMillis));
   }
 
-  /** Returns the incident that has the finding which the parameter {@code incident} names. */
+  /** Returns the incident that has the member which the parameter {@code incident} names. */
   Optional<Incident> findIncident(Query query) {
     return query.findText("incident").map(this::getIncident);
   }
 
-  private Incident getIncident(String findingId) {
+  private Incident getIncident(String memberName) {
     return listIncidents(listVerdicts((_, _) -> true, OptionalLong.empty())).stream()
         .filter(
             incident ->
-                incident.listFindings().stream()
-                    .map(FindingJson::formatId)
-                    .anyMatch(findingId::equals))
+                incident.members().stream()
+                    .map(ApiContext::formatMember)
+                    .anyMatch(memberName::equals))
         .findFirst()
         .orElseThrow(
             () ->
                 new ApiException(
                     HttpStatus.NOT_FOUND,
-                    "no incident has the open finding '"
-                        + findingId
-                        + "'; list the incidents again"));
+                    "no present incident includes '" + memberName + "'; list the incidents again"));
+  }
+
+  private static String formatMember(Incident.Member member) {
+    ViewShard viewShard = member.verdict().viewShard();
+    return member.finding() == null
+        ? viewShard.view() + "/" + viewShard.shard()
+        : FindingJson.formatId(member.finding());
   }
 
   List<Verdict> listVerdicts(

@@ -61,11 +61,18 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
     Status status = query.findEnum("status", Status.class).orElse(null);
     Reason reason = query.findEnum("reason", Reason.class).orElse(null);
     boolean requiresFindings =
-        query.isEnabled("has_findings") || query.findText("incident").isPresent();
+        query.isEnabled("has_findings")
+            || query.findText("incident").filter(member -> !member.contains("/")).isPresent();
     UnaryOperator<List<Verdict>> selectPage = createPageSelector(query);
     return api.respondAfterBarrier(
         api.listExecutor(),
         noQuorumSinceNanos -> {
+          if (requiresFindings
+              || (status != null && status != Status.UNKNOWN)
+              || (reason != null && reason != Reason.NO_QUORUM)) {
+            // Every verdict is UNKNOWN then; an empty list would read as "none missing".
+            ApiException.requireQuorum(noQuorumSinceNanos);
+          }
           long timeMillis = System.currentTimeMillis();
           // Precedes the verdicts, which then have the findings of a rebuild that has ended.
           Set<ViewShard> incomplete =
@@ -74,13 +81,6 @@ public record StatusEndpoint(ApiContext api) implements HttpService {
               api.listVerdicts(filter.and(createIncidentFilter(query)), noQuorumSinceNanos);
           if (verdicts.isEmpty()) {
             throw query.createNoMatchError();
-          }
-          if (requiresFindings
-              || (status != null && status != Status.UNKNOWN)
-              || (reason != null && reason != Reason.NO_QUORUM)) {
-            // Every verdict is UNKNOWN without a quorum; an empty list would read as "none
-            // missing".
-            ApiException.requireQuorum(noQuorumSinceNanos);
           }
           if ((requiresFindings || status == Status.MISSING)
               && verdicts.stream().map(Verdict::viewShard).anyMatch(incomplete::contains)) {

@@ -10,7 +10,7 @@ export const STATUS_FILTER = {name: 'status', label: 'Status', listOptions: () =
 export const REASON_FILTER = {name: 'reason', label: 'Reason', listOptions: () => REASONS};
 export const VIEW_FILTER = {name: 'view', label: 'View', listOptions: (cluster) => cluster?.views ?? []};
 export const HOST_FILTER = {name: 'host', label: 'Host', listOptions: (cluster) => cluster?.hosts ?? []};
-export const INCIDENT_FILTER = {name: 'incident', label: 'Incident of finding'};
+export const INCIDENT_FILTER = {name: 'incident', label: 'Incident of'};
 export const SHARD_FILTER = {name: 'shard', label: 'Shard'};
 
 export function renderFilters(filters, {parameters, cluster}) {

@@ -22,7 +22,7 @@ export const incidentsPage = {
     }
     return html`
       <p class="muted">${matches.length < incidents.length ? `${matches.length} of ` : ''}${formatCount(incidents.length, 'incident')}</p>
-      ${repeat(matches, identifyIncident, (incident) => renderIncident(incident, isOutdated))}`;
+      ${repeat(matches, identifyIncident, (incident) => renderIncident(incident, incidents, isOutdated))}`;
   },
 };
 
@@ -31,10 +31,12 @@ function identifyIncident({status, reason, onset, first_view_shards: [{view, sha
   return [status, reason, view, shard, status === 'MISSING' && onset].join();
 }
 
-function renderIncident(incident, isOutdated) {
-  const {status, reason, views, hosts} = incident;
+function renderIncident(incident, incidents, isOutdated) {
+  const {status, reason, views, hosts, first_view_shards: [first]} = incident;
+  // A link that names a view-shard ends when that one recovers, so it is used only where needed.
+  const isAmbiguous = incidents.some((other) => other !== incident && other.status === status && other.reason === reason);
   const filter = {
-    ...(status === 'MISSING' ? {incident: incident.first_finding_id} : {status, reason}),
+    ...(status === 'MISSING' ? {incident: incident.first_finding_id} : {status, reason, incident: isAmbiguous ? `${first.view}/${first.shard}` : null}),
     view: views.length === 1 ? views[0] : null,
     host: hosts.length === 1 ? hosts[0] : null,
   };
