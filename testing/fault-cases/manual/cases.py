@@ -176,7 +176,7 @@ def check_upgrade_keeps_positions(case, variable="PREVIOUS_RELEASE"):
         ranges = [(finding["from_position"], finding["to_position"]) for finding in verdict["findings"]]
         if verdict["status"] not in ("MISSING", "UNKNOWN") or not all(any(low <= position <= high for low, high in ranges) for position in positions):
             raise VerdictError(f"expected findings at {sorted(positions)}, got {verdict['status']} with {ranges}")
-    case.observations.append(str([(f["id"], f["from_position"], f["to_position"], f["record_count"]) for f in verdicts[-1]["findings"]]) + str(positions))
+    case.observations.append(f"{sorted(positions)} became {ranges}")
 
 
 @register_case(control=UNDISTURBED)

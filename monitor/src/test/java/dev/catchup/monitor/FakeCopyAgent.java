@@ -168,7 +168,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
           new AuditResult(
               new Round(tableId, roundNumber),
               new Progress("history", 0, HEAD, 1_800_000_000_000L, HEAD, verifiedPosition, lag),
-              new GapSummary(gaps, listEmptyGroups(shard), HEAD, true, true, 0),
+              new GapSummary(gaps, listEmptyGroups(shard), HEAD, true, true, 0, Map.of()),
               null);
       response.addReports(
           ReportCodec.encodeViewShardReport(

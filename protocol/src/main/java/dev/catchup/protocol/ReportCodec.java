@@ -33,6 +33,7 @@ import dev.catchup.spi.Secrets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -137,6 +138,7 @@ public final class ReportCodec {
             .setTransientGapCount(gaps.transientGapCount());
     gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
     gaps.addedCountsOfEmptyGroups().forEach(proto::putAddedCountsOfEmptyGroups);
+    proto.addAllSnapshotGroupIds(gaps.snapshotGroupIds());
     gaps.restoredCounts().forEach(proto::putRestoredCounts);
     for (MovedKeys moved : gaps.movedKeys()) {
       proto
@@ -169,7 +171,8 @@ public final class ReportCodec {
             proto.getHasResolvedInitialGaps(),
             proto.getTransientGapCount(),
             Map.copyOf(proto.getRestoredCountsMap()),
-            List.copyOf(Lists.transform(proto.getMovedKeysList(), ReportCodec::decodeMovedKeys))),
+            List.copyOf(Lists.transform(proto.getMovedKeysList(), ReportCodec::decodeMovedKeys)),
+            Set.copyOf(proto.getSnapshotGroupIdsList())),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
   }
 

@@ -481,8 +481,7 @@ public final class GapTable {
         isComplete,
         hasResolvedInitialGaps,
         transientGapCount,
-        groups.listRestoredCounts(),
-        List.of());
+        groups.listRestoredCounts());
   }
 
   private @Nullable GapGroup describeKey(TrackedKey row) {

@@ -2,6 +2,7 @@ package dev.catchup.core.gap;
 
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
@@ -12,7 +13,9 @@ import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.Positions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the result of one round from the rows of a gap table. */
@@ -27,6 +30,7 @@ final class TableScan {
   private final StoreRead read;
   private final GroupListing listing = new GroupListing();
   private final Map<Long, Boolean> isUnmatchedByGroupId = new HashMap<>();
+  private final Set<Long> snapshotGroupIds = new HashSet<>();
   private long accountedPosition;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
@@ -51,6 +55,10 @@ final class TableScan {
     Gap gap = row.gap();
     if (gap != null && gap.hasGroup()) {
       isUnmatchedByGroupId.merge(gap.groupId(), gap.isUnmatched(), Boolean::logicalAnd);
+      if (row.state().hasTrait(KeyState.Trait.INEXACT_POSITION)
+          && gap.kind() != GapKind.UNEXPECTED) {
+        snapshotGroupIds.add(gap.groupId());
+      }
     }
     KeyFacts facts = row.facts();
     if (row.getGroupId() == GapGroup.NO_ID) {
@@ -102,7 +110,10 @@ final class TableScan {
     }
     Problem problem = findProblem(evaluation.problem(), progress, gaps);
     return new AuditResult(
-        round, progress, gaps, problem != null ? problem : findAmbiguousLag(progress));
+        round,
+        progress,
+        gaps.withSnapshotGroupIds(snapshotGroupIds),
+        problem != null ? problem : findAmbiguousLag(progress));
   }
 
   /** Returns why the copy's lag cannot be told from loss. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param validUntil the lowest position through which one of the keys is correct; {@code
  *     Positions.NONE} if one is correct at no known position
  * @param ageMillis the age of the oldest gap. A gap stops ageing once it is confirmed
- * @param firstKey the key at {@code fromPosition}; the only one if {@code recordCount} is 1
+ * @param firstKey the key with the lowest position; the only one if {@code recordCount} is 1
  */
 public record GapGroup(
     long id,
@@ -51,6 +51,22 @@ public record GapGroup(
 
   public GapGroup withKind(GapKind newKind) {
     return withFirstKey(firstKey.withKind(newKind));
+  }
+
+  /** Returns this group with a range that starts at {@code position} or lower. */
+  public GapGroup extendRange(long position) {
+    return position >= fromPosition
+        ? this
+        : new GapGroup(
+            id,
+            addedCount,
+            status,
+            position,
+            toPosition,
+            recordCount,
+            Math.min(validUntil, position - 1),
+            ageMillis,
+            firstKey);
   }
 
   public GapGroup withKeyName(@Nullable String name) {

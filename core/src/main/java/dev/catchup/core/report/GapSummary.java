@@ -2,6 +2,7 @@ package dev.catchup.core.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The gap table of one view-shard after a round.
@@ -16,6 +17,8 @@ import java.util.Map;
  * @param transientGapCount the gaps of this table that ended before they were confirmed
  * @param restoredCounts by group ID, the {@code addedCount} with which this table took over a group
  *     that has grown since
+ * @param snapshotGroupIds the groups with a key whose position is that of a snapshot, and so only
+ *     an upper bound
  */
 public record GapSummary(
     List<GapGroup> groups,
@@ -25,7 +28,8 @@ public record GapSummary(
     boolean hasResolvedInitialGaps,
     long transientGapCount,
     Map<Long, Long> restoredCounts,
-    List<MovedKeys> movedKeys) {
+    List<MovedKeys> movedKeys,
+    Set<Long> snapshotGroupIds) {
   /** An unconfirmed gap that is no older than this is taken for an entry in flight. */
   public static final long GRACE_MILLIS = 2_000;
 
@@ -35,7 +39,8 @@ public record GapSummary(
       long accountedPosition,
       boolean isComplete,
       boolean hasResolvedInitialGaps,
-      long transientGapCount) {
+      long transientGapCount,
+      Map<Long, Long> restoredCounts) {
     this(
         groups,
         addedCountsOfEmptyGroups,
@@ -43,24 +48,30 @@ public record GapSummary(
         isComplete,
         hasResolvedInitialGaps,
         transientGapCount,
-        Map.of(),
-        List.of());
+        restoredCounts,
+        List.of(),
+        Set.of());
   }
 
   /** Returns the summary of a table that has found every key correct through {@code position}. */
   public static GapSummary createEmpty(long position) {
-    return new GapSummary(List.of(), Map.of(), position, true, true, 0);
+    return new GapSummary(List.of(), Map.of(), position, true, true, 0, Map.of());
   }
 
   public GapSummary withGroups(List<GapGroup> newGroups) {
-    return copySummary(newGroups, movedKeys);
+    return copySummary(newGroups, movedKeys, snapshotGroupIds);
   }
 
   public GapSummary withMovedKeys(List<MovedKeys> newMovedKeys) {
-    return copySummary(groups, newMovedKeys);
+    return copySummary(groups, newMovedKeys, snapshotGroupIds);
   }
 
-  private GapSummary copySummary(List<GapGroup> newGroups, List<MovedKeys> newMovedKeys) {
+  public GapSummary withSnapshotGroupIds(Set<Long> groupIds) {
+    return copySummary(groups, movedKeys, Set.copyOf(groupIds));
+  }
+
+  private GapSummary copySummary(
+      List<GapGroup> newGroups, List<MovedKeys> newMovedKeys, Set<Long> newSnapshotGroupIds) {
     return new GapSummary(
         newGroups,
         addedCountsOfEmptyGroups,
@@ -69,6 +80,7 @@ public record GapSummary(
         hasResolvedInitialGaps,
         transientGapCount,
         restoredCounts,
-        newMovedKeys);
+        newMovedKeys,
+        newSnapshotGroupIds);
   }
 }

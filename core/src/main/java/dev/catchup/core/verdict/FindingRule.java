@@ -85,10 +85,12 @@ final class FindingRule {
         if (orphan != null
             && orphan.group().id() != group.id()
             && rule.isContinuedBy(orphan, group)) {
-          successions.put(orphan.id(), rule.updateFinding(orphan, group));
+          successions.put(
+              orphan.id(), rule.updateFinding(orphan, rule.coverOrphans(group, List.of(orphan))));
         } else {
-          long firstSeenMillis = rule.findFirstSeenMillis(group, orphans).orElse(timeMillis);
-          commands.add(rule.putFinding(findingIds.getAsLong(), group, null, firstSeenMillis));
+          GapGroup extended = rule.coverOrphans(group, orphans);
+          long firstSeenMillis = rule.findFirstSeenMillis(extended, orphans).orElse(timeMillis);
+          commands.add(rule.putFinding(findingIds.getAsLong(), extended, null, firstSeenMillis));
         }
       }
     }
@@ -140,9 +142,15 @@ final class FindingRule {
       return Optional.of(closeFinding(finding, Resolution.MERGED, List.of(holder.id())));
     }
     if (listed != null) {
-      return isCurrent(finding, listed)
+      // What coverOrphans has added to the range stays while the lowest position does.
+      GapGroup present =
+          recorded.firstKey().expectedPosition() == listed.fromPosition()
+                  && finding.historyId().equals(progress.historyId())
+              ? listed.extendRange(recorded.fromPosition())
+              : listed;
+      return isCurrent(finding, present)
           ? Optional.empty()
-          : Optional.of(updateFinding(finding, listed));
+          : Optional.of(updateFinding(finding, present));
     }
     if (isGroupEmpty(finding)) {
       return Optional.of(closeFinding(finding, Resolution.REPAIRED, List.of()));
@@ -233,6 +241,24 @@ final class FindingRule {
       }
     }
     return new Heirs(heirs, accountedPosition);
+  }
+
+  /** A new snapshot hides the positions that the orphans have recorded for the group's keys. */
+  private GapGroup coverOrphans(GapGroup group, List<Finding> orphans) {
+    if (!result.gaps().snapshotGroupIds().contains(group.id())) {
+      return group;
+    }
+    return group.extendRange(
+        orphans.stream()
+            .filter(orphan -> orphan.historyId().equals(progress.historyId()))
+            .map(Finding::group)
+            .filter(
+                recorded ->
+                    HeirRule.isSameKey(recorded.firstKey(), group.firstKey())
+                        || Math.max(recorded.recordCount(), group.recordCount()) > 1)
+            .mapToLong(GapGroup::fromPosition)
+            .min()
+            .orElse(group.fromPosition()));
   }
 
   private boolean isOrphan(Finding finding) {

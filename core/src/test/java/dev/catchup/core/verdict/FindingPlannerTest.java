@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import dev.catchup.core.finding.Finding;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
@@ -8,6 +9,7 @@ import static dev.catchup.core.verdict.MonitorFixture.createGroup;
 import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static dev.catchup.core.verdict.MonitorFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
@@ -18,6 +20,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.MovedKeys;
+import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,22 @@ class FindingPlannerTest {
   }
 
   @Test
+  void coversTheEarlierPositionsOfKeysThatANewTableFindsInASnapshot() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 10, 19, true, 0)));
+
+    for (int round = 1; round < 3; round++) {
+      monitor.commitResult(
+          buildResult(2, round, createUnverifiedGap(7, 90), createUnverifiedGap(8, 95))
+              .withSnapshotGroupIds(7L));
+    }
+
+    assertThat(monitor.state.listOpenFindings())
+        .map(Finding::group)
+        .extracting(GapGroup::fromPosition, GapGroup::toPosition)
+        .containsExactly(tuple(10L, 90L), tuple(95L, 95L));
+  }
+
+  @Test
   void trustsNoGroupThatGrewFromAnOldDisk() {
     monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
 
@@ -145,6 +164,11 @@ class FindingPlannerTest {
             GapGroup.createForKey(GapGroup.NO_ID, GapStatus.OVERDUE, late.firstKey(), 40, 60_000)));
 
     assertThat(monitor.getVerdict().status()).isNotEqualTo(Status.MISSING);
+  }
+
+  private static GapGroup createUnverifiedGap(long groupId, long position) {
+    return GapGroup.createForKey(
+        groupId, GapStatus.CONFIRMED, createGap(groupId, position).firstKey(), Positions.NONE, 0);
   }
 
   private void assertRecordCounts(Long... expectedCounts) {

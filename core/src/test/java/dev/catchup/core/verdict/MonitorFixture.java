@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -131,6 +132,7 @@ final class MonitorFixture {
     private Map<Long, Long> emptyGroups = Map.of();
     private Map<Long, Long> restoredCounts = Map.of();
     private List<MovedKeys> movedKeys = List.of();
+    private Set<Long> snapshotGroupIds = Set.of();
     private long firstPosition;
     private Problem problem;
     private boolean hasResolvedInitialGaps = true;
@@ -180,6 +182,11 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withSnapshotGroupIds(Long... groupIds) {
+      snapshotGroupIds = Set.of(groupIds);
+      return this;
+    }
+
     ResultBuilder withFirstPosition(long value) {
       firstPosition = value;
       return this;
@@ -211,7 +218,8 @@ final class MonitorFixture {
               hasResolvedInitialGaps,
               0,
               restoredCounts,
-              movedKeys),
+              movedKeys,
+              snapshotGroupIds),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }
 
