@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,25 @@ class UnresolvedPathTest {
       agents.waitForReport(0, isVerifiedTo(0));
       copy.putRecord(1, "key", "{\"event\": {\"action\": \"logout\"}}", 0);
       agents.waitForFinding(1);
+    }
+  }
+
+  @Test
+  void acceptsFieldThatOnlyShardOfOtherAgentsHas(@TempDir Path directory) throws IOException {
+    Projection projection =
+        new Projection(null, null, List.of(new FieldDeclaration("event.action", FieldType.STRING)));
+    try (AgentGroup agents = new AgentGroup(directory, source, copy, projection)) {
+      agents.sourceAgents = IntStream.range(0, 6).mapToObj(index -> "source-" + index).toList();
+      replicateWrite(0, "{\"event\": {\"action\": \"login\"}}");
+      for (int shard = 1; shard < AgentGroup.SHARD_COUNT; shard++) {
+        replicateWrite(shard, "{\"event\": {\"kind\": \"alert\"}}");
+      }
+
+      agents.startAgents();
+
+      for (int shard = 0; shard < AgentGroup.SHARD_COUNT; shard++) {
+        assertThat(agents.waitForReport(shard, isVerifiedTo(0)).failure()).isNull();
+      }
     }
   }
 

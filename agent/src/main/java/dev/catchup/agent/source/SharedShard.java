@@ -51,6 +51,16 @@ public record SharedShard(
     }
   }
 
+  @Override
+  public Map<String, Boolean> getPathUsage() {
+    return shard.getPathUsage().getUsage();
+  }
+
+  @Override
+  public void resolvePath(String path) {
+    shard.getPathUsage().addUsage(Map.of(path, true));
+  }
+
   static ShardStatus createStatus(
       Phase phase, SourceShard state, ResumePoint point, RequiredPositions required) {
     return new ShardStatus(

@@ -1,6 +1,5 @@
 package dev.catchup.core.verdict;
 
-import dev.catchup.core.finding.Finding;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.VIEW_SHARD;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
@@ -14,6 +13,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
 import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
@@ -164,6 +164,17 @@ class FindingPlannerTest {
             GapGroup.createForKey(GapGroup.NO_ID, GapStatus.OVERDUE, late.firstKey(), 40, 60_000)));
 
     assertThat(monitor.getVerdict().status()).isNotEqualTo(Status.MISSING);
+  }
+
+  /** Every key was written again and applied, but no table has the IDs of the finding's keys. */
+  @Test
+  @ExpectedToFail(value = "operations-1", withExceptions = AssertionError.class)
+  void closesARepairedRangeOfATrimmedLogAfterANewHashSeed() {
+    monitor.commitResult(buildResult(1, 1, createGroup(1, 40, 42, true, 0)));
+
+    monitor.commitResult(buildResult(2, 1).withFirstPosition(50));
+
+    assertThat(monitor.state.listOpenFindings()).isEmpty();
   }
 
   private static GapGroup createUnverifiedGap(long groupId, long position) {

@@ -58,11 +58,11 @@ public final class ApiServer implements AutoCloseable {
   private static final int MAX_BODY_BYTE_COUNT = 16 << 10;
 
   private final Server server;
-  private final ExecutorService listExecutor;
+  private final List<ExecutorService> executors;
 
-  private ApiServer(Server server, ExecutorService listExecutor) {
+  private ApiServer(Server server, List<ExecutorService> executors) {
     this.server = server;
-    this.listExecutor = listExecutor;
+    this.executors = executors;
   }
 
   /** Listens on the node's {@code httpListenAddress} only. */
@@ -75,14 +75,8 @@ public final class ApiServer implements AutoCloseable {
       NodeRegistry nodes,
       OperatorContext operator)
       throws IOException {
-    ExecutorService listExecutor =
-        new ThreadPoolExecutor(
-            LIST_THREAD_COUNT,
-            LIST_THREAD_COUNT,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_LIST_REQUESTS),
-            Thread.ofPlatform().name("api-list-", 0).daemon().factory());
+    ExecutorService listExecutor = createExecutor("api-list-");
+    ExecutorService scrapeExecutor = createExecutor("api-scrape-");
     ServerBuilder builder =
         Server.builder()
             .maxNumConnections(MAX_CONNECTION_COUNT)
@@ -98,10 +92,12 @@ public final class ApiServer implements AutoCloseable {
     builder.decorator("/metrics", new ResponseBudget(heapByteCount / 8));
     builder.decorator(new AccessControl(config, credentials.isPresent()));
     addRoutes(
-        builder, new ApiContext(node.name(), config, state, log, lagRecorder, nodes, listExecutor));
+        builder,
+        new ApiContext(
+            node.name(), config, state, log, lagRecorder, nodes, listExecutor, scrapeExecutor));
     WebUi.addRoutes(builder);
     OperatorRoutes.addRoutes(builder, operator);
-    ApiServer apiServer = new ApiServer(builder.build(), listExecutor);
+    ApiServer apiServer = new ApiServer(builder.build(), List.of(listExecutor, scrapeExecutor));
     try {
       apiServer.server.start().join();
     } catch (CompletionException e) {
@@ -129,7 +125,17 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    listExecutor.shutdownNow();
+    executors.forEach(ExecutorService::shutdownNow);
+  }
+
+  private static ExecutorService createExecutor(String namePrefix) {
+    return new ThreadPoolExecutor(
+        LIST_THREAD_COUNT,
+        LIST_THREAD_COUNT,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(MAX_QUEUED_LIST_REQUESTS),
+        Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
   /** The responses that one read barrier releases on a connection then share one system call. */

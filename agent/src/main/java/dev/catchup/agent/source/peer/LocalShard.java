@@ -38,4 +38,10 @@ public interface LocalShard {
 
   /** Decodes what a peer wrote at {@code savedNanos}, without changing the shard. */
   ReceivedState readCheckpoint(CheckpointInput input, long savedNanos) throws IOException;
+
+  /** Returns, for each path that a projection reads, whether a record is known to have it. */
+  Map<String, Boolean> getPathUsage();
+
+  /** Records that a record of another shard has {@code path}. */
+  void resolvePath(String path);
 }

@@ -46,12 +46,18 @@ final class PeerClient implements AutoCloseable {
   }
 
   ListenableFuture<DescribeShardsResponse> describeShards(NodeAddress peer, Set<Integer> shards) {
+    return describeShards(peer, shards, Set.of());
+  }
+
+  ListenableFuture<DescribeShardsResponse> describeShards(
+      NodeAddress peer, Set<Integer> shards, Set<String> unresolvedPaths) {
     return CheckpointTransferGrpc.newFutureStub(getChannel(peer))
         .withDeadlineAfter(DESCRIBE_TIMEOUT)
         .describeShards(
             DescribeShardsRequest.newBuilder()
                 .setCompatibilityHash(binding.computeCompatibilityHash())
                 .addAllShards(shards)
+                .addAllUnresolvedPaths(unresolvedPaths)
                 .build());
   }
 

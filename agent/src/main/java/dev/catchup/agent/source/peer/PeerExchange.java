@@ -41,6 +41,7 @@ public final class PeerExchange implements AutoCloseable {
   private volatile Duration roundInterval;
   private final PeerClient client;
   private final ShardTransfers transfers;
+  private final PathExchange paths;
   private final PeriodicThread thread = new PeriodicThread("peer-exchange", this::pollPeers);
   private final Map<Integer, HistoryComparison> comparisons = new ConcurrentHashMap<>();
   private volatile Map<NodeAddress, Set<Integer>> shardsByPeer = Map.of();
@@ -59,6 +60,7 @@ public final class PeerExchange implements AutoCloseable {
     this.roundInterval = roundInterval;
     client = new PeerClient(transport, directory, binding);
     transfers = new ShardTransfers(shards, client);
+    paths = new PathExchange(shards, client);
   }
 
   public void setPeers(Map<NodeAddress, Set<Integer>> newShardsByPeer) {
@@ -163,6 +165,12 @@ public final class PeerExchange implements AutoCloseable {
         : findShard(shard).map(LocalShard::getStatus);
   }
 
+  Set<String> selectResolvedPaths(List<String> candidates) {
+    return candidates.isEmpty()
+        ? Set.of()
+        : Sets.intersection(Set.copyOf(candidates), paths.selectPaths(true));
+  }
+
   Optional<LocalShard> findShard(int shard) {
     return Optional.ofNullable(shards.get(shard));
   }
@@ -174,6 +182,7 @@ public final class PeerExchange implements AutoCloseable {
   private Duration pollPeers() throws InterruptedException {
     Map<NodeAddress, Set<Integer>> peers = shardsByPeer;
     client.retainChannels(otherAgents);
+    paths.requestPaths(otherAgents);
     PeerStatuses polled = PeerStatuses.pollPeers(client, addFormerOwners(peers));
     shards.forEach(
         (number, shard) -> {

@@ -57,6 +57,9 @@ public final class TransferEndpoint extends CheckpointTransferGrpc.CheckpointTra
                   ? exchanges.get()
                   : Optional.of(getExchange(request.getCompatibilityHash()));
           DescribeShardsResponse.Builder response = DescribeShardsResponse.newBuilder();
+          exchange
+              .map(followed -> followed.selectResolvedPaths(request.getUnresolvedPathsList()))
+              .ifPresent(response::addAllResolvedPaths);
           for (int shard : request.getShardsList()) {
             exchange
                 .flatMap(followed -> followed.findStatus(shard))

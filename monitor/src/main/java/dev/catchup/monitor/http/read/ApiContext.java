@@ -27,6 +27,7 @@ import java.util.function.Supplier;
  *
  * @param config supplies the present configuration
  * @param listExecutor builds large responses, which would stall an event loop
+ * @param scrapeExecutor builds the metrics, which must not queue behind lists
  */
 public record ApiContext(
     String monitorName,
@@ -35,7 +36,8 @@ public record ApiContext(
     ReplicatedLog log,
     LagRecorder lagRecorder,
     NodeRegistry nodes,
-    Executor listExecutor) {
+    Executor listExecutor,
+    Executor scrapeExecutor) {
 
   /**
    * Runs {@code handler} on {@code executor} with the result of {@link

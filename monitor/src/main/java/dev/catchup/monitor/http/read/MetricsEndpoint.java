@@ -15,7 +15,7 @@ public record MetricsEndpoint(ApiContext api) implements HttpService {
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     return api.respondAfterBarrier(
-        api.listExecutor(),
+        api.scrapeExecutor(),
         noQuorumSinceNanos -> {
           List<Verdict> verdicts = api.listVerdicts((_, _) -> true, noQuorumSinceNanos);
           MetricsScrape scrape =
