@@ -1,13 +1,15 @@
-# K38: an upgrade from 6105ff6 pauses audits, and moves or keeps inherited findings
+# K38: an upgrade from 6105ff6 pauses audits
 
-- IDs: K38, K34, K39
-- Status: open, assessed; needs the protocol and checkpoints of 6105ff6
-- Test: fault case manual/upgrade-from-first-release
+- IDs: K38
+- Status: open, the pause is `UNKNOWN`; ending it needs the protocol and checkpoints of 6105ff6
+- Test: ProtocolVersionTest.auditsWithANodeOfTheFirstRelease
 
 Found by model-run upgrade tests. Audits stopped for 40 to 100 s.
 
-**Cause.** The agents of 6105ff6 have another protocol, and no checkpoint that later releases can read. A finding of that release has no key list, and only a read may close it.
+**Cause.** The agents of 6105ff6 have another protocol, and no checkpoint that later releases can read.
 
-**Fix.** None. The fault case shows that findings and notes survive that upgrade and the way back, with a PostgreSQL source; it checks no positions.
+**Fix.** None. In that protocol the source agents decide about gaps, which is how that release closed unrepaired findings, so
+speaking it would bring wrong answers back. The fault cases `manual/upgrade-from-first-release` and `manual/upgrade-keeps-positions`
+show that findings and notes survive the upgrade, and that no monitor calls the damaged copy healthy meanwhile. The wrong answers are K34 and K39.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 - IDs: web-6
 - Status: fixed
-- Test: VerdictTest.keepsAgeOfFailureAcrossRestartOfCopyAgent, LagOnsetTest.keepsOnsetOfLagAcrossRestart
+- Test: VerdictTest.keepsAgeOfFailureAcrossRestartOfCopyAgent, LagOnsetTest.keepsOnsetOfLagAcrossRestart, IncidentPagesTest
 
 Found by a model-run test of 73584b5f. A store that was dead for 9 minutes had "lasted 27 s", and a lag joined an unrelated incident.
 
