@@ -1,8 +1,8 @@
 # K39: a new snapshot moves inherited findings away from their positions
 
 - IDs: K39
-- Status: fixed
-- Test: FindingPlannerTest.coversTheEarlierPositionsOfKeysThatANewTableFindsInASnapshot
+- Status: open, inherited findings now cover their earlier positions; a key without one gets the snapshot's
+- Test: FindingPlannerTest.coversTheEarlierPositionsOfKeysThatANewTableFindsInASnapshot, InheritedFindingTest.coversTheEntryOfAKeyThatIsFirstFoundAfterASnapshot
 
 Found by the model-run independent check, in upgrades from 6105ff6 with a PostgreSQL source. The fault case
 `manual/upgrade-keeps-positions` shows it: findings at 24775456 moved to 24791032.
@@ -12,6 +12,10 @@ lost table treated it as exact.
 
 **Fix.** The agent reports which groups have such a position. Their findings start at the lowest position of the earlier
 findings whose keys they may have, until the group's lowest position changes.
+
+**What remains.** That case passes, but the independent check's upgrade (seed 202, monitors first) still fails, with 34
+`wrong_position` and 22,960 `finding_forgotten` in 9,671 replies. The two `wrong_position` that were read are ranges that end at the
+snapshot's position. The `finding_forgotten` were not analyzed, so a wrong answer there is not ruled out.
 
 **Cost.** The range is wider than the loss, also for one key, and may include an unrelated earlier finding's position. One more
 field in a report.

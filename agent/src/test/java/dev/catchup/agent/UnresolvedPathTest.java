@@ -57,7 +57,10 @@ class UnresolvedPathTest {
         replicateWrite(shard, "{\"event\": {\"kind\": \"alert\"}}");
       }
 
-      agents.startAgents();
+      for (String name : agents.sourceAgents) {
+        agents.startAgent(name);
+      }
+      agents.startAgent(AgentGroup.COPY_AGENT);
 
       for (int shard = 0; shard < AgentGroup.SHARD_COUNT; shard++) {
         assertThat(agents.waitForReport(shard, isVerifiedTo(0)).failure()).isNull();

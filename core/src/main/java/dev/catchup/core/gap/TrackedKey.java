@@ -4,6 +4,7 @@ import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.Positions;
@@ -26,13 +27,15 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
 
   /** Returns this row as a key of another table's group; a gap keeps its age. */
   TrackedKey joinGroup(long groupId, GapKey key) {
-    // No stored record has the fingerprint UNDECODABLE, so one without a gap counts as changed.
+    // No stored record has the fingerprint UNDECODABLE, so unknown content counts as changed.
+    long recordedFingerprint =
+        key.kind() == GapKind.ABSENT ? Fingerprints.ABSENT : Fingerprints.UNDECODABLE;
     return withGap(
         new Gap(
             Gap.Stage.RESTORED,
             new Gap.Target(key.kind(), key.expectedPosition()),
             gap == null ? Positions.NONE : gap.validUntil(),
-            gap == null ? Fingerprints.UNDECODABLE : gap.fingerprint(),
+            gap == null ? recordedFingerprint : gap.fingerprint(),
             gap == null ? Positions.NONE : gap.heldPosition(),
             gap != null && gap.isOlderVersion(),
             false,

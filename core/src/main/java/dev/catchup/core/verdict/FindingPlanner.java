@@ -28,6 +28,7 @@ final class FindingPlanner {
   /** A snapshot replaces the state. */
   private final Supplier<ReplicatedState> replicated;
 
+  private final AdoptionTracker adoptions = new AdoptionTracker();
   private final CommandBacklog backlog = new CommandBacklog();
 
   /** The view-shards whose findings may differ from their evidence, in round-robin order. */
@@ -38,6 +39,7 @@ final class FindingPlanner {
 
   private long plannedFindingId;
   private boolean mayMerge = true;
+  private boolean awaitsAdoption;
 
   FindingPlanner(
       EvidenceTable evidenceTable,
@@ -64,6 +66,20 @@ final class FindingPlanner {
     }
   }
 
+  void recordCall(ViewShard viewShard, long responseNanos) {
+    Evidence evidence =
+        replicated.get().getFindings().getOpenFindings(viewShard).isEmpty()
+            ? null
+            : evidenceTable.getEvidence(viewShard);
+    if (evidence != null) {
+      adoptions.recordCall(viewShard, evidence.result().round().tableId(), responseNanos);
+    }
+  }
+
+  void awaitAdoptions() {
+    awaitsAdoption = true;
+  }
+
   void setMayMerge(boolean mayMerge) {
     this.mayMerge = mayMerge;
   }
@@ -75,6 +91,7 @@ final class FindingPlanner {
   void recordInventoryChange(List<ViewShard> removedViewShards) {
     backlog.clear();
     removedViewShards.forEach(unreconciled::remove);
+    removedViewShards.forEach(adoptions::removeViewShard);
   }
 
   boolean hasPendingChanges() {
@@ -138,6 +155,11 @@ final class FindingPlanner {
                 replicated.get().getFindings().getOpenFindings(viewShard),
                 findingIds,
                 timeMillis));
+    // The verified position is weaker evidence than a read of the finding's own keys.
+    boolean isClosureDeferred =
+        awaitsAdoption
+            && !adoptions.followsOffer(viewShard, evidence)
+            && removeOrphanClosures(viewShard, evidence.result(), commands);
     if (!mayMerge) {
       commands.removeIf(
           command ->
@@ -148,10 +170,23 @@ final class FindingPlanner {
           HeirRule.planNotesOfMovedKeys(
               viewShard, evidence.result().gaps().movedKeys(), replicated.get().getFindings()));
     }
-    if (canFinishRebuild(viewShard, evidence) && !mayEnableMerge(viewShard, commands)) {
+    if (!isClosureDeferred
+        && canFinishRebuild(viewShard, evidence)
+        && !mayEnableMerge(viewShard, commands)) {
       commands.add(new Command.FinishRebuild(viewShard));
     }
     return commands;
+  }
+
+  private boolean removeOrphanClosures(
+      ViewShard viewShard, AuditResult result, List<Command> commands) {
+    Set<Long> orphanIds =
+        FindingRule.listOrphanIds(
+            viewShard, result, replicated.get().getFindings().getOpenFindings(viewShard));
+    return commands.removeIf(
+        command ->
+            command instanceof Command.CloseFinding closure
+                && orphanIds.contains(closure.findingId()));
   }
 
   /** Returns the owner's evidence, unless the findings already reflect a newer result. */

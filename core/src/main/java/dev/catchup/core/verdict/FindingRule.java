@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,18 @@ final class FindingRule {
           .ifPresent(commands::add);
     }
     return commands;
+  }
+
+  /** Returns the IDs of the findings of other tables whose groups the owner lacks. */
+  static Set<Long> listOrphanIds(
+      ViewShard viewShard, AuditResult result, Collection<Finding> findings) {
+    FindingRule rule = new FindingRule(viewShard, result, findings);
+    return findings.stream()
+        .filter(
+            finding ->
+                finding.round().tableId() != result.round().tableId() && rule.isOrphan(finding))
+        .map(Finding::id)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the findings that the owner should adopt. */

@@ -94,6 +94,7 @@ public final class MonitorState {
       AuditResult result = report.result();
       if (result != null) {
         findingPlanner.recordResult(viewShard, result);
+        findingPlanner.recordCall(viewShard, responseNanos);
       }
     }
   }
@@ -114,6 +115,7 @@ public final class MonitorState {
         LatestReport latest = evidenceTable.getLatestReport(viewShard);
         if (latest != null && latest.recordRenewal(renewal, result.id(), call)) {
           findingPlanner.recordRenewal(viewShard);
+          findingPlanner.recordCall(viewShard, responseNanos);
         } else {
           Assignment assignment = replicated.getInventory().getAssignment(viewShard);
           hasAllResults &= assignment == null || !assignment.owner().equals(agent);
@@ -203,6 +205,14 @@ public final class MonitorState {
   /** Sets whether every monitor passes the notes of a merged finding to its heirs. */
   public void setMayMerge(boolean mayMerge) {
     findingPlanner.setMayMerge(mayMerge);
+  }
+
+  /**
+   * States that each call carries {@link #listOrphans}, so that an orphan closes by position only
+   * once its owner has had the chance to adopt it.
+   */
+  public void awaitAdoptions() {
+    findingPlanner.awaitAdoptions();
   }
 
   /** Applies a committed batch. */

@@ -105,6 +105,21 @@ class FindingPlannerTest {
   }
 
   @Test
+  void closesAnOrphanByPositionOnlyOnAReadAfterItWasOffered() {
+    monitor.state.awaitAdoptions();
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
+
+    for (int round = 1; round < 3; round++) {
+      monitor.commitResult(buildResult(2, round));
+      assertRecordCounts(1L);
+      monitor.advanceMillis(60_000);
+    }
+
+    monitor.commitResult(buildResult(2, 3));
+    assertRecordCounts();
+  }
+
+  @Test
   void trustsNoGroupThatGrewFromAnOldDisk() {
     monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
 
@@ -175,6 +190,22 @@ class FindingPlannerTest {
     monitor.commitResult(buildResult(2, 1).withFirstPosition(50));
 
     assertThat(monitor.state.listOpenFindings()).isEmpty();
+  }
+
+  /**
+   * The owner reports the count 0 for the group of an extra row that is deleted after a snapshot.
+   */
+  @Test
+  @ExpectedToFail(value = "recorded-4", withExceptions = AssertionError.class)
+  void passesNoNoteOfARepairedExtraRowToAnotherKey() {
+    monitor.commitResult(buildResult(1, 1, createGap(1, 41).withKind(GapKind.UNEXPECTED)));
+    applyCommand(new Command.AcknowledgeFinding(VIEW_SHARD, 1, "henrike", "delete it"));
+
+    monitor.commitResult(
+        buildResult(1, 2, createUnverifiedGap(2, 90).withKind(GapKind.CORRUPT))
+            .withEmptyGroups(Map.of(1L, 0L)));
+
+    assertThat(monitor.state.getAnnotation(2).notes()).isEmpty();
   }
 
   private static GapGroup createUnverifiedGap(long groupId, long position) {
