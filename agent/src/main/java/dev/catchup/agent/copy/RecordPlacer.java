@@ -322,7 +322,10 @@ final class RecordPlacer {
         records.showRecord(shard, key, Fingerprints.ABSENT);
       }
     }
-    Placement placement = Placement.placeRecord(holders, this::isClaimed);
+    boolean isStored = records.getFingerprint(key) != Fingerprints.ABSENT;
+    Placement placement =
+        Placement.placeRecord(
+            isStored ? Placement.matchUndecodableVersions(holders) : holders, this::isClaimed);
     boolean isUnknown = placement.shards().isEmpty();
     List<Integer> knownShards = isUnknown ? findEarlierShard(key) : placement.shards();
     if (knownShards.isEmpty() || (!isUnknown && mayHoldTrimmedVersion(key, holders, call))) {

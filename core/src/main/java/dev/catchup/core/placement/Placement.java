@@ -1,5 +1,6 @@
 package dev.catchup.core.placement;
 
+import dev.catchup.core.digest.Fingerprints;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,6 +58,28 @@ public record Placement(
                                 .anyMatch(other -> mayBeOverwrittenBy(holder, other))))
             .toList();
     return new Placement(shards, overwritten, undecided);
+  }
+
+  /**
+   * Returns the holders of a stored record. If no version explains its content, an undecodable one
+   * may have written it, and so counts as a match.
+   */
+  public static List<KeyHolder> matchUndecodableVersions(List<KeyHolder> holders) {
+    if (holders.stream().anyMatch(KeyHolder::hasMatch)) {
+      return holders;
+    }
+    return holders.stream()
+        .map(
+            holder ->
+                holder.isOrdered() && holder.fingerprint() == Fingerprints.UNDECODABLE
+                    ? new KeyHolder(
+                        holder.shard(),
+                        holder.position(),
+                        holder.fingerprint(),
+                        holder.time(),
+                        holder.time())
+                    : holder)
+        .toList();
   }
 
   private static boolean isOverwrittenBy(KeyHolder holder, KeyHolder other) {

@@ -2,6 +2,7 @@ package dev.catchup.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.digest.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,21 @@ class PlacementTest {
         .hasToString(expectedOverwritten);
     assertThat(placement.undecided().stream().map(KeyHolder::shard).toList())
         .hasToString(expectedUndecided);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void showsOnlyUnexplainedRecordToLaterUndecodableVersion(
+      boolean matchesOldVersion, int expectedShard) {
+    List<KeyHolder> holders =
+        List.of(
+            new KeyHolder(0, 0, 1, parseTime("5"), matchesOldVersion ? parseTime("5") : null),
+            new KeyHolder(1, 0, Fingerprints.UNDECODABLE, parseTime("9"), null));
+
+    Placement placement =
+        Placement.placeRecord(Placement.matchUndecodableVersions(holders), _ -> true);
+
+    assertThat(placement.shards()).containsExactly(expectedShard);
   }
 
   private static CommitTime parseTime(String text) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Change events that depend on other records, on the brokers of {@link KafkaSourceTest}. */
 abstract class DebeziumTopicCases {
@@ -95,6 +96,14 @@ abstract class DebeziumTopicCases {
         .asString(UTF_8)
         .isEqualTo(formatRow("a2", "b1"));
     assertThat(source.splitKeys(List.of("1"))).containsExactly(Map.of("id", "1"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "engines-9", withExceptions = AssertionError.class)
+  void completesPlaceholderFromAnotherPartition() throws Exception {
+    sendEvent(1, "{\"id\":1}", "{\"op\":\"c\",\"after\":" + formatRow("a1", "b1") + "}");
+    sendUpdate(1, "a2", PLACEHOLDER);
+    assertThat(readShards(Map.of()).entries).containsExactly("1=" + formatRow("a2", "b1"));
   }
 
   @Test
