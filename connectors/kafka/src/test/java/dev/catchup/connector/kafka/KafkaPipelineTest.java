@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -194,10 +197,6 @@ class KafkaPipelineTest {
     auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
   }
 
-  /**
-   * With the last letter of the first title, the flipped bits form a multiple of CRC-32C's
-   * polynomial.
-   */
   @Test
   void namesNoIntactRecordWhenSeveralFlipsImitateOne() throws Exception {
     auditor.stopAgent();
@@ -210,12 +209,8 @@ class KafkaPipelineTest {
       assertThat(second.get().offset()).isEqualTo(first.get().offset() + 1);
     }
     Path segment = cluster.getFirstSegment(0, topic, 0);
-    int imitatedIndex = Files.readString(segment, ISO_8859_1).indexOf("intact") + 5;
-    for (int term = 0; term < Integer.SIZE; term++) {
-      if (((0x82F63B78 >>> term) & 1) == 1) {
-        LogDirectory.flipBit(segment, imitatedIndex + 32L * (term + 1), 0);
-      }
-    }
+    LogDirectory.imitateFlippedBit(
+        segment, Files.readString(segment, ISO_8859_1).indexOf("intact") + 5);
     auditor.startAgent();
 
     JsonNode finding = auditor.waitForFinding("replica", "corrupt", "2");
@@ -260,7 +255,19 @@ class KafkaPipelineTest {
   @Test
   void blamesNoReplicaForTrimmedSegment() throws Exception {
     assertThat(trimFirstSegment().get("findings")).isEmpty();
-    auditor.assertNoFinding("replica", Duration.ofSeconds(2));
+
+    // The restart makes the reader fetch the new policy at once.
+    auditor.stopAgent();
+    var change =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+        .all()
+        .get();
+    auditor.startAgent();
+    auditor.waitForUnknown("replica", "retention may have removed");
+    auditor.assertNoFinding("replica", Duration.ofSeconds(4));
   }
 
   @Test

@@ -65,6 +65,18 @@ public final class LogDirectory {
     Files.setLastModifiedTime(file, time);
   }
 
+  /**
+   * Flips bits in the next 1,024 bytes that change a CRC-32C as bit 0 of {@code byteIndex} would.
+   */
+  public static void imitateFlippedBit(Path file, long byteIndex) throws IOException {
+    int reversedPolynomial = 0x82F63B78;
+    for (int term = 0; term < Integer.SIZE; term++) {
+      if (((reversedPolynomial >>> term) & 1) == 1) {
+        flipBit(file, byteIndex + 32L * (term + 1), 0);
+      }
+    }
+  }
+
   public Copy configureCopy() {
     return configureCopy(DirectIo::openChannel);
   }

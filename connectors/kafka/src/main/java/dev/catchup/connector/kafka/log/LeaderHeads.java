@@ -39,7 +39,8 @@ final class LeaderHeads implements AutoCloseable {
   private final Map<Integer, Head> heads = new HashMap<>();
 
   /**
-   * The shards whose record at offset 0 is too young for retention, which removes only a prefix.
+   * The shards whose leader starts at offset 0, and whose first segment retention cannot remove
+   * yet.
    */
   private final Set<Integer> untrimmedShards = new HashSet<>();
 
@@ -58,10 +59,10 @@ final class LeaderHeads implements AutoCloseable {
 
   /** Returns whether it is known that retention has removed nothing. A later call may know more. */
   boolean keepsLiveRecords(int shard) {
-    if (policy != null && admin != null && policy.isTrimmed() && checkedShards.add(shard)) {
-      checkFirstRecord(admin, shard, policy.minRetention());
+    if (policy != null && admin != null && checkedShards.add(shard)) {
+      checkFirstRecord(admin, shard, policy);
     }
-    return policy != null && (!policy.isTrimmed() || untrimmedShards.contains(shard));
+    return untrimmedShards.contains(shard);
   }
 
   /** Requests the heads of {@code shards}, and returns all that arrived since the last call. */
@@ -112,19 +113,20 @@ final class LeaderHeads implements AutoCloseable {
     failure = null;
   }
 
-  private void checkFirstRecord(Admin client, int shard, Duration retention) {
-    if (retention.isZero()) {
+  private void checkFirstRecord(Admin client, int shard, CleanupPolicy current) {
+    Duration retention = current.minRetention();
+    if (current.isTrimmed() && retention.isZero()) {
       untrimmedShards.remove(shard);
       return;
     }
     // The last tenth covers the age of the answer.
     long timestamp = Math.max(0, System.currentTimeMillis() - retention.toMillis() / 10 * 9);
+    // An earlier policy may have trimmed a topic that is now only compacted.
+    OffsetSpec spec =
+        current.isTrimmed() ? OffsetSpec.forTimestamp(timestamp) : OffsetSpec.earliest();
     TopicPartition partition = new TopicPartition(settings.getTopic(), shard);
     completions.addRequest(
-        client
-            .listOffsets(Map.of(partition, OffsetSpec.forTimestamp(timestamp)))
-            .partitionResult(partition)
-            .toCompletionStage(),
+        client.listOffsets(Map.of(partition, spec)).partitionResult(partition).toCompletionStage(),
         first -> {
           if (first.offset() == 0) {
             untrimmedShards.add(shard);
