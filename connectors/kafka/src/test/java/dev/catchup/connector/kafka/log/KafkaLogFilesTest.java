@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each record's title equals its key. */
 class KafkaLogFilesTest {
@@ -184,6 +185,18 @@ class KafkaLogFilesTest {
       LogDirectory.flipBit(segment, byteIndex, 0);
     }
     assertThat(findDamagedRows(rows)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)
+  void namesNoIntactRecordWithoutAnotherReplica() throws IOException {
+    logs.appendBatches(0, 0, createBatch(0, "intact", "x".repeat(1200)));
+    logs.setHighWatermark(0, 2);
+    Path segment = logs.getSegment(0, 0);
+    LogDirectory.imitateFlippedBit(
+        segment, Files.readString(segment, ISO_8859_1).lastIndexOf("intact"));
+
+    assertThat(findDamagedRows(List.of(createRow("intact", 0)))).isEmpty();
   }
 
   @Test
