@@ -6,6 +6,8 @@
 
 Found by the simulation, seeds 227156, 547188, 562982, 755639 and 769146.
 Under `watermark: inferred`, late records became findings.
+`InferencePropertyTest` draws new seeds, and fails in about 0.4% of its runs:
+`InferenceLimitTest` has a sample that is ahead for 5 s.
 
 **Cause.** The inference took writes by hand for the applier's, and a current row for the entry that wrote it.
 

@@ -211,14 +211,18 @@ final class FindingRule {
 
   /**
    * A table from an old disk lists a group without the keys that joined it last. Once those are in
-   * other groups, it gets a finding of its own, so that the old finding can merge.
+   * other groups, it gets a finding of its own, so that the old finding can merge. It gets one at
+   * once if it has keys outside that finding's range.
    */
   private boolean needsFinding(GapGroup group) {
     Finding finding = findingsByGroupId.get(group.id());
     return finding == null
         || (findListedGroup(finding) == null
             && finding.historyId().equals(progress.historyId())
-            && result.gaps().accountedPosition() >= finding.group().toPosition());
+            && (result.gaps().accountedPosition() >= finding.group().toPosition()
+                || (result.gaps().isComplete()
+                    && (group.fromPosition() < finding.group().fromPosition()
+                        || group.toPosition() > finding.group().toPosition()))));
   }
 
   private @Nullable GapGroup findListedGroup(Finding finding) {

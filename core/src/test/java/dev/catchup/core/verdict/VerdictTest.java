@@ -254,6 +254,18 @@ class VerdictTest {
   }
 
   @Test
+  void listsKeysThatJoinAGroupFromAnOldDiskBeyondItsFinding() {
+    monitor.commitResult(buildResult(1, 9, createGroup(7, 50, 69, true, 0)));
+
+    monitor.commitResult(
+        buildResult(2, 5, createGroup(0, 55, 55, false, 0), createGroup(7, 65, 75, true, 0)));
+
+    assertThat(monitor.state.listOpenFindings())
+        .extracting(finding -> finding.group().toPosition())
+        .containsExactlyInAnyOrder(69L, 75L);
+  }
+
+  @Test
   void keepsAgeOfFailureAcrossRestartOfCopyAgent() {
     monitor.recordResult(buildResult(1, 1));
     recordFailure(Reason.COPY_UNREADABLE);

@@ -29,7 +29,7 @@ class SimulationTest {
         6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
         439640, 201187, 206424, 414860, 501374, 502784, 507721, 516556, 517373, 520757, 526158,
         527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866, 729951,
-        735781, 789902, 790235, 814919
+        735781, 789902, 790235, 814919, 952122
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
@@ -111,6 +111,36 @@ class SimulationTest {
   @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
   void confirmsNoLateVersionThatSizeLimitDropped() {
     Simulation.runSeed(808789, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+  void confirmsNoLateDeleteFromBeforeSecondSnapshot() {
+    Simulation.runSeed(918266, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
+  void closesFindingOfKeyThatIsInsertedAgainAfterSnapshot() {
+    Simulation.runSeed(913691, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
+  void closesFindingOfLostKeyThatIsInsertedAgainAfterSnapshot() {
+    Simulation.runSeed(947800, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
+  void keepsAgeOfGapWhoseContentChangesBehindSnapshot() {
+    Simulation.runSeed(910009, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
+  void keepsAgeOfGapWhoseContentChangesDuringHole() {
+    Simulation.runSeed(958707, null);
   }
 
   @Test
