@@ -15,7 +15,8 @@ findings whose keys they may have, until the group's lowest position changes.
 
 **What remains.** That case passes, but the independent check's upgrade (seed 202, monitors first) still fails, with 34
 `wrong_position` and 22,960 `finding_forgotten` in 9,671 replies. The two `wrong_position` that were read are ranges that end at the
-snapshot's position. The `finding_forgotten` were not analyzed, so a wrong answer there is not ruled out.
+snapshot's position. A sample of the `finding_forgotten` coincides with findings that opened after the upgrade, whose
+range is only the snapshot's position and so covers none of its keys' entries. Starting every such range at 0 would cover them; it was not tried.
 
 **Cost.** The range is wider than the loss, also for one key, and may include an unrelated earlier finding's position. One more
 field in a report.
