@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,11 @@ final class ReplicaMerger {
     long fetchMaxSeqNo() throws IOException;
   }
 
+  /**
+   * A document on which {@code replicaCount} replicas last disagreed, and its newest version then.
+   */
+  private record Divergence(Row damagedRow, long newestSeqNo, int replicaCount) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMerger.class);
   private static final long NO_BOUND = Long.MAX_VALUE;
 
@@ -38,6 +45,8 @@ final class ReplicaMerger {
   private final Object2LongLinkedOpenHashMap<KeyId> deleteBounds =
       new Object2LongLinkedOpenHashMap<>();
 
+  private final Map<KeyId, Divergence> divergences = new HashMap<>();
+  private int configuredReplicaCount = Integer.MAX_VALUE;
   private boolean isDivergenceLogged;
 
   ReplicaMerger(RowEmitter emitter) {
@@ -46,6 +55,18 @@ final class ReplicaMerger {
 
   void markChanged(KeyId rowId) {
     deleteBounds.put(rowId, NO_BOUND);
+  }
+
+  /** The {@code count} includes the primary. */
+  void setConfiguredReplicaCount(int count) {
+    configuredReplicaCount = count;
+  }
+
+  /**
+   * Adopts a damaged row of a checkpoint, whose replicas had no operation above {@code maxSeqNo}.
+   */
+  void restoreDivergence(Row damagedRow, long maxSeqNo) {
+    divergences.put(damagedRow.rowId(), new Divergence(damagedRow, maxSeqNo, Integer.MAX_VALUE));
   }
 
   Set<KeyId> listPendingRowIds() {
@@ -70,7 +91,19 @@ final class ReplicaMerger {
         }
       }
       Row oldest = rows.stream().min(Comparator.comparingLong(Row::seqNo)).orElse(null);
-      if (oldest == null || (lackingReplicas.isEmpty() && rows.stream().allMatch(oldest::equals))) {
+      boolean doReplicasAgree =
+          oldest == null || (lackingReplicas.isEmpty() && rows.stream().allMatch(oldest::equals));
+      Divergence divergence = divergences.remove(rowId);
+      if (divergence != null
+          && findNewestSeqNo(rows) <= divergence.newestSeqNo()
+          && (!doReplicasAgree
+              || replicas.size() < Math.min(divergence.replicaCount(), configuredReplicaCount))) {
+        // The absent replica may be the wrong one, and may return with its files.
+        divergences.put(rowId, divergence);
+        emitter.emitRow(rowId, divergence.damagedRow(), sink);
+        continue;
+      }
+      if (oldest == null || doReplicasAgree) {
         emitter.emitRow(rowId, oldest, sink);
         entries.remove();
         continue;
@@ -81,6 +114,8 @@ final class ReplicaMerger {
       }
       if (hasDiverged(replicas, rows, oldest, entry.getLongValue())) {
         logDivergence(replicas, oldest);
+        divergences.put(
+            rowId, new Divergence(oldest.markDamaged(), findNewestSeqNo(rows), replicas.size()));
         emitter.emitRow(rowId, oldest.markDamaged(), sink);
       } else {
         boolean isAbsenceOlder =
@@ -111,6 +146,10 @@ final class ReplicaMerger {
             replica ->
                 hasShown(replica, replacementBound)
                     && oldest.equals(replica.getTable().findRow(oldest.rowId())));
+  }
+
+  private static long findNewestSeqNo(List<Row> rows) {
+    return rows.stream().mapToLong(Row::seqNo).max().orElse(-1);
   }
 
   private static boolean hasShown(ReplicaFollower replica, long seqNo) {

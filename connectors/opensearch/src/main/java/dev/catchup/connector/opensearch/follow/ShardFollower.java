@@ -78,6 +78,11 @@ final class ShardFollower {
   void restoreState(SavedIndex.SavedShard saved, boolean rereadsDocuments) {
     saved.pendingRowIds().forEach(merger::markChanged);
     saved.emittedRows().forEach(emitter::restoreRow);
+    long maxSeqNo =
+        saved.replicas().stream().mapToLong(replica -> replica.stats().maxSeqNo()).max().orElse(-1);
+    saved.emittedRows().stream()
+        .filter(Row::isDamaged)
+        .forEach(row -> merger.restoreDivergence(row, maxSeqNo));
     saved.replicas().stream()
         .limit(1)
         .flatMap(replica -> replica.rows().stream())
@@ -118,6 +123,7 @@ final class ShardFollower {
    * Must follow {@link #readReplicas} of every shard, whose reads one later request then bounds.
    */
   void emitRows(IndexState state, CopySink sink) throws IOException {
+    merger.setConfiguredReplicaCount(state.getSettings().maxReplicaCount());
     merger.emitRows(replicas, () -> state.fetchMaxSeqNo(indexShard), sink);
   }
 

@@ -27,6 +27,8 @@ import tools.jackson.databind.node.MissingNode;
  * @param pipelines the IDs of its default and final ingest pipelines
  * @param hasDerivedSource whether {@code _source} is rebuilt from the indexed values
  * @param maxHitCount how many documents one search may list in a terms query, and return
+ * @param maxReplicaCount the configured copies of a shard, with the primary; unbounded if it
+ *     follows the number of nodes
  */
 public record IndexSettings(
     String name,
@@ -38,7 +40,8 @@ public record IndexSettings(
     boolean hasSegmentReplication,
     List<String> pipelines,
     boolean hasDerivedSource,
-    int maxHitCount) {
+    int maxHitCount,
+    int maxReplicaCount) {
   private static final String NO_PIPELINE = "_none";
   private static final String DATA_STREAM_PREFIX = ".ds-";
   private static final Map<String, ChronoUnit> UNITS =
@@ -89,7 +92,8 @@ public record IndexSettings(
         hasSegmentReplication,
         pipelines,
         hasDerivedSource,
-        maxHitCount);
+        maxHitCount,
+        maxReplicaCount);
   }
 
   private static IndexSettings createSettings(
@@ -115,7 +119,10 @@ public record IndexSettings(
             .anyMatch(setting -> settings.path(setting).asBoolean(false)),
         Math.min(
             settings.path("index.max_result_window").asInt(10_000),
-            settings.path("index.max_terms_count").asInt(65_536)));
+            settings.path("index.max_terms_count").asInt(65_536)),
+        settings.path("index.auto_expand_replicas").asString("false").equals("false")
+            ? settings.required("index.number_of_replicas").asInt() + 1
+            : Integer.MAX_VALUE);
   }
 
   public static String formatPath(String index) {

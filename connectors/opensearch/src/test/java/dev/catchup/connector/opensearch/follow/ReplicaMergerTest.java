@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Models replicas that lose an operation, which no request to a real cluster brings about. */
 class ReplicaMergerTest {
@@ -84,6 +85,55 @@ class ReplicaMergerTest {
     assertThat(countDamagedRows()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "0, false", "0, true"})
+  void keepsDamageOfAbsentReplicaUntilRewrite(int key, boolean isDelete) throws IOException {
+    loseOperationOnFirstReplica(new Operation(key, isDelete));
+
+    assertThat(countDamagedRows(replicas.subList(1, 3))).isOne();
+    assertThat(countDamagedRows()).isOne();
+
+    log.add(new Operation(key, false));
+    replicas.forEach(replica -> refreshReplica(replica, -1));
+    assertThat(countDamagedRows(replicas.subList(1, 3))).isZero();
+  }
+
+  @Test
+  void forgetsDamageOfRemovedReplica() throws IOException {
+    loseOperationOnFirstReplica(new Operation(0, false));
+    merger.setConfiguredReplicaCount(2);
+
+    assertThat(countDamagedRows(replicas.subList(1, 3))).isZero();
+  }
+
+  @Test
+  void forgetsDamageOfReplacedReplica() throws IOException {
+    loseOperationOnFirstReplica(new Operation(0, false));
+    var replacement = new ReplicaFollower(createStats("d", -1), emitter, merger::markChanged);
+    refreshReplica(replacement, -1);
+
+    assertThat(countDamagedRows(List.of(replacement, replicas.get(1), replicas.get(2)))).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "engines-3", withExceptions = AssertionError.class)
+  void keepsDamageOfAbsentReplicaWithoutCheckpoint() throws IOException {
+    loseOperationOnFirstReplica(new Operation(0, false));
+    ReplicaMerger newMerger = new ReplicaMerger(emitter);
+    merger.listPendingRowIds().forEach(newMerger::markChanged);
+    newMerger.emitRows(replicas.subList(1, 3), () -> log.size() - 1, sink);
+
+    assertThat(sink.getRows(0)).noneMatch(row -> intactHashes.contains(row.rowHash()));
+  }
+
+  private void loseOperationOnFirstReplica(Operation operation) throws IOException {
+    log.add(new Operation(0, false));
+    log.add(operation);
+    replicas.forEach(
+        replica -> refreshReplica(replica, replica.equals(replicas.getFirst()) ? 1 : -1));
+    assertThat(countDamagedRows()).isOne();
+  }
+
   /** Makes {@code replica} show the whole log, except the operation {@code lostSeqNo}. */
   private void refreshReplica(ReplicaFollower replica, int lostSeqNo) {
     Map<Integer, Integer> lastSeqNosByKey = new HashMap<>();
@@ -119,7 +169,11 @@ class ReplicaMergerTest {
   }
 
   private long countDamagedRows() throws IOException {
-    merger.emitRows(replicas, () -> log.size() - 1, sink);
+    return countDamagedRows(replicas);
+  }
+
+  private long countDamagedRows(List<ReplicaFollower> startedReplicas) throws IOException {
+    merger.emitRows(startedReplicas, () -> log.size() - 1, sink);
     return sink.getRows(0).stream().filter(row -> !intactHashes.contains(row.rowHash())).count();
   }
 
