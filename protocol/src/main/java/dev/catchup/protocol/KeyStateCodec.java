@@ -13,6 +13,7 @@ import dev.catchup.protocol.v1.KeyStatesProto;
 import dev.catchup.protocol.v1.OverflowProto;
 import dev.catchup.protocol.v1.TableRequestProto;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +32,9 @@ final class KeyStateCodec {
             .addAllUnnamedKeys(DigestCodec.encodeKeys(request.unnamedKeys()))
             .setVerifiedPosition(request.verifiedPosition())
             .setKeyLimit(request.keyLimit());
+    if (request.maxVerifiedPosition() != Positions.MAX) {
+      proto.setMaxVerifiedPosition(request.maxVerifiedPosition());
+    }
     if (!request.records().isEmpty()) {
       proto.setRecords(DigestCodec.encodeRecords(request.records()));
     }
@@ -47,7 +51,10 @@ final class KeyStateCodec {
         DigestCodec.decodeRecords(proto.getSampledRecords()),
         DigestCodec.decodeKeys(proto.getUnnamedKeysList()),
         proto.getVerifiedPosition(),
-        Math.max(0, proto.getKeyLimit()));
+        Math.max(0, proto.getKeyLimit()),
+        proto.hasMaxVerifiedPosition()
+            ? Math.max(Positions.BEFORE_FIRST, proto.getMaxVerifiedPosition())
+            : Positions.MAX);
   }
 
   static KeyReportProto encodeReport(KeyReport report) {

@@ -257,6 +257,10 @@ public final class AuditedShard {
     mayHaveMoved = key -> !keys.contains(key);
   }
 
+  synchronized void setMaxVerifiedPosition(long position) {
+    session.setMaxVerifiedPosition(position);
+  }
+
   /** Sets what the next results state about the keys of findings that other shards have now. */
   synchronized void setMovedKeys(List<MovedKeys> newMovedKeys) {
     movedKeys = newMovedKeys;

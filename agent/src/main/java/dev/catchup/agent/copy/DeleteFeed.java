@@ -19,13 +19,15 @@ import java.util.Set;
 
 /**
  * Finds the stored records whose key is deleted in a shard that is not shown them. A skipped delete
- * of that kind causes neither a write nor a gap, so nothing else would look the key up again.
+ * of that kind causes neither a write nor a gap, so nothing else would look the key up again. The
+ * same holds for a write that repeats a shard's overwritten version.
  */
 final class DeleteFeed {
   private final Map<Integer, AuditedShard> shards;
   private final SourceAgentClient client;
   private final KeyLookupRequest header;
   private final PlacedRecords records;
+  private final OverwrittenVersions overwritten;
   private final int batchKeyCount;
 
   /** The start of each shard's next range. */
@@ -36,7 +38,9 @@ final class DeleteFeed {
       SourceAgentClient client,
       KeyLookupRequest header,
       PlacedRecords records,
+      OverwrittenVersions overwritten,
       int batchKeyCount) {
+    this.overwritten = overwritten;
     this.shards = shards;
     this.client = client;
     this.header = header;
@@ -45,33 +49,54 @@ final class DeleteFeed {
   }
 
   /**
-   * Adds such keys to {@code deletedKeys}, through each shard's watermark. Skips the round of a
-   * shard that does not answer.
+   * Adds such keys to {@code deletedKeys}, through each shard's watermark, and one response beyond.
+   * Skips the round of a shard that does not answer.
+   *
+   * @param limitedShards those that already have a known unapplied entry above the watermark
    */
-  void readDeletes(Set<KeyId> deletedKeys) {
+  void readDeletes(Set<KeyId> deletedKeys, Set<Integer> limitedShards) {
     Set<Integer> remainingShards = shards.keySet();
+    Set<Integer> failedShards = new HashSet<>();
     while (!remainingShards.isEmpty()) {
       LocateCall call = new LocateCall(shards, header, false);
       remainingShards.forEach(shard -> addRange(call, shard));
-      call.sendRequests(client);
-      call.skipFailedShards();
-      Map<Integer, DeleteListProto> lists = new HashMap<>(call.getDeletes());
-      Set<Integer> failedShards =
-          searchShards(
-              Maps.filterValues(lists, DeleteListProto::getIsIncomplete).keySet(), deletedKeys);
-      lists.keySet().removeAll(failedShards);
-      lists.forEach(
-          (shard, list) -> {
-            selectKeys(shard, list, deletedKeys);
-            cursorsByShard.put(
-                shard,
-                DeleteRangeProto.newBuilder()
-                    .setHistoryId(requireNonNull(call.getExtents().get(shard)).getHistoryId())
-                    .setAfterPosition(list.getThroughPosition())
-                    .build());
-          });
-      remainingShards = Maps.filterValues(lists, DeleteListProto::getHasMore).keySet();
+      remainingShards = readRanges(call, deletedKeys);
+      failedShards.addAll(call.getProblems().keySet());
     }
+    // The verified position can exceed the watermark.
+    LocateCall call = new LocateCall(shards, header, false);
+    cursorsByShard.forEach(
+        (shard, cursor) -> {
+          if (cursor.getAfterPosition() != Positions.MAX
+              && records.findStoredWatermark(shard).isPresent()
+              && !limitedShards.contains(shard)
+              && !failedShards.contains(shard)) {
+            call.requestDeletes(shard, cursor);
+          }
+        });
+    readRanges(call, deletedKeys);
+  }
+
+  /** Returns the shards whose range did not fit into the response. */
+  private Set<Integer> readRanges(LocateCall call, Set<KeyId> deletedKeys) {
+    call.sendRequests(client);
+    call.skipFailedShards();
+    Map<Integer, DeleteListProto> lists = new HashMap<>(call.getDeletes());
+    Set<Integer> failedShards =
+        searchShards(
+            Maps.filterValues(lists, DeleteListProto::getIsIncomplete).keySet(), deletedKeys);
+    lists.keySet().removeAll(failedShards);
+    lists.forEach(
+        (shard, list) -> {
+          selectKeys(shard, list, deletedKeys);
+          cursorsByShard.put(
+              shard,
+              DeleteRangeProto.newBuilder()
+                  .setHistoryId(requireNonNull(call.getExtents().get(shard)).getHistoryId())
+                  .setAfterPosition(list.getThroughPosition())
+                  .build());
+        });
+    return Maps.filterValues(lists, DeleteListProto::getHasMore).keySet();
   }
 
   private void addRange(LocateCall call, int shard) {
@@ -81,7 +106,7 @@ final class DeleteFeed {
     boolean isEmpty =
         range.getAfterPosition() == Positions.MAX
             || (range.hasThroughPosition()
-                && range.getThroughPosition() == range.getAfterPosition());
+                && range.getThroughPosition() <= range.getAfterPosition());
     if (!isEmpty || !cursorsByShard.containsKey(shard)) {
       call.requestDeletes(shard, range.build());
     }
@@ -90,7 +115,7 @@ final class DeleteFeed {
   private void selectKeys(int shard, DeleteListProto list, Set<KeyId> deletedKeys) {
     for (int index = 0; index + 1 < list.getKeysCount(); index += 2) {
       KeyId key = new KeyId(list.getKeys(index), list.getKeys(index + 1));
-      if (isPlacedElsewhere(key, shard)) {
+      if (isPlacedElsewhere(key, shard) || overwritten.containsKey(key, shard)) {
         deletedKeys.add(key);
       }
     }
@@ -104,6 +129,7 @@ final class DeleteFeed {
     if (numbers.isEmpty()) {
       return failedShards;
     }
+    numbers.forEach(shard -> overwritten.forEachVersion(shard, (key, _) -> deletedKeys.add(key)));
     Map<Integer, AuditedShard> searchedShards =
         new HashMap<>(Maps.filterKeys(shards, numbers::contains));
     Iterator<List<KeyId>> batches =

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
@@ -26,9 +27,16 @@ import java.util.function.ObjLongConsumer;
  * identified by its history and position, so it outlives the view's projection. One thread.
  */
 final class OverwrittenVersions {
+  /** The entry that has overwritten the versions of a key. */
+  record Successor(int shard, long position) {}
+
   private static final int FORMAT_VERSION = 2;
   private static final int POSITION = 0;
   private static final int FINGERPRINT = 1;
+  private static final int SUCCESSOR_SHARD = 1;
+
+  /** 1 if the successor's shard has begun a new history, which may lack that entry. */
+  private static final int IS_UNVERIFIED = 2;
 
   private final CheckpointFile file;
 
@@ -37,6 +45,7 @@ final class OverwrittenVersions {
 
   private final Map<Integer, String> historyIdsByShard = new HashMap<>();
   private final Map<Integer, KeyTable> versionsByShard = new HashMap<>();
+  private final KeyTable successors = new KeyTable(3);
   private long changeCount;
 
   OverwrittenVersions(CheckpointDirectory directory, String view, long projectionFingerprint) {
@@ -45,7 +54,8 @@ final class OverwrittenVersions {
   }
 
   /**
-   * Forgets the versions of {@code shard} if they are of another history, and returns their keys.
+   * Forgets the versions of {@code shard} if they are of another history, and returns their keys
+   * and those whose successor is of that history.
    */
   List<KeyId> changeHistory(int shard, String historyId) {
     String previousId = historyIdsByShard.put(shard, historyId);
@@ -57,7 +67,36 @@ final class OverwrittenVersions {
         keys.forEach(key -> removeVersion(key, shard));
       }
     }
+    if (previousId != null && !historyId.equals(previousId)) {
+      for (long slot = successors.findNextSlot(0);
+          slot != NO_SLOT;
+          slot = successors.findNextSlot(slot + 1)) {
+        if (successors.getColumn(slot, SUCCESSOR_SHARD) == shard) {
+          successors.setColumn(slot, IS_UNVERIFIED, 1);
+          keys.add(new KeyId(successors.getKeyHigh(slot), successors.getKeyLow(slot)));
+          changeCount++;
+        }
+      }
+    }
     return keys;
+  }
+
+  void setSuccessor(KeyId key, Successor successor) {
+    long slot = successors.findOrInsertSlot(key.high(), key.low());
+    successors.setColumn(slot, POSITION, successor.position());
+    successors.setColumn(slot, SUCCESSOR_SHARD, successor.shard());
+    successors.setColumn(slot, IS_UNVERIFIED, 0);
+    changeCount++;
+  }
+
+  Optional<Successor> findUnverifiedSuccessor(KeyId key) {
+    long slot = successors.findSlot(key.high(), key.low());
+    return slot == NO_SLOT || successors.getColumn(slot, IS_UNVERIFIED) == 0
+        ? Optional.empty()
+        : Optional.of(
+            new Successor(
+                (int) successors.getColumn(slot, SUCCESSOR_SHARD),
+                successors.getColumn(slot, POSITION)));
   }
 
   void addVersion(KeyId key, KeyHolder holder) {
@@ -75,6 +114,10 @@ final class OverwrittenVersions {
   void removeVersion(KeyId key, int shard) {
     KeyTable versions = requireNonNull(versionsByShard.get(shard));
     versions.removeSlot(versions.findSlot(key.high(), key.low()));
+    long successorSlot = successors.findSlot(key.high(), key.low());
+    if (successorSlot != NO_SLOT && listShards(key).isEmpty()) {
+      successors.removeSlot(successorSlot);
+    }
     changeCount++;
   }
 
@@ -83,6 +126,11 @@ final class OverwrittenVersions {
         .filter(entry -> entry.getValue().findSlot(key.high(), key.low()) != NO_SLOT)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  boolean containsKey(KeyId key, int shard) {
+    KeyTable versions = versionsByShard.get(shard);
+    return versions != null && versions.findSlot(key.high(), key.low()) != NO_SLOT;
   }
 
   /** Returns whether the latest version of {@code holder} is overwritten. */
@@ -139,6 +187,7 @@ final class OverwrittenVersions {
     if (!isLoaded) {
       versionsByShard.clear();
       historyIdsByShard.clear();
+      successors.clear();
     }
     return isLoaded;
   }
@@ -155,6 +204,9 @@ final class OverwrittenVersions {
         remaining--) {
       historyIdsByShard.put(input.readInt(), input.readUTF());
     }
+    if (version > 1) {
+      successors.readCheckpoint(input);
+    }
   }
 
   private void writeVersions(CheckpointOutput output) throws IOException {
@@ -169,5 +221,6 @@ final class OverwrittenVersions {
       output.writeInt(entry.getKey());
       output.writeUTF(entry.getValue());
     }
+    successors.writeCheckpoint(output);
   }
 }

@@ -18,8 +18,6 @@ import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +50,7 @@ final class RecordPlacer {
   private final KeyLookupRequest header;
   private final OverwrittenVersions overwritten;
   private final PlacedRecords records;
+  private final OverwriteTracker overwriteTracker;
   private final int batchKeyCount;
   private final DeleteFeed deleteFeed;
 
@@ -61,10 +60,7 @@ final class RecordPlacer {
    */
   private Set<KeyId> doubtfulKeys = new LinkedHashSet<>();
 
-  /**
-   * The deletes of stored records that are placed in another shard until the watermark covers them.
-   */
-  private final Map<KeyId, List<KeyHolder>> unclaimedDeletesByKey = new HashMap<>();
+  private final UnclaimedEntries unclaimedEntries;
 
   RecordPlacer(
       Map<Integer, AuditedShard> shards,
@@ -83,9 +79,11 @@ final class RecordPlacer {
             .setProjectionFingerprint(roundHeader.getProjectionFingerprint())
             .build();
     records = new PlacedRecords(shards, hasTtl, overwritten);
+    overwriteTracker = new OverwriteTracker(overwritten, records);
+    unclaimedEntries = new UnclaimedEntries(records);
     batchKeyCount = Math.clamp(MAX_LOOKUP_COUNT / shards.size(), 1, MAX_KEY_COUNT);
     shards.values().forEach(shard -> shard.setUnmovedKeys(Set.of()));
-    deleteFeed = new DeleteFeed(shards, client, header, records, batchKeyCount);
+    deleteFeed = new DeleteFeed(shards, client, header, records, overwritten, batchKeyCount);
   }
 
   OverwrittenVersions getOverwrittenVersions() {
@@ -96,14 +94,13 @@ final class RecordPlacer {
     records.dropSettledKeys();
     reader.readChanges(records);
     doubtfulKeys = new LinkedHashSet<>(doubtfulKeys); // Releases the table of a flood.
-    deleteFeed.readDeletes(doubtfulKeys);
+    deleteFeed.readDeletes(doubtfulKeys, unclaimedEntries.listLimitedShards());
+    unclaimedEntries.collectClaimedKeys(doubtfulKeys);
+    placeKeys();
+    unclaimedEntries.limitVerifiedPositions(shards.values());
+  }
 
-    unclaimedDeletesByKey.forEach(
-        (key, deletes) -> {
-          if (deletes.stream().anyMatch(this::isClaimed)) {
-            doubtfulKeys.add(key);
-          }
-        });
+  private void placeKeys() {
     for (List<KeyId> keys : Iterables.partition(records.listPendingKeys(), batchKeyCount)) {
       if (!placeWrittenKeys(keys)) {
         return;
@@ -168,7 +165,9 @@ final class RecordPlacer {
 
   private void acceptHistory(int shard, String historyId) {
     for (KeyId key : overwritten.changeHistory(shard, historyId)) {
-      records.showRecord(shard, key, Fingerprints.ABSENT);
+      if (!records.listShards(key).contains(shard)) {
+        records.showRecord(shard, key, Fingerprints.ABSENT);
+      }
       doubtfulKeys.add(key);
     }
   }
@@ -308,24 +307,18 @@ final class RecordPlacer {
   }
 
   private Placement placeRecord(KeyId key, LocateCall call) {
-    List<KeyHolder> holders = new ArrayList<>();
-    List<KeyHolder> overwrittenHolders = new ArrayList<>();
-    call.getHolders(key)
-        .forEach(
-            holder ->
-                (overwritten.containsVersion(key, holder) ? overwrittenHolders : holders)
-                    .add(holder));
-    for (int shard : overwritten.listShards(key)) {
-      if (overwrittenHolders.stream().noneMatch(holder -> holder.shard() == shard)
-          && !call.getProblems().containsKey(shard)) {
-        overwritten.removeVersion(key, shard);
-        records.showRecord(shard, key, Fingerprints.ABSENT);
-      }
-    }
+    List<KeyHolder> allHolders = call.getHolders(key);
+    List<Integer> findingShards =
+        allHolders.size() > 1 || !overwritten.listShards(key).isEmpty()
+            ? streamGapShards(key, true).toList()
+            : List.of();
+    List<KeyHolder> holders =
+        overwriteTracker.selectHolders(
+            key, allHolders, call.getExtents(), !findingShards.isEmpty());
     boolean isStored = records.getFingerprint(key) != Fingerprints.ABSENT;
+    List<KeyHolder> matched = isStored ? Placement.matchUndecodableVersions(holders) : holders;
     Placement placement =
-        Placement.placeRecord(
-            isStored ? Placement.matchUndecodableVersions(holders) : holders, this::isClaimed);
+        Placement.placeRecord(matched, this::isClaimed).retainFindings(matched, findingShards);
     boolean isUnknown = placement.shards().isEmpty();
     List<Integer> knownShards = isUnknown ? findEarlierShard(key) : placement.shards();
     if (knownShards.isEmpty() || (!isUnknown && mayHoldTrimmedVersion(key, holders, call))) {
@@ -333,15 +326,17 @@ final class RecordPlacer {
     } else {
       records.moveRecord(key, knownShards, false);
     }
-    overwrittenHolders.addAll(placement.overwritten());
-    for (KeyHolder holder : overwrittenHolders) {
-      overwritten.addVersion(key, holder);
-      records.showRecord(holder.shard(), key, holder.fingerprint());
+    placement.overwritten().forEach(holder -> overwriteTracker.showVersion(key, holder));
+    for (KeyHolder holder : holders) {
+      if (!placement.overwritten().isEmpty() && placement.shards().contains(holder.shard())) {
+        overwritten.setSuccessor(
+            key, new OverwrittenVersions.Successor(holder.shard(), holder.position()));
+      }
     }
     if (placement.undecided().stream().anyMatch(KeyHolder::hasMatch)) {
       doubtfulKeys.add(key);
     }
-    trackUnclaimedDeletes(key, holders);
+    trackUnclaimedEntries(key, holders, allHolders);
     return placement;
   }
 
@@ -356,21 +351,25 @@ final class RecordPlacer {
         && streamGapShards(key, false).findAny().isEmpty();
   }
 
-  private void trackUnclaimedDeletes(KeyId key, List<KeyHolder> holders) {
+  private void trackUnclaimedEntries(
+      KeyId key, List<KeyHolder> holders, List<KeyHolder> allHolders) {
     List<Integer> presentShards = records.listShards(key);
     List<KeyHolder> deletes =
         holders.stream()
             .filter(
                 holder ->
                     holder.isOrderedDelete()
+                        && records.getFingerprint(key) != Fingerprints.ABSENT
                         && !isClaimed(holder)
                         && !presentShards.contains(holder.shard()))
             .toList();
-    if (deletes.isEmpty() || records.getFingerprint(key) == Fingerprints.ABSENT) {
-      unclaimedDeletesByKey.remove(key);
-      return;
-    }
-    unclaimedDeletesByKey.put(key, deletes);
+    Stream<KeyHolder> returns =
+        allHolders.stream()
+            .filter(
+                holder ->
+                    overwritten.containsKey(key, holder.shard())
+                        && !overwritten.containsVersion(key, holder));
+    unclaimedEntries.setEntries(key, Stream.concat(deletes.stream(), returns).toList());
     for (KeyHolder delete : deletes) {
       if (records.findStoredWatermark(delete.shard()).isEmpty()
           && holders.stream()

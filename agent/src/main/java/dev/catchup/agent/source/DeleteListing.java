@@ -6,7 +6,10 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.protocol.v1.DeleteListProto;
 import dev.catchup.protocol.v1.DeleteRangeProto;
 
-/** Lists the deleted keys of several shards for one response, whose size it limits. */
+/**
+ * Lists the keys that several shards have deleted or rewritten unchanged, for one response, whose
+ * size it limits.
+ */
 final class DeleteListing {
   private static final int MAX_KEY_COUNT = 1 << 17;
 
@@ -28,7 +31,9 @@ final class DeleteListing {
     boolean isFirstList = keyCount == 0;
     long endIndex = history.findIndexAbove(endPosition);
     for (long entry = history.findIndexAbove(range.getAfterPosition()); entry < endIndex; entry++) {
-      if (history.getFingerprint(entry, projection) != Fingerprints.ABSENT) {
+      long fingerprint = history.getFingerprint(entry, projection);
+      if (fingerprint != Fingerprints.ABSENT
+          && fingerprint != history.getPreviousFingerprint(entry, projection)) {
         continue;
       }
       if (keyCount == MAX_KEY_COUNT) {

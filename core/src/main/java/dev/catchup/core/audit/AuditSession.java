@@ -399,10 +399,9 @@ public final class AuditSession {
             current.heldPosition(),
             findMinThreshold(current, watermark),
             evaluated.getCursor());
+    TableRequest request = current.snapshot().request();
     Set<KeyId> sampledKeys =
-        current.snapshot().request().sampledRecords().stream()
-            .map(StoredRecord::key)
-            .collect(Collectors.toSet());
+        request.sampledRecords().stream().map(StoredRecord::key).collect(Collectors.toSet());
     KeyReporter reporter =
         new KeyReporter(
             evaluated,
@@ -421,7 +420,7 @@ public final class AuditSession {
     long recordCount = current.snapshot().root().count();
     hasMatched |= reporter.hasMatch(isProven ? recordCount : current.narrowing().getAgreedCount());
     recordWatermark(watermark, context);
-    lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
+    lastVerifiedPosition = reporter.findVerifiedPosition(request.limitPosition(context.head()));
     keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
     Progress progress = measureProgress(current, watermark);
@@ -430,7 +429,7 @@ public final class AuditSession {
     boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= evaluator.minThreshold();
     KeyReport keys =
         reporter.createReport(
-            current.snapshot().request(),
+            request,
             hasOverflow
                 ? current
                     .narrowing()

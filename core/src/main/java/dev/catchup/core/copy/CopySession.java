@@ -44,13 +44,15 @@ public final class CopySession {
   private record Round(GapTable table, StoreRead read) {}
 
   /** What a snapshot states besides its changes. */
-  private record Summary(long watermark, long verifiedPosition, Digest root) {}
+  private record Summary(
+      long watermark, long verifiedPosition, long maxVerifiedPosition, Digest root) {}
 
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
 
   private final CopyIndex index;
   private final long instanceId;
   private long sequence;
+  private long maxVerifiedPosition = Positions.MAX;
   private @Nullable Round round;
   private @Nullable Summary summary;
   private boolean isEvaluated;
@@ -175,12 +177,15 @@ public final class CopySession {
       table.recordStoredWatermark(watermark);
     }
     TableRequest request =
-        table.createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()));
+        table
+            .createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()))
+            .withMaxVerifiedPosition(maxVerifiedPosition);
     Summary previous = summary;
     summary =
         new Summary(
             hasStoredWatermark ? watermark : table.getWatermark(),
             request.verifiedPosition(),
+            maxVerifiedPosition,
             index.getDigests().computeRoot());
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
@@ -193,6 +198,11 @@ public final class CopySession {
         summary.root(),
         request,
         isRepeated);
+  }
+
+  /** See {@link TableRequest#maxVerifiedPosition}. */
+  public void setMaxVerifiedPosition(long position) {
+    maxVerifiedPosition = position;
   }
 
   /** Ends the round of a repeated snapshot; returns false if it was opened for another table. */

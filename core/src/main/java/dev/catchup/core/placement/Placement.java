@@ -82,6 +82,24 @@ public record Placement(
         .toList();
   }
 
+  /**
+   * Keeps the record in {@code findingShards} if only a skipped delete overwrites their versions,
+   * since that repairs nothing.
+   */
+  public Placement retainFindings(List<KeyHolder> holders, List<Integer> findingShards) {
+    List<KeyHolder> retained =
+        overwritten.stream().filter(holder -> findingShards.contains(holder.shard())).toList();
+    if (retained.isEmpty()
+        || holders.stream()
+            .anyMatch(holder -> holder.hasMatch() && shards.contains(holder.shard()))) {
+      return this;
+    }
+    return new Placement(
+        Stream.concat(shards.stream(), retained.stream().map(KeyHolder::shard)).toList(),
+        overwritten.stream().filter(holder -> !retained.contains(holder)).toList(),
+        undecided);
+  }
+
   private static boolean isOverwrittenBy(KeyHolder holder, KeyHolder other) {
     return other.matchTime() != null
         && other.shard() != holder.shard()

@@ -14,6 +14,8 @@ import java.util.List;
  * @param unnamedKeys the keys whose names the reply must have
  * @param verifiedPosition every key outside the table has been correct through this position
  * @param keyLimit how many keys the table can hold
+ * @param maxVerifiedPosition the next entry is not applied, although no record of the shard shows
+ *     that
  */
 public record TableRequest(
     List<StoredRecord> records,
@@ -21,9 +23,37 @@ public record TableRequest(
     List<StoredRecord> sampledRecords,
     List<KeyId> unnamedKeys,
     long verifiedPosition,
-    long keyLimit) {
+    long keyLimit,
+    long maxVerifiedPosition) {
   /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
   public static final int MAX_KEY_COUNT = 1 << 18;
+
+  public TableRequest(
+      List<StoredRecord> records,
+      List<KeyId> removedKeys,
+      List<StoredRecord> sampledRecords,
+      List<KeyId> unnamedKeys,
+      long verifiedPosition,
+      long keyLimit) {
+    this(
+        records,
+        removedKeys,
+        sampledRecords,
+        unnamedKeys,
+        verifiedPosition,
+        keyLimit,
+        Positions.MAX);
+  }
+
+  public TableRequest withMaxVerifiedPosition(long position) {
+    return new TableRequest(
+        records, removedKeys, sampledRecords, unnamedKeys, verifiedPosition, keyLimit, position);
+  }
+
+  /** Returns the highest position up to {@code head} that the round may verify. */
+  public long limitPosition(long head) {
+    return Math.min(head, maxVerifiedPosition);
+  }
 
   /** Returns the request of a new table. */
   public static TableRequest createEmpty(long keyLimit) {

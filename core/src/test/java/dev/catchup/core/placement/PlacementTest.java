@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.core.digest.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -78,6 +79,24 @@ class PlacementTest {
         Placement.placeRecord(Placement.matchUndecodableVersions(holders), _ -> true);
 
     assertThat(placement.shards()).containsExactly(expectedShard);
+  }
+
+  @Test
+  void keepsRecordInShardOfItsFindingUntilDeleteIsApplied() {
+    KeyHolder live = new KeyHolder(0, 1, 7, parseTime("1"), null);
+    CommitTime deleteTime = parseTime("2");
+    List<KeyHolder> skipped =
+        List.of(live, new KeyHolder(1, 1, Fingerprints.ABSENT, deleteTime, null));
+    List<KeyHolder> applied =
+        List.of(live, new KeyHolder(1, 1, Fingerprints.ABSENT, deleteTime, deleteTime));
+
+    assertThat(Placement.placeRecord(skipped, _ -> true).retainFindings(skipped, List.of(0)))
+        .isEqualTo(new Placement(List.of(1, 0), List.of(), List.of()));
+    assertThat(
+            Placement.placeRecord(applied, _ -> true)
+                .retainFindings(applied, List.of(0))
+                .overwritten())
+        .containsExactly(live);
   }
 
   private static CommitTime parseTime(String text) {

@@ -266,6 +266,69 @@ class SharedCopyVerdictTest extends SinkTestBase {
     assertThat(auditor.fetchJson("findings?state=all").path("findings")).hasSize(1);
   }
 
+  @Test
+  void reportsLagAfterRestoreToBeforeMove() throws Exception {
+    auditMovedKey();
+
+    admin
+        .alterConsumerGroupOffsets(
+            topic, Map.of(new TopicPartition(topic, 2), new OffsetAndMetadata(2)))
+        .all()
+        .get();
+    auditor.waitForStatus(
+        "sink", 2, "CAUGHT_UP", verdict -> verdict.path("watermark").asLong() == 1);
+    postgres.executeSql("UPDATE sink SET title = 'old' WHERE id = 'k1'");
+
+    auditor.waitForStatus("sink", 2, "LAGGING", _ -> true);
+    auditor.assertNoFinding("sink", Duration.ofSeconds(4));
+  }
+
+  @Test
+  void reportsLagOfKeyThatReturnsToFormerPartition() throws Exception {
+    auditMovedKey();
+
+    produceRecord(1, "k1", "newer");
+    auditor.assertNoFinding("sink", Duration.ofSeconds(1));
+    postgres.executeSql("UPDATE sink SET title = 'x' WHERE id = 'k1'");
+
+    waitForFindings("2:corrupt:k1");
+    auditor.waitForStatus("sink", 1, "LAGGING", _ -> true);
+  }
+
+  @Test
+  void findsSkippedReturnWithFormerContent() throws Exception {
+    auditMovedKey();
+
+    produceRecord(1, "k1", "old");
+    auditor.waitForStatus("sink", 1, "LAGGING", _ -> true);
+    commitOffsets(3);
+
+    waitForFindings("1:absent:k1");
+  }
+
+  @Test
+  void verifiesNoPendingDeleteInOtherPartition() throws Exception {
+    replicateInitialRecords();
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+
+    produceRecord(2, "k1", null);
+    auditor.waitForStatus(
+        "sink", 2, "LAGGING", verdict -> verdict.path("verified_position").asLong() == 1);
+
+    postgres.executeSql("DELETE FROM sink WHERE id = 'k1'");
+    waitUntilCaughtUp(3);
+  }
+
+  /** Audits a table in which k1 has moved from partition 1 to 2. */
+  private void auditMovedKey() throws Exception {
+    replicateInitialRecords();
+    replicateRecord(2, "k1", "new");
+    commitOffsets(3);
+    startAuditor(3, formatTableCopy(""));
+    waitUntilCaughtUp(3);
+  }
+
   private void replicateInitialRecords() throws Exception {
     createTopic("delete");
     postgres.executeSql("CREATE TABLE sink (id text PRIMARY KEY, title text)");

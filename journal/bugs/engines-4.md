@@ -1,0 +1,13 @@
+# engines-4: a skipped delete in an added partition closes the row's finding
+
+- IDs: engines-4
+- Status: fixed
+- Test: PlacementTest.keepsRecordInShardOfItsFindingUntilDeleteIsApplied
+
+Found by a model-run test of a table that several Kafka partitions feed. The finding closed as `repaired`, with the row unchanged.
+
+**Cause.** A delete that the watermark covered counted as overwriting, so the old shard was shown its own version.
+
+**Fix.** A shard with a finding for the key is shown the record until it matches another shard.
+
+**Cost.** Both shards can report the row.
