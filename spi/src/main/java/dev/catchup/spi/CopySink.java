@@ -23,6 +23,14 @@ public interface CopySink {
   void setWatermark(int shard, long position);
 
   /**
+   * Returns the watermark that the sink holds, or {@link Positions#NONE}. It may come from a
+   * checkpoint whose reader's part is outdated.
+   */
+  default long getWatermark(int shard) {
+    return Positions.NONE;
+  }
+
+  /**
    * Follows {@link #setWatermark} with a higher claim whose last writes the store may still hide. A
    * late entry between the two can then be overdue, but not missing.
    *

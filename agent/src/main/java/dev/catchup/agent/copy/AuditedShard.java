@@ -133,6 +133,10 @@ public final class AuditedShard {
     }
   }
 
+  synchronized long getStoredWatermark() {
+    return session.getStoredWatermark();
+  }
+
   synchronized void setTentativeWatermark(long position, boolean isOrdered) {
     session.setTentativeWatermark(position, isOrdered);
   }

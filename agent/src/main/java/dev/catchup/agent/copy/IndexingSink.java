@@ -62,6 +62,11 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   }
 
   @Override
+  public long getWatermark(int shard) {
+    return shardsByNumber[shard].getStoredWatermark();
+  }
+
+  @Override
   public long getVerifiedPosition(int shard) {
     return shardsByNumber[shard].getOutcome().getVerifiedPosition();
   }

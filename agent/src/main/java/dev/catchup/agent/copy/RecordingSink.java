@@ -31,6 +31,11 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
+  public long getWatermark(int shard) {
+    return sink.getWatermark(shard);
+  }
+
+  @Override
   public long getVerifiedPosition(int shard) {
     return sink.getVerifiedPosition(shard);
   }

@@ -83,6 +83,10 @@ public final class CopySession {
     return index;
   }
 
+  public long getStoredWatermark() {
+    return storedWatermark;
+  }
+
   public void setWatermark(long position) {
     storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
     tentativeWatermark = Positions.NONE;

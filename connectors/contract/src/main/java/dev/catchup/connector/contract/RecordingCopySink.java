@@ -41,6 +41,7 @@ public final class RecordingCopySink implements CopySink {
   }
 
   /** Returns {@link Positions#NONE} if no watermark was set since the last reset. */
+  @Override
   public long getWatermark(int shard) {
     return shards.getOrDefault(shard, new ShardState()).watermark;
   }

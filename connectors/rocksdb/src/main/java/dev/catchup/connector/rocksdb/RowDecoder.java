@@ -65,6 +65,9 @@ final class RowDecoder {
     return new EntryListener() {
       @Override
       public void resetShard(int shard) {
+        if (sink.getWatermark(shard) > Positions.BEFORE_FIRST) {
+          lastWatermarks.putIfAbsent(shard, sink.getWatermark(shard));
+        }
         sink.resetShard(shard);
         claimingShards.clear(shard);
         unknownWatermarkShards.clear(shard);

@@ -156,6 +156,21 @@ class RocksDbConnectorTest extends StoreTestBase {
   }
 
   @Test
+  void keepsDamagedWatermarkAcrossCheckpointOfPreviousRelease() throws Exception {
+    openStore();
+    store.put("w/0", "123456");
+    store.flush();
+    try (CopyFollower follower = follow(Map.of("watermark_key", "w/{shard}"))) {
+      TestStore.flipBit(store.listTableFiles().getFirst(), "123456");
+      byte[] checkpoint = follower.suspendReader();
+      checkpoint[Integer.BYTES - 1] = 2;
+      follower.resumeReader(checkpoint);
+      follower.readChanges();
+      assertThat(follower.getSink().getWatermark(0)).isEqualTo(123456);
+    }
+  }
+
+  @Test
   void readsALayoutWithoutShardsOrWatermarks() throws Exception {
     openStore();
     store.put("doc:a.json.json", "{}");
