@@ -1,7 +1,7 @@
 # K17: losing every monitor disk loses notes and closed findings
 
 - IDs: K17
-- Status: impossible to fix
+- Status: open, impossible only if the agents lose their disks too; copies on the agents were not tried
 - Test: TotalLossTest.keepsANoteWithoutABackup
 
 Found by the model-run independent check, seed 903.

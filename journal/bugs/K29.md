@@ -1,7 +1,7 @@
 # K29: an undeclared next-to-read cursor makes a stall MISSING
 
 - IDs: K29
-- Status: impossible to fix
+- Status: open, impossible only for a shard that was never idle; remembering repeated `watermark_ahead_of_source` was not tried
 - Test: IndistinguishableHistoriesTest.confirmsNoEntryAtAnUndeclaredNextToReadCursor (expected to fail)
 
 Known from a model-run review. It is reproduced.

@@ -1,7 +1,7 @@
 # K40: a repaired range finding closes late if its gap table was lost
 
 - IDs: K40
-- Status: impossible to fix
+- Status: open, impossible only for findings that are already stored; storing the key IDs with a finding was not tried
 - Test: VerdictTest.closesARepairedRangeOfALostTableBesideAnOverdueKey (expected to fail)
 
 Known from model-run upgrades from 6105ff6. It needs the loss of the table and of every backup that has the range's

@@ -12,6 +12,7 @@ record since. In a new history that the copy was behind, wrong content took the 
 **Fix.** An extra record that outlasts the snapshot is repaired by its removal. Wrong content takes the position of its
 key's entry. Four other failures were faults of the checkers: a stall that a new gap table cannot date (527974) or that
 damage interrupts (567785), a hidden version after a rewind (502784), a record that returns to its first wrong state in
-a new history (520757), and reads of the old store after a move (611866).
+a new history (520757), and reads of the old store after a move (611866). A [review](../test-review.md) found that the
+checkers were right in 527974 ([simulation-8](simulation-8.md)) and 502784 ([K35](K35.md)).
 
 **Cost.** None.

@@ -26,10 +26,9 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        6187, 7616, 10571, 11215, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350,
-        439640, 201187, 206424, 414860, 501374, 502784, 507721, 516556, 517373, 520757, 526158,
-        527974, 536091, 544362, 546592, 559418, 562982, 567785, 553229, 557867, 611866, 729951,
-        735781, 789902, 790235, 814919, 952122
+        6187, 7616, 10571, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350, 439640,
+        201187, 206424, 414860, 501374, 507721, 517373, 520757, 536091, 546592, 562982, 567785,
+        557867, 611866, 729951, 735781, 789902, 790235, 814919, 952122
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
@@ -141,6 +140,54 @@ class SimulationTest {
   @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
   void keepsAgeOfGapWhoseContentChangesDuringHole() {
     Simulation.runSeed(958707, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
+  void keepsAgeOfGapWhoseContentChangesAtLossOfHistory() {
+    Simulation.runSeed(11215, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
+  void keepsAgeOfGapWhoseContentChangesAtRewind() {
+    Simulation.runSeed(502784, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void keepsLastRiseThroughRestart() {
+    Simulation.runSeed(516556, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void keepsRiseThatDirectlyPrecedesRestart() {
+    Simulation.runSeed(526158, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void detectsRiseLongAfterRestart() {
+    Simulation.runSeed(553229, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void keepsLastRiseThroughLongOutage() {
+    Simulation.runSeed(559418, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void detectsRiseDuringRestart() {
+    Simulation.runSeed(527974, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
+  void detectsRiseAfterRestartAndUnverifiedRounds() {
+    Simulation.runSeed(544362, null);
   }
 
   @Test

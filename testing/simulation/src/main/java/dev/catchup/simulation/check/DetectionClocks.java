@@ -167,9 +167,6 @@ final class DetectionClocks {
       clock.lateMillis = Math.min(clock.lateMillis, roundMillis);
       clock.damagedMillis = Math.min(clock.damagedMillis, roundMillis);
     }
-    if (mayHoldHiddenVersion(key, previous, read)) {
-      clock.lateMillis = 0;
-    }
     long missingMillis = getMissingMillis(key);
     clock.unseenMillis =
         missingMillis == 0 || isCorrect
@@ -181,23 +178,6 @@ final class DetectionClocks {
         clock.heldSinceMillis = row.isAbsent() ? -1 : read.millis();
       }
     }
-  }
-
-  /**
-   * New content that no retained version explains may be a version that the history dropped between
-   * two reads, if the key was written there, or is absent and so may have been inserted and
-   * deleted. The agent must both be allowed to lack that history and report that it does.
-   */
-  private boolean mayHoldHiddenVersion(int key, JudgedRead previous, JudgedRead read) {
-    long floor =
-        Math.min(read.outcome().historyFloor(), decidability.findFloor(read.outcome().bounds()));
-    long from = Math.min(previous.getJudgedThrough(), read.getJudgedThrough());
-    return !read.hasRecordOf(previous, key)
-        && floor > from
-        && read.findValidUntil(key) < floor
-        && (read.log().isWrittenBetween(key, from, floor)
-            || read.log().findEntryAsOf(key, floor).stream()
-                .allMatch(entry -> entry.row().isAbsent()));
   }
 
   /** Returns whether the gap of {@code key} is one even if the copy claims nothing. */

@@ -1,6 +1,8 @@
 package dev.catchup.simulation.check;
 
 import dev.catchup.simulation.node.CommittedFinding;
+import dev.catchup.simulation.store.SourceLog;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -23,6 +25,7 @@ final class FindingChecker {
     final long openedMillis;
     final List<Obligation> obligations = new ArrayList<>();
     CommittedFinding version;
+    boolean hasNamedKey;
 
     OpenFinding(CommittedFinding version, long openedMillis) {
       this.version = version;
@@ -128,11 +131,12 @@ final class FindingChecker {
     JudgedRead read = getRead(version.label());
     if (version.positionsByKey().isEmpty()) {
       // An orphan of one key stands for that key, which is already its obligation.
-      if (isOpening || version.recordCount() > 1) {
+      if (!finding.hasNamedKey || version.recordCount() > 1) {
         addUnnamedKeys(finding, read, isOpening);
       }
       return;
     }
+    finding.hasNamedKey = true;
     Invariant.P2_FINDING_NAMES_TRUE_POSITION.check(
         version.recordCount() == version.positionsByKey().size()
             && version.positionsByKey().values().stream()
@@ -198,14 +202,20 @@ final class FindingChecker {
     JudgedRead origin = obligation.origin();
     int key = obligation.key();
     JudgedRead previous = origin;
+    Map<SourceLog, Long> positions = new HashMap<>();
     for (JudgedRead read : reads) {
       if (read.getRead().millis() < origin.getRead().millis()) {
         continue;
       }
+      // In another history, the position of a gap is the lowest watermark at which it was judged.
+      long newPosition =
+          positions.merge(
+              read.log(), Math.max(read.getJudgedThrough(), Positions.BEFORE_FIRST), Math::min);
       if (read.log().equals(origin.log())
           ? read.isCorrectThrough(key, obligation.position())
-          : read.isRepairedInNewHistory(origin, key)
-              || read.isRepairedInNewHistory(previous, key)) {
+          : read.isCorrectThrough(key, newPosition)
+              && (read.isRepairedInNewHistory(origin, key)
+                  || read.isRepairedInNewHistory(previous, key))) {
         return true;
       }
       previous = read;

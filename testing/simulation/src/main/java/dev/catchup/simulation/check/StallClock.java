@@ -20,8 +20,11 @@ final class StallClock {
   private long lastTimeoutMillis = -1;
   private @Nullable RoundOutcome lastVerifiedRound;
 
-  /** Until a gap table sees that entry change, it cannot tell since when it is the oldest. */
-  private boolean hasTableSeenChange;
+  /**
+   * Until a round sees that entry change, the auditor cannot tell since when it is the oldest. A
+   * restart must not reset this.
+   */
+  private boolean hasAuditorSeenChange;
 
   StallClock(Cluster cluster) {
     this.cluster = cluster;
@@ -29,11 +32,12 @@ final class StallClock {
 
   void recordRound(RoundOutcome round) {
     RoundOutcome last = lastVerifiedRound;
-    hasTableSeenChange =
+    hasAuditorSeenChange =
         last != null
-            && last.table().tableId() == round.table().tableId()
+            && !round.hasLostTable()
+            && last.agentName().equals(round.agentName())
             && last.bounds().historyId().equals(round.bounds().historyId())
-            && (hasTableSeenChange || round.verifiedPosition() > last.verifiedPosition());
+            && (hasAuditorSeenChange || round.verifiedPosition() > last.verifiedPosition());
     lastVerifiedRound = round.verifiedPosition() == Positions.NONE ? last : round;
   }
 
@@ -66,7 +70,7 @@ final class StallClock {
       latestPendingEntry = entry;
     }
     if (entry != null
-        && nowMillis - (hasTableSeenChange ? lastChangeMillis : entry.millis())
+        && nowMillis - (hasAuditorSeenChange ? lastChangeMillis : entry.millis())
             >= Parameters.GAP_TIMEOUT.toMillis()) {
       lastTimeoutMillis = nowMillis;
     }

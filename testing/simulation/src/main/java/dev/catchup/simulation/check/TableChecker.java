@@ -75,7 +75,8 @@ final class TableChecker {
   /** A record that the copy has not changed must be the latest version. */
   private static boolean isRepaired(JudgedRead last, JudgedRead read, int key, Member member) {
     if (!last.log().equals(read.log())) {
-      return read.isRepairedInNewHistory(last, key);
+      return read.isCorrectThrough(key, read.getJudgedThrough())
+          && read.isRepairedInNewHistory(last, key);
     }
     boolean wasIncorrect = member.isConfirmed() && !last.isCorrectThrough(key, member.position());
     long head = read.outcome().head();

@@ -17,7 +17,6 @@ import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.simulation.node.SourceAgentNode.Reply;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.StoreRead;
-import dev.catchup.spi.Positions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +101,7 @@ final class RoundDriver {
       case Evaluation evaluation -> {
         String label = createLabel();
         round.shard.finishRound(evaluation.subtractDelay(round.delayMillis), round.readTime, label);
-        observeRound(round, label, evaluation, reply.bounds());
+        observeRound(round, label, evaluation.keys(), reply.bounds());
       }
       case SourceMessage.Renewal renewal -> {
         String label = createLabel();
@@ -118,10 +117,9 @@ final class RoundDriver {
     return node.getName() + "#" + ++resultCount;
   }
 
-  /** Passes the round to the checkers; a renewal has no {@code evaluation}. */
+  /** Passes the round to the checkers; a renewal has no {@code keys}. */
   private void observeRound(
-      OpenRound round, String label, @Nullable Evaluation evaluation, HistoryBounds bounds) {
-    KeyReport keys = evaluation == null ? null : evaluation.keys();
+      OpenRound round, String label, @Nullable KeyReport keys, HistoryBounds bounds) {
     GapTable table = round.shard.getOutcome().getKeeper().getTable();
     List<KeyState> states = keys == null ? List.of() : keys.states();
     ViewShardReport report = node.createReport(round.shard);
@@ -135,7 +133,6 @@ final class RoundDriver {
             node.getName(),
             round.read,
             bounds,
-            evaluation == null ? Positions.BEFORE_FIRST : evaluation.historyFloor(),
             result.progress().head(),
             result.progress().watermark(),
             result.progress().verifiedPosition(),

@@ -9,7 +9,6 @@ import java.util.List;
  *
  * @param label unique; a verdict that rests on this round has it as the name of its source agent
  * @param bounds of the source agent that answered
- * @param historyFloor as that agent reported it; {@code Positions.BEFORE_FIRST} in a renewal
  * @param watermark the stored or the inferred one
  * @param states what that agent said of single keys; empty unless the root digests matched
  * @param table the gap table after the round
@@ -22,7 +21,6 @@ public record RoundOutcome(
     String agentName,
     StoreRead read,
     HistoryBounds bounds,
-    long historyFloor,
     long head,
     long watermark,
     long verifiedPosition,
