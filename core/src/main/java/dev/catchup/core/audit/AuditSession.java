@@ -342,6 +342,7 @@ public final class AuditSession {
 
   private void acceptRequest(TableRequest request, CopyModel current, boolean isThisHistory) {
     Set<KeyId> removedKeys = isThisHistory ? Set.copyOf(request.removedKeys()) : Set.of();
+    current.setMaxVerifiedPosition(request.maxVerifiedPosition());
     request.sampledRecords().forEach(record -> current.setHeldRecord(record, true));
     for (StoredRecord record : request.records()) {
       yieldLock();
@@ -420,7 +421,7 @@ public final class AuditSession {
     long recordCount = current.snapshot().root().count();
     hasMatched |= reporter.hasMatch(isProven ? recordCount : current.narrowing().getAgreedCount());
     recordWatermark(watermark, context);
-    lastVerifiedPosition = reporter.findVerifiedPosition(request.limitPosition(context.head()));
+    lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
     keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
     Progress progress = measureProgress(current, watermark);

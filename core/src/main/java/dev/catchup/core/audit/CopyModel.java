@@ -41,6 +41,10 @@ final class CopyModel {
 
   private int peakDeviationCount;
   private long cursor;
+
+  /** The next entry is not applied, although no record shows that. */
+  private long maxVerifiedPosition = Positions.MAX;
+
   private long nextEntry;
 
   /** The watermark and the end of the history at the last {@link #invalidateStableKeys}. */
@@ -79,6 +83,14 @@ final class CopyModel {
 
   AuditScope getScope() {
     return scope;
+  }
+
+  long getMaxVerifiedPosition() {
+    return maxVerifiedPosition;
+  }
+
+  void setMaxVerifiedPosition(long position) {
+    maxVerifiedPosition = position;
   }
 
   long getCursor() {

@@ -49,6 +49,20 @@ record KeyInspector(
           "the source log was trimmed below position %d, and has no later entry of the key"
               .formatted(source.getFirstPosition()));
     }
+    // An entry that changes nothing in this shard may concern a record that another one audits.
+    long limit = provenModel.getMaxVerifiedPosition();
+    if (position > limit
+        && position == latest.position()
+        && source.hasPreviousVersion(latest)
+        && source.getReplacedVersion(latest.entryIndex(), projection).fingerprint()
+            == latest.fingerprint()
+        && state.heldFingerprint == latest.fingerprint()) {
+      return position == limit + 1
+          ? new KeyInspection(RecordState.BEHIND, measureLagMillis(limit, nowNanos), null, null)
+          : createUnknown(
+              Reason.UNVERIFIED,
+              "the copy is behind, and may hold the key's version of another shard");
+    }
     // The position may come from another source agent, which has read further than this one.
     long validUntil = Math.min(state.validUntil, Math.max(head, latest.position()));
     // A key whose delete has left the history has no position, and must be absent at the head.

@@ -152,7 +152,8 @@ final class KeyReporter {
 
   long findVerifiedPosition(long head) {
     return isModelExact()
-        ? model.findVerifiedPosition(Math.min(head, lowestValidUntil))
+        ? model.findVerifiedPosition(
+            Math.min(Math.min(head, lowestValidUntil), model.getMaxVerifiedPosition()))
         : Positions.NONE;
   }
 

@@ -50,11 +50,6 @@ public record TableRequest(
         records, removedKeys, sampledRecords, unnamedKeys, verifiedPosition, keyLimit, position);
   }
 
-  /** Returns the highest position up to {@code head} that the round may verify. */
-  public long limitPosition(long head) {
-    return Math.min(head, maxVerifiedPosition);
-  }
-
   /** Returns the request of a new table. */
   public static TableRequest createEmpty(long keyLimit) {
     return new TableRequest(List.of(), List.of(), List.of(), List.of(), Positions.NONE, keyLimit);

@@ -315,6 +315,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
     produceRecord(2, "k1", null);
     auditor.waitForStatus(
         "sink", 2, "LAGGING", verdict -> verdict.path("verified_position").asLong() == 1);
+    assertThat(auditor.fetchJson("explain?key=k1").path("status").asString()).isEqualTo("LAGGING");
 
     postgres.executeSql("DELETE FROM sink WHERE id = 'k1'");
     waitUntilCaughtUp(3);
