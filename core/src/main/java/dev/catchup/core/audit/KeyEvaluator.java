@@ -22,8 +22,9 @@ import java.util.Optional;
  * @param watermark at most the head
  * @param heldPosition the copy has been correct through this position, so it once held each record
  *     that existed then; {@link Positions#NONE} for a copy with a stored watermark
- * @param minThreshold every key must be correct through it: the watermark, or the snapshot that
- *     begins the history if the copy was verified there under its present stored watermark
+ * @param minThreshold a key must be correct through it, unless {@link #mayHoldUnknownVersion}: the
+ *     watermark, or the snapshot that begins the history if the copy was verified there under its
+ *     present stored watermark
  * @param cursor of the model that the keys come from; at least {@code watermark}
  */
 record KeyEvaluator(
@@ -173,7 +174,17 @@ record KeyEvaluator(
             && !key.isWrittenVersion
             && source.getHistoryFloor() <= Math.max(watermark, heldPosition);
     long heldThrough = wasRemoved ? Math.max(heldPosition, key.validUntil + 1) : heldPosition;
-    return isNotInserted ? Math.clamp(heldThrough, watermark, context.head()) : minThreshold;
+    if (isNotInserted) {
+      return Math.clamp(heldThrough, watermark, context.head());
+    }
+    return mayHoldUnknownVersion(key) ? watermark : minThreshold;
+  }
+
+  /** A copy that equals the snapshot may still have to apply entries that cancel each other. */
+  private boolean mayHoldUnknownVersion(Deviation key) {
+    return key.heldFingerprint != ABSENT
+        && (key.heldPosition < 0
+            || (watermark < key.heldPosition && key.heldPosition <= minThreshold));
   }
 
   /** A copy that has reflected a key's first retained entry is past the key's trimmed versions. */

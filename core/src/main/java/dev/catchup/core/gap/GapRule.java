@@ -90,7 +90,16 @@ record GapRule(
 
   private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
     return hasNewerVersion(gap, state, facts)
+        || wasCorrectSinceLastRead(gap, state)
         || (!gap.hasGroup() && facts.wasWritten() && mayBeHiddenVersion(gap, state));
+  }
+
+  /** The source can end a gap without a write of the copy, by returning to the held content. */
+  private static boolean wasCorrectSinceLastRead(Gap gap, KeyState state) {
+    return !gap.hasGroup()
+        && !state.hasTrait(ASSUMED)
+        && state.validUntil() > gap.validUntil()
+        && state.validUntil() >= gap.position();
   }
 
   private boolean mayBeHiddenVersion(Gap gap, KeyState state) {

@@ -53,6 +53,7 @@ public final class GapTable {
   /** Continues across restorations, so that the newer of two saved tables has the higher one. */
   private long roundNumber;
 
+  private long matchedFloor = Positions.NONE; // See TableScan.findMatchedFloor.
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
   private boolean hasResolvedInitialGaps;
@@ -160,6 +161,7 @@ public final class GapTable {
 
   /** Records the stored watermark of the next round, before {@link #createRequest}. */
   public void recordStoredWatermark(long watermark) {
+    matchedFloor = watermark == coverage.watermark() ? matchedFloor : Positions.NONE;
     coverage = coverage.limitToWatermark(watermark);
   }
 
@@ -194,7 +196,7 @@ public final class GapTable {
         removedKeys,
         recordFinder.apply(overflow.getSample().listKeys()),
         names.listKeysToRequest(),
-        coverage.verifiedPosition(),
+        Math.max(coverage.verifiedPosition(), matchedFloor),
         getKeyLimit());
   }
 
@@ -266,6 +268,7 @@ public final class GapTable {
     TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
     rows.forEachRow(scan::addRow);
     needsSecondRead = scan.needsSecondRead();
+    matchedFloor = scan.findMatchedFloor(evaluation, coverage);
     return scan.createResult(
         new Round(id, ++roundNumber), evaluation, summarizeGaps(scan, evaluation, rule));
   }

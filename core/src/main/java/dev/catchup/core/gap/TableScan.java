@@ -34,6 +34,8 @@ final class TableScan {
   private long accountedPosition;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
+  private boolean hasKeyWithoutGap;
+  private boolean hasKeyWithoutGroup;
   private long removedEntryPosition = Positions.MAX;
   private boolean needsSecondRead;
 
@@ -53,6 +55,8 @@ final class TableScan {
       }
     }
     Gap gap = row.gap();
+    hasKeyWithoutGap |= gap == null;
+    hasKeyWithoutGroup |= row.getGroupId() == GapGroup.NO_ID;
     if (gap != null && gap.hasGroup()) {
       isUnmatchedByGroupId.merge(gap.groupId(), gap.isUnmatched(), Boolean::logicalAnd);
       if (row.state().hasTrait(KeyState.Trait.INEXACT_POSITION)
@@ -82,6 +86,25 @@ final class TableScan {
   boolean isUnmatched(long groupId) {
     return groupId != GapGroup.NO_ID
         && (rule.isUnmatched() || isUnmatchedByGroupId.getOrDefault(groupId, false));
+  }
+
+  /**
+   * Returns the history floor if the stored watermark is below it and only known gaps differ, or
+   * else NONE. The source uses it only if that floor is a snapshot. A gap that is in no finding
+   * counts while the watermark has not moved since the copy was verified above it.
+   */
+  long findMatchedFloor(Evaluation evaluation, Coverage coverage) {
+    long watermark = coverage.watermark();
+    boolean hasOtherDifference =
+        coverage.verifiedPosition() > watermark ? hasKeyWithoutGap : hasKeyWithoutGroup;
+    return read.hasStoredWatermark()
+            && watermark < evaluation.historyFloor()
+            && evaluation.progress().verifiedPosition() == Positions.NONE
+            && evaluation.keys().coveredPosition() >= watermark
+            && !rule.isUnmatched()
+            && !hasOtherDifference
+        ? evaluation.historyFloor()
+        : Positions.NONE;
   }
 
   boolean needsSecondRead() {

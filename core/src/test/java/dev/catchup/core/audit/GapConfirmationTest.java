@@ -23,6 +23,21 @@ class GapConfirmationTest {
   private static final int RECORD_COUNT = 100;
 
   @Test
+  void restartsTheTimeoutOfAKeyThatWasCorrectDuringAnOutage() {
+    AuditFixture coalescing = new AuditFixture(false);
+    coalescing.replicateWrite(1, 1);
+    coalescing.runRound();
+    coalescing.skipWrite(1, 2);
+    coalescing.runRounds(3);
+    coalescing.skipWrite(1, 1);
+    coalescing.advanceTime(Duration.ofSeconds(50));
+    coalescing.skipWrite(1, 3);
+
+    assertThat(listConfirmed(coalescing.runRounds(44))).isEmpty();
+    assertThat(listConfirmed(coalescing.runRounds(3))).hasSize(1);
+  }
+
+  @Test
   void confirmsSkipUnderContiguousWatermarkOnSecondRead() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.skipWrite(500, 1);
