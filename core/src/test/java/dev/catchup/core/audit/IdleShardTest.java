@@ -73,7 +73,7 @@ class IdleShardTest {
 
   /** The source deleted key 7 at position 100, and inserted the same content at 101. */
   @Test
-  @ExpectedToFail(value = "idle-shard-1", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "snapshot-1", withExceptions = AssertionError.class)
   void confirmsNoDeleteThatWasUndoneBelowTheSnapshot() {
     fixture.deleteRecord(7);
 
@@ -81,7 +81,7 @@ class IdleShardTest {
   }
 
   @Test
-  @ExpectedToFail(value = "idle-shard-1", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "snapshot-1", withExceptions = AssertionError.class)
   void confirmsACorruptRecordWithoutAPosition() {
     fixture.putRecord(7, -1, 4711);
 
