@@ -52,7 +52,7 @@ def main():
         file_name, status, test, failing_cases = entries.get(bug_id, (None, "open, no fix tried", "", None))
         if failing_cases is not None:
             cases = re.findall(r"`([^`]+)`", failing_cases)
-        status_counts[status] += 1
+        status_counts[re.split("[,;]| once", status)[0]] += 1
         link = f"[{bug_id}]({file_name})" if file_name else bug_id
         rows.append(f"| {link} | {severity} | {status} | {test} |\n")
         if not status.startswith(("fixed", "not a bug", "duplicate")):

@@ -3,6 +3,7 @@
 - IDs: engines-12
 - Status: open, fixed except in the first round after the delete
 - Test: SharedCopyVerdictTest.verifiesNoPendingDeleteInOtherPartition
+- Failing cases: none
 
 Found by a model-run test of a table that several Kafka partitions feed. The shard was `CAUGHT_UP` while the table served the row.
 
