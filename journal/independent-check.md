@@ -13,7 +13,7 @@ finding. The later change to Raft's start (`ac42da5`) is not covered, and the ru
 | Promise | Rule on the recorded replies |
 |---|---|
 | P1 | Under every status, the copy was correct through `verified_position` at one instant between the stated age and the reply. That position covers no finding |
-| P2 | A gap is in a finding after 60 s on P2's clock. A finding names a key that had a gap, at one of that key's positions. So lag, replays and repeated values are never findings |
+| P2 | A gap is in a finding after 60 s on P2's clock. A finding names a key that had a gap, at one of that key's positions. So lag, replays and repeated values are never findings. Without a watermark, lag is `record_overdue` only once the verified position has stood still for `gap_timeout`, and is not `LAGGING` after 60 s of that |
 | P3 | A verdict other than `UNKNOWN` has a position, a time and an age of at most 10 s. The position covers every write acknowledged before that age, within 0.1 s. After 10.5 s of a broken link the status is `UNKNOWN`, with a reason and its age. No view-shard is omitted |
 | P4 | Once any monitor has listed a key, every later status, list and complete export has it until its repair, or says `no_quorum`. A monitor without a majority says nothing else |
 | Findings | An ID names one finding, and an acknowledgement stays, unless all monitors lose their disks. A finding closes within 15 s of its repair, on P2's clock |

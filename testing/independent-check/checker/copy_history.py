@@ -5,6 +5,7 @@ The copy's *progress* is the highest source position whose unique row it has app
 """
 
 import bisect
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -57,6 +58,29 @@ class CopyHistory:
         """Returns the highest position through which every key was correct at one instant of the interval."""
         first_index, end_index = self._select_polls(start, end)
         return max(self._verified_positions[first_index:end_index], default=math.inf)
+
+    def find_stall_start(self, start, end):
+        """Returns a time from which one entry was the oldest pending one through the interval, or inf."""
+        first_index, end_index = self._select_polls(start, end)
+        positions = set(self._verified_positions[first_index:end_index])
+        if len(positions) != 1 or math.inf in positions:
+            return math.inf
+        while first_index > 0 and self._verified_positions[first_index - 1] in positions:
+            first_index -= 1
+        return max(self._ends[first_index], self.source_log.get_entry_above(positions.pop()).latest)
+
+    def lacks_superseded_tombstone(self, key, start, end):
+        """A key without a fault kept its row, because compaction removed a due tombstone in favor of a later entry."""
+        positions, log = self._tombstone_positions.get(key, []), self.source_log
+        if not positions or not any(self.list_rows(key, start, end)):
+            return False
+        limit, watermark = self.get_lowest_key_limit(key, start, end), self.get_highest_watermark(end)
+        return any(
+            entry.position in positions
+            and limit < entry.position <= watermark
+            and max(entry.removal_time, successor.earliest) <= end
+            for entry, successor in itertools.pairwise(log.get_versions(key))
+        )
 
     def was_correct_through(self, position, head, start, end):
         """Tells whether one state of the copy in the interval is correct through position, given the log to head.
@@ -164,6 +188,7 @@ class CopyHistory:
             limit = self._limits.get(key, math.inf)
             self._track_gap(key, limit < self._watermark, limit < highest_watermark, poll, previous_sent)
         # Without a fault, a key has a gap only if the copy keeps a row because compaction removed its tombstone.
+        # If that was superseded, the key is undecidable: the gap forbids a healthy status, but needs no finding.
         for key, positions in self._tombstone_positions.items():
             limit = self._limits.get(key, math.inf) if self.rows.get(key) else math.inf
             is_possible = limit < highest_watermark and _has_value_in(positions, limit, highest_watermark)

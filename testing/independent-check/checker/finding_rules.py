@@ -40,6 +40,7 @@ def check_findings(truth, listings):
         yield from _check_durability(view, history, listings[view, shard])
         yield from _check_foundation(truth, view, history, listings[view, shard])
         yield from _check_overdue_records(truth, view, history, listings[view, shard])
+        yield from _check_stalls(truth, view, history, listings[view, shard])
         yield from _check_inherited_notes(truth, (view, shard), listings[view, shard])
     yield from _check_identity(truth, [listing for items in listings.values() for listing in items])
 
@@ -155,10 +156,25 @@ def _check_overdue_records(truth, view, history, listings):
 
 
 def _may_be_stalled(history, key, start, end):
-    """The key ends the verified prefix, and its pending entry is gap_timeout old."""
+    """The key ends the verified prefix, which has not risen for gap_timeout, and its pending entry is as old."""
     limit = history.get_lowest_key_limit(key, start, end)
     is_oldest = limit <= history.get_verified_position(start, end)
-    return is_oldest and end - history.source_log.get_entry_above(limit).earliest >= GAP_TIMEOUT_SECONDS
+    stall_start = end - GAP_TIMEOUT_SECONDS
+    is_unchanged = limit <= history.get_verified_position(stall_start, stall_start)
+    return is_oldest and is_unchanged and history.source_log.get_entry_above(limit).earliest <= stall_start
+
+
+def _check_stalls(truth, view, history, listings):
+    """Without a watermark, an entry that stays the oldest pending one may be lost, so the status is not healthy."""
+    if has_watermark(truth.plan, view):
+        return
+    for listing in listings:
+        if listing.status in ("CAUGHT_UP", "LAGGING"):
+            start, end = listing.evidence_window
+            stall_start = history.find_stall_start(start, end)
+            seconds = truth.availability.count_clock_seconds(view, min(stall_start, start), start)
+            if seconds > DETECTION_TIMEOUT_SECONDS:
+                yield "P2 healthy_in_stall", listing.reply, {"view": view, "clock_seconds": seconds}
 
 
 def _may_have_timed_out(truth, view, history, key, start, end):

@@ -16,6 +16,7 @@ class Listing:
     keys: set
     is_complete: bool
     export_lines: list = field(default_factory=list)
+    status: str | None = None
     evidence_window: tuple = ()
     overdue_records: list = field(default_factory=list)
     overdue_keys: set = field(default_factory=set)
@@ -29,6 +30,7 @@ def extract_listings(truth, replies):
             view_shard = verdict["view"], verdict["shard"]
             keys = list_covered_keys(truth, view_shard, verdict["findings"], reply)
             listing = Listing(reply, verdict["findings"], keys, verdict["reason"] != "no_quorum")
+            listing.status = verdict["status"]
             listing.evidence_window = get_window(reply, verdict["age_seconds"] or 0)
             listing.overdue_records = verdict.get("overdue_records", [])
             listing.overdue_keys = list_covered_keys(truth, view_shard, listing.overdue_records, reply)

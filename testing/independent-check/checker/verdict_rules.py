@@ -99,7 +99,7 @@ def _check_evidence(truth, reply, verdict):
 
 
 def _check_undecidable_keys(truth, reply, verdict):
-    """A key is undecidable only behind a hole."""
+    """A key is undecidable only behind a hole or a removed tombstone."""
     history = truth.histories[verdict["view"], verdict["shard"]]
     for key in {group["first_key"] for group in verdict.get("undecidable_keys", [])} - {None}:
         start, end = get_window(reply, verdict["age_seconds"] or 0)
