@@ -145,6 +145,9 @@ FALSIFICATIONS = {
     "P2 false_overdue_record: an intact key behind a hole": change_verdicts(
         has_reason("record_overdue"), lambda _: {"overdue_records": [INTACT_COLD_RECORD]}
     ),
+    "P2 healthy_in_stall": change_verdicts(
+        lambda verdict: verdict.get("overdue_records"), lambda _: HEALTHY | {"status": "LAGGING"}
+    ),
     "P3 age_understated": change_verdicts(
         lambda verdict: (verdict["age_seconds"] or 0) > 1, lambda _: {"age_seconds": 0}
     ),

@@ -24,6 +24,8 @@ class Gap:
     is_damage: bool
     start: float
     end: float
+    last_row: tuple | None = None
+    """Of a possible gap: the row at the last poll in which it may have held."""
 
 
 class CopyHistory:
@@ -31,11 +33,11 @@ class CopyHistory:
 
     def __init__(self, source_log, project_row, polls, table, faulty_keys, inference):
         """inference is an InferredWatermark, or None if the copy stores a watermark."""
-        self.source_log, self._project_row = source_log, project_row
+        self.source_log, self._project_row, self.faulty_keys = source_log, project_row, set(faulty_keys)
         self.first_damage_times, self._watermark, self._watermark_by_poll = {}, -1, []
         self._tombstone_positions = {
             key: [entry.position for entry in tombstones]
-            for key in source_log.entries_by_key.keys() - set(faulty_keys)
+            for key in source_log.entries_by_key.keys() - self.faulty_keys
             if (tombstones := source_log.list_removed_tombstones(key))
         }
         self.rows, self.certain_gaps, self.possible_gaps = {}, {}, {}
@@ -70,17 +72,37 @@ class CopyHistory:
         return max(self._ends[first_index], self.source_log.get_entry_above(positions.pop()).latest)
 
     def lacks_superseded_tombstone(self, key, start, end):
-        """A key without a fault kept its row, because compaction removed a due tombstone in favor of a later entry."""
-        positions, log = self._tombstone_positions.get(key, []), self.source_log
-        if not positions or not any(self.list_rows(key, start, end)):
-            return False
-        limit, watermark = self.get_lowest_key_limit(key, start, end), self.get_highest_watermark(end)
-        return any(
-            entry.position in positions
-            and limit < entry.position <= watermark
-            and max(entry.removal_time, successor.earliest) <= end
+        """The key kept its row past a removed tombstone, and its version at the watermark is removed and superseded."""
+        log, limit = self.source_log, self.get_lowest_key_limit(key, start, end)
+        lowest_watermark = min(self.get_watermark(start), self.get_watermark(end))
+        highest_watermark = self.get_highest_watermark(end)
+        removed_pairs = [
+            (entry, successor)
             for entry, successor in itertools.pairwise(log.get_versions(key))
+            if limit < entry.position <= highest_watermark and max(entry.removal_time, successor.earliest) <= end
+        ]
+        return (
+            any(row and row[0] >= 0 for row in self.list_rows(key, start, end))
+            and any(not entry.changes[key] for entry, _ in removed_pairs)
+            and any(successor.position > lowest_watermark for _, successor in removed_pairs)
         )
+
+    def list_repair_intervals(self, gap, end):
+        """Returns the intervals until end in which a read proves the repair of a possible gap.
+
+        A row that the copy has not changed must be the latest version: the source may only pass through its content.
+        """
+        row = gap.last_row
+        change_times = (self._ends[poll] for poll, held in self._row_changes.get(gap.key, []) if held != row)
+        change_time = min(end, next((time for time in change_times if time >= gap.end), end))
+        versions = self.source_log.get_versions(gap.key)
+        successor_times = [*(entry.earliest for entry in versions[1:]), math.inf]
+        intervals = [
+            (max(gap.end, entry.earliest), min(successor_time, change_time))
+            for entry, successor_time in zip(versions, successor_times)
+            if self._project_row(entry.changes[gap.key]) == row
+        ]
+        return [interval for interval in [*intervals, (change_time, end)] if interval[0] < interval[1]]
 
     def was_correct_through(self, position, head, start, end):
         """Tells whether one state of the copy in the interval is correct through position, given the log to head.
@@ -220,6 +242,8 @@ class CopyHistory:
         elif is_possible:
             gap = Gap(key, row, limit, self._watermark, is_damage, previous_sent, math.inf)
             self.possible_gaps.setdefault(key, []).append(gap)
+        if is_possible:
+            self.possible_gaps[key][-1].last_row = row
 
 
 def _has_value_in(sorted_values, exclusive_start, end):

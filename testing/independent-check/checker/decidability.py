@@ -8,18 +8,19 @@ WATERMARK_DELAY_SECONDS = 2
 
 
 def is_undecidable(truth, history, key, time):
-    return may_be_undecidable(truth, history, key, time, time, delay_seconds=0)
+    # A key with a fault may have had its gap before the tombstone's removal, which then stops no clock.
+    is_tombstone_removed = key not in history.faulty_keys and history.lacks_superseded_tombstone(key, time, time)
+    return is_tombstone_removed or may_be_undecidable(truth, history, key, time, time, delay_seconds=0)
 
 
 def may_be_undecidable(truth, history, key, start, end, delay_seconds=WATERMARK_DELAY_SECONDS):
     """The watermark is before the end of a hole, which may hide both the key's row and its version at the watermark.
 
-    A superseded tombstone that compaction removed makes its key undecidable too.
     The evidence was read between start and end, and an external watermark up to delay_seconds earlier.
     """
     start -= delay_seconds
     log, watermark = history.source_log, min(history.get_watermark(start), history.get_watermark(end))
-    return history.lacks_superseded_tombstone(key, start, end) or any(
+    return any(
         hole.start <= end
         and start <= hole.expiry_time
         and log.get_entry_above(watermark).earliest < hole.end

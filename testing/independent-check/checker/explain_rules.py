@@ -57,8 +57,5 @@ def _check_answer(truth, history, key, reply, record, answer):
                     yield "explain behind_for_lost_record"
     elif answer["status"] == "MISSING":
         gap = history.get_last_possible_gap(key, end)
-        if (
-            not gap
-            or truth.availability.count_clock_seconds(answer["view"], min(gap.end, end), end) > CLOSE_TIMEOUT_SECONDS
-        ):
+        if not gap or truth.count_repaired_seconds(answer["view"], history, gap, end) > CLOSE_TIMEOUT_SECONDS:
             yield "explain missing_for_intact_record"

@@ -8,7 +8,7 @@ from datetime import datetime
 from checker.decidability import list_snapshot_ranges, may_be_undecidable
 from checker.listings import list_covered_keys, list_named_keys, list_stated_positions
 from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
-from deployment.topology import MONITORS, has_watermark
+from deployment.topology import COPY_AGENT, MONITORS, has_watermark
 
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
@@ -107,7 +107,7 @@ def _check_foundation(truth, view, history, listings):
             elif not _may_be_finding(truth, view, history, key, listing):
                 yield "P2 finding_without_claim", reply, {"view": view, "key": key}
             elif listing.is_complete and gap.end < reply["sent"] - CLOSE_TIMEOUT_SECONDS:
-                if truth.availability.count_clock_seconds(view, gap.end, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
+                if truth.count_repaired_seconds(view, history, gap, reply["sent"]) > CLOSE_TIMEOUT_SECONDS:
                     yield "findings not_closed", reply, {"view": view, "gap": gap}
         for finding in listing.findings:
             identity = tuple(
@@ -150,17 +150,20 @@ def _check_overdue_records(truth, view, history, listings):
         for key in {record["first_key"] for record in listing.overdue_records} - {None}:
             is_founded = _may_have_timed_out(truth, view, history, key, *listing.evidence_window)
             is_founded = is_founded or may_be_undecidable(truth, history, key, *listing.evidence_window)
-            is_founded = is_founded or _may_be_stalled(history, key, *listing.evidence_window)
+            is_founded = is_founded or _may_be_stalled(truth, history, key, *listing.evidence_window)
             if has_watermark(truth.plan, view) or not is_founded:
                 yield "P2 false_overdue_record", listing.reply, {"view": view, "key": key}
 
 
-def _may_be_stalled(history, key, start, end):
+def _may_be_stalled(truth, history, key, start, end):
     """The key ends the verified prefix, which has not risen for gap_timeout, and its pending entry is as old."""
     limit = history.get_lowest_key_limit(key, start, end)
     is_oldest = limit <= history.get_verified_position(start, end)
     stall_start = end - GAP_TIMEOUT_SECONDS
-    is_unchanged = limit <= history.get_verified_position(stall_start, stall_start)
+    # No node knows of a rise that preceded the loss of every disk.
+    losses = truth.availability.list_disk_losses([COPY_AGENT, *MONITORS], stall_start, end)
+    observation_start = max([stall_start, *(loss.time for loss in losses)])
+    is_unchanged = limit <= history.get_verified_position(observation_start, observation_start)
     return is_oldest and is_unchanged and history.source_log.get_entry_above(limit).earliest <= stall_start
 
 

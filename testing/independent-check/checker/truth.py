@@ -48,6 +48,11 @@ class Truth:
         """Tells whether the gap must become a finding. In a copy that claims nothing, a late record is only overdue."""
         return gap.is_damage or self.plan["views"][view]["watermark"] != "none"
 
+    def count_repaired_seconds(self, view, history, gap, end):
+        """Returns the seconds on P2's clock until end in which a read would have proven the repair of the gap."""
+        intervals = history.list_repair_intervals(gap, end)
+        return sum(self.availability.count_clock_seconds(view, *interval) for interval in intervals)
+
     def _create_inference(self, view, shard, replies):
         stated_watermarks = [
             (*get_window(reply, verdict["age_seconds"]), verdict["watermark"])

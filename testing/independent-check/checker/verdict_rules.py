@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from checker.decidability import may_be_undecidable
+from checker.decidability import WATERMARK_DELAY_SECONDS, may_be_undecidable
 from deployment.topology import list_view_shards
 
 MAX_VERDICT_AGE_SECONDS = 10
@@ -103,7 +103,8 @@ def _check_undecidable_keys(truth, reply, verdict):
     history = truth.histories[verdict["view"], verdict["shard"]]
     for key in {group["first_key"] for group in verdict.get("undecidable_keys", [])} - {None}:
         start, end = get_window(reply, verdict["age_seconds"] or 0)
-        if not may_be_undecidable(truth, history, key, start, end):
+        is_behind_hole = may_be_undecidable(truth, history, key, start, end)
+        if not (is_behind_hole or history.lacks_superseded_tombstone(key, start - WATERMARK_DELAY_SECONDS, end)):
             yield "status false_undecidable_key", key
 
 
